@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use nuvale_consensus::{EnclaveLane, Input, Output, StateMachine, Timestamp};
+use nuvale_consensus::{EnclaveLane, Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_enclave::{Counter, Response};
 use nuvale_execution::Commit;
 use nuvale_storage::LogWriter;
@@ -43,6 +43,8 @@ pub struct Driver {
     enclave: EnclaveClient,
     commits: Sender<Commit>,
     stop_at: Option<Timestamp>,
+    /// The replica's committed size when it started to serve.
+    min_served_size: Option<u64>,
     timings: Timings,
 }
 
@@ -54,7 +56,16 @@ impl Driver {
         enclave: EnclaveClient,
         commits: Sender<Commit>,
     ) -> Self {
-        Self { context, replica, log, enclave, commits, stop_at: None, timings: Timings::default() }
+        Self {
+            context,
+            replica,
+            log,
+            enclave,
+            commits,
+            stop_at: None,
+            min_served_size: None,
+            timings: Timings::default(),
+        }
     }
 
     /// Returns after a shutdown or a failure.
@@ -69,12 +80,24 @@ impl Driver {
             let now = self.context.clock.read_time();
             self.replica.advance(now);
             self.perform_outputs()?;
-            *self.context.status.lock() = self.replica.get_status();
+            self.publish_status();
             self.context.metrics.record_step(self.context.clock.read_uptime());
             if self.stop_at.is_some_and(|stop_at| now >= stop_at) {
                 return Ok(());
             }
         }
+    }
+
+    /// R1: clients read what the committer has applied, so the node keeps catching up until that
+    /// includes everything that the replica had committed when it started to serve.
+    fn publish_status(&mut self) {
+        let mut status = self.replica.get_status();
+        self.min_served_size = (status.state != NodeState::CatchingUp)
+            .then(|| self.min_served_size.unwrap_or(status.committed_size));
+        if self.min_served_size > Some(*self.context.committed_size.borrow()) {
+            status.state = NodeState::CatchingUp;
+        }
+        *self.context.status.lock() = status;
     }
 
     fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
