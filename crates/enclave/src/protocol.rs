@@ -22,6 +22,16 @@ pub struct Counter {
     pub view_start: Option<Statement>,
     /// R2: `last_vote` may be older than the true last vote. The next vote clears this.
     pub has_lost_state: bool,
+    /// V1: the host's highest timeout. No signing rule reads it. It is the last field, so that the
+    /// zeros that follow a counter without it decode as no timeout.
+    pub timeout: (Epoch, View),
+}
+
+impl Counter {
+    /// The view of the highest timeout, if that is of `epoch`. Otherwise view 0, which has none.
+    pub fn get_timeout_view(&self, epoch: Epoch) -> View {
+        if self.timeout.0 == epoch { self.timeout.1 } else { View(0) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -54,6 +64,11 @@ pub enum Request {
     DeclareLostState,
     /// E6: the test switch.
     SignAnything(Vec<u8>),
+    /// V1: raises [`Counter::timeout`].
+    RecordTimeout {
+        epoch: Epoch,
+        view: View,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -63,6 +63,10 @@ impl Signer {
                 self.counter.has_lost_state = true;
                 return Ok(self.get_counter_response());
             }
+            Request::RecordTimeout { epoch, view } => {
+                self.counter.timeout = self.counter.timeout.max((epoch, view));
+                return Ok(self.get_counter_response());
+            }
             // E6.
             Request::SignAnything(_) if !self.is_test_ledger => return Err(Refusal::NotTestLedger),
             Request::SignAnything(ref message) => {

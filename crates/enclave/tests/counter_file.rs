@@ -109,3 +109,17 @@ fn an_oversized_frame_closes_the_connection() {
     let result = run_enclave(directory.path(), |mut host| host.write_all(&[0xff; 4]).unwrap());
     assert_eq!(result.unwrap_err().kind(), ErrorKind::UnexpectedEof);
 }
+
+#[test]
+fn the_highest_timeout_is_durable_and_restricts_no_signature() {
+    let directory = build_counter(1);
+    for (epoch, view) in [(0, 9), (1, 4), (1, 3), (0, 12)] {
+        let request = Request::RecordTimeout { epoch: Epoch(epoch), view: View(view) };
+        call_enclave(directory.path(), request);
+    }
+    let report = call_enclave(directory.path(), Request::Report { epoch: Epoch(0), view: View(2) });
+    assert!(matches!(report, Response::Signed { .. }), "{report:?}");
+    let counter = read_counter(directory.path());
+    assert_eq!((counter.view, counter.timeout), (View(2), (Epoch(1), View(4))));
+    assert_eq!([0, 1].map(|epoch| counter.get_timeout_view(Epoch(epoch))), [View(0), View(4)]);
+}

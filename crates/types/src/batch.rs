@@ -32,7 +32,7 @@ pub enum ControlRecord {
     Configuration(Arc<ConfigurationRecord>),
 }
 
-/// R3: asks the other nodes to end the view. It takes no ledger position.
+/// R3: marks the start of a voting or standby node. It takes no ledger position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinRecord {
     pub node_id: NodeId,
@@ -56,7 +56,8 @@ impl RejoinRecord {
     }
 
     fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
-        let host_key = &committee.get_voter(self.node_id)?.host_key;
+        let node = committee.find_node(self.node_id);
+        let host_key = &node.ok_or(VerifyError::UnknownNode(self.node_id))?.host_key;
         host_key.verify(&Self::encode_signed_bytes(committee, self.nonce), &self.signature)
     }
 }

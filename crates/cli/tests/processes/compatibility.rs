@@ -83,4 +83,5 @@ fn a_version_1_counter_opens() {
         panic!("the enclave has no counter")
     };
     assert_eq!((counter.epoch, counter.last_vote.is_some()), (Epoch(1), true));
+    assert_eq!(counter.timeout, Default::default());
 }
