@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use nuvale_types::{
     Committee, Configuration, ConfigurationError, MemberId, NodeId, OperatorId, SigningKey,
-    VerifyError,
+    VerifyError, generate_random_bytes,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ struct KeyFile {
 }
 
 pub fn generate_key() -> SigningKey {
-    SigningKey::from_seed(rand::random())
+    SigningKey::from_seed(generate_random_bytes())
 }
 
 pub fn read_key_file(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
@@ -130,7 +130,8 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
 
 /// Creates the file, or replaces it, atomically and durably.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_added_extension(format!("{:08x}.tmp", rand::random::<u32>()));
+    let suffix = hex::encode(generate_random_bytes::<4>());
+    let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
     write_new_file(&temporary_path, 0o644, content)?;
     fs::rename(&temporary_path, path)?;
     File::open(get_parent_directory(path)?)?.sync_all()

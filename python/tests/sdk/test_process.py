@@ -1,5 +1,6 @@
 """Signals, the GIL, fork and exit."""
 
+import json
 import signal
 import sys
 import threading
@@ -77,3 +78,24 @@ else:
     message, sequence = run_script(shared_cluster, script).splitlines()
     assert "after fork()" in message
     assert sequence == "1"
+
+
+def test_forked_workers_append_equal_payloads_as_distinct_entries(shared_cluster, stream_id):
+    script = f"""
+import multiprocessing
+context = multiprocessing.get_context("fork")
+client.open_stream({stream_id})
+barrier, receipts = context.Barrier(4), context.SimpleQueue()
+
+def append_payment():
+    writer = nuvale.Client(nuvale.Cluster(sys.argv[1]), sys.argv[2]).open_stream({stream_id})
+    barrier.wait()
+    receipts.put(writer.append(b"pay 1 EUR").to_json())
+
+for _ in range(4):
+    context.Process(target=append_payment).start()
+print(*(receipts.get() for _ in range(4)), sep="\\n")
+"""
+    receipts = [json.loads(line) for line in run_script(shared_cluster, script).splitlines()]
+    assert sorted(receipt["sequence"] for receipt in receipts) == [0, 1, 2, 3]
+    assert len({receipt["salt"] for receipt in receipts}) == 4

@@ -74,7 +74,7 @@ impl Driver {
             ledger_id: client.cluster().ledger_id(),
             stream,
             key: client.0.key.clone(),
-            salt_seed: Salt(rand::random()),
+            salt_seed: Salt(nuvale_types::generate_random_bytes()),
         };
         let pacing = Pacing::new(options.min_group_interval, now);
         let timers =

@@ -54,9 +54,12 @@ impl SegmentDirectory {
                 actual: existing.ledger_id,
                 expected: ledger_id,
             }),
-            Err(StorageError::NoLog(_)) => {
-                Ok(Self { path, ledger_id, log_id: LogId(rand::random()), direct_io })
-            }
+            Err(StorageError::NoLog(_)) => Ok(Self {
+                path,
+                ledger_id,
+                log_id: LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes())),
+                direct_io,
+            }),
             result => result,
         }
     }
