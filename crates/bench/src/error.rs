@@ -10,6 +10,8 @@ use crate::workload::WorkloadError;
 pub enum BenchError {
     #[error("invalid workload {}", path.display())]
     Workload { path: PathBuf, source: WorkloadError },
+    #[error("invalid fault schedule {}", path.display())]
+    FaultSchedule { path: PathBuf, source: WorkloadError },
     #[error(transparent)]
     File(#[from] FileError),
     #[error("{0}")]

@@ -3,6 +3,7 @@
 
 pub mod check;
 mod error;
+pub mod faults;
 pub mod generator;
 pub mod history;
 pub mod payload;

@@ -12,14 +12,15 @@ use crate::payload::MIN_PAYLOAD_BYTES;
 /// The highest arrival rate, in entries per second, after scaling.
 const MAX_RATE: f64 = 20_000_000.0;
 /// The longest run. The report has one histogram for each second.
-const MAX_DURATION_S: f64 = 6.0 * 3600.0;
+pub(crate) const MAX_DURATION_S: f64 = 6.0 * 3600.0;
 const MAX_CONNECTIONS: f64 = 65_536.0;
 const MAX_BURST_SIZE: f64 = 100_000.0;
-const MAX_LIST_LENGTH: f64 = 1000.0;
+pub(crate) const MAX_LIST_LENGTH: f64 = 1000.0;
 const MAX_RANDOM_READ_RATE: f64 = 1_000_000.0;
 const MAX_RANGE_LENGTH: f64 = 1_000_000.0;
 const MAX_TAIL_SUBSCRIBERS: f64 = 1000.0;
 
+/// Why a workload file or a fault schedule is invalid.
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
     #[error(transparent)]
@@ -28,6 +29,8 @@ pub enum WorkloadError {
     OutOfRange { setting: String, actual: f64, range: RangeInclusive<f64> },
     #[error("{0}")]
     Inconsistent(&'static str),
+    #[error("steps[{index}]: {cause}")]
+    InvalidStep { index: usize, cause: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -118,7 +121,7 @@ fn get_one() -> u32 {
     1
 }
 
-fn check_range(
+pub(crate) fn check_range(
     setting: impl Into<String>,
     actual: f64,
     range: RangeInclusive<f64>,

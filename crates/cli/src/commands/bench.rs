@@ -101,9 +101,10 @@ pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
 
 pub fn classify_error(error: BenchError) -> anyhow::Error {
     match error {
-        BenchError::Workload { .. } | BenchError::File(_) | BenchError::Usage(_) => {
-            UsageError(error.into()).into()
-        }
+        BenchError::Workload { .. }
+        | BenchError::FaultSchedule { .. }
+        | BenchError::File(_)
+        | BenchError::Usage(_) => UsageError(error.into()).into(),
         BenchError::Unavailable(_) => UnavailableError(error.into()).into(),
         BenchError::Thread(_) => error.into(),
     }
