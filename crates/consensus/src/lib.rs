@@ -1,27 +1,37 @@
 //! The protocol of `docs/protocol.md` as a synchronous state machine: no I/O, clock, threads or
 //! randomness. The node and the simulator drive the same [`Replica`].
+//!
+//! Each component owns its state and calls no other. It may read the chain and the pool, and it
+//! returns what has happened to the replica, which routes that to the other components.
 
-mod chain;
+mod availability;
+mod certificate_records;
+mod core;
+mod environment;
+mod epoch_config;
+mod input;
 mod message;
 mod output;
-mod pool;
+mod pacemaker;
+mod proposer;
 mod rebuild;
+mod repeater;
 mod replica;
-mod report;
-mod select_base;
 mod settings;
 mod state_machine;
-mod votes;
+mod status;
+mod timers;
 mod witness;
 
+pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
+pub use input::Input;
 pub use message::{Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveLane, Output, Recipients};
 pub use rebuild::{RebuildError, RebuiltChain, get_min_survivor_count};
-pub use replica::{Input, NodeState, Replica, ReplicaOptions, Status};
-pub use report::Report;
-pub use select_base::{BlockKey, ReportedChain, Selection, select_base};
+pub use replica::{Replica, ReplicaOptions};
 pub use settings::{Settings, SettingsOverrides, VoteRouting, stretch_interval};
 pub use state_machine::{StateMachine, TestSwitch};
+pub use status::{NodeState, Status};
 
 /// The time since 1970 on a clock that never goes back. Safety does not depend on it.
 pub type Timestamp = std::time::Duration;

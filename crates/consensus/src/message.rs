@@ -15,6 +15,8 @@ use crate::Report;
 pub const MAX_PAGE_BLOCKS: usize = 96;
 /// The most bytes in an answer to [`Message::FetchCommitted`] that has more than one block.
 pub const MAX_PAGE_BYTES: usize = 2 << 20;
+/// The most digests in [`Message::QueryBatches`] and [`Message::HaveBatches`].
+pub(crate) const MAX_QUERY_DIGESTS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Envelope {

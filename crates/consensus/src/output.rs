@@ -1,12 +1,13 @@
 //! What a replica asks its driver to do, in order.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::{Batch, Epoch, Height, NodeId, VerifiedEvidence};
 
-use crate::Envelope;
+use crate::{Envelope, Message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -47,4 +48,41 @@ pub enum Output {
         epoch: Epoch,
         from_height: Height,
     },
+}
+
+/// The outputs that the driver has not taken yet.
+#[derive(Clone, Debug)]
+pub(crate) struct Outbox {
+    /// The epoch that messages name.
+    epoch: Epoch,
+    outputs: VecDeque<Output>,
+}
+
+impl Outbox {
+    pub fn new(epoch: Epoch) -> Self {
+        Self { epoch, outputs: VecDeque::new() }
+    }
+
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn send(&mut self, recipient: NodeId, message: Message) {
+        self.push(Output::Send(
+            Recipients::One(recipient),
+            Envelope { epoch: self.epoch, message },
+        ));
+    }
+
+    pub fn broadcast(&mut self, message: Message) {
+        self.push(Output::Send(Recipients::All, Envelope { epoch: self.epoch, message }));
+    }
 }

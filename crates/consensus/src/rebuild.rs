@@ -14,7 +14,7 @@ use nuvale_types::{
 };
 
 use crate::BlockKey;
-use crate::chain::{Chain, get_key, get_parent_key, get_ref_key};
+use crate::core::{Chain, get_key, get_parent_key, get_ref_key};
 
 /// Why the survivors' logs do not determine a chain.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,7 +10,7 @@ use nuvale_types::{
 };
 
 use crate::BlockKey;
-use crate::chain::{get_key, get_parent_key};
+use crate::core::{get_key, get_parent_key};
 
 /// How many statements of each kind are kept per signer.
 const MAX_STATEMENTS_PER_KIND: usize = 512;

@@ -1,51 +1,16 @@
-//! Admits batches and blocks, and validates blocks (S2).
+//! Routes a block from its arrival, through validation and votes, to its commit.
 
 use std::sync::Arc;
 
-use nuvale_execution::{FullBlock, LogRecord};
-use nuvale_types::limits::MAX_BLOCK_BYTES;
-use nuvale_types::{
-    Batch, Block, BlockId, Certificate, Digest, Justification, NodeId, VerifiedBatch,
-    VerifiedCertificate, VerifyError,
-};
+use nuvale_execution::{Commit, FullBlock};
+use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertificate, VerifyError};
 
 use super::Replica;
-use crate::chain::{PendingBlock, get_key, get_ref_key};
-use crate::pool::PooledBatch;
-use crate::{Output, Recipients, VoteRouting};
+use crate::availability::MAX_BLOCKS_PER_REPLY;
+use crate::core::{PendingBlock, ValidatedBlock, get_key, get_parent_key};
+use crate::{Message, Output, Vote, VoteRouting};
 
 impl Replica {
-    pub(super) fn handle_batch(&mut self, sender: NodeId, batch: VerifiedBatch) {
-        let (epoch, origin) = (batch.header().epoch, batch.header().origin);
-        if epoch != self.epoch.committee.epoch() {
-            return;
-        }
-        let is_useful = self.epoch.committee.find_node(origin).is_some()
-            && !self.epoch.pool.is_over_skip_quota(sender, origin, self.now)
-            && !self.is_batch_obsolete(&batch);
-        if is_useful || self.chain.is_batch_awaited(&batch.digest()) {
-            if sender == self.options.node_id {
-                self.outputs
-                    .push_back(Output::SendBatch(Recipients::All, batch.as_shared().clone()));
-            }
-            self.epoch.pool.insert(PooledBatch {
-                batch: batch.as_shared().clone(),
-                sender,
-                arrived_at: self.now,
-                relayed_at: None,
-            });
-        }
-    }
-
-    /// Whether every sequence number of the batch's submissions is already committed.
-    pub(super) fn is_batch_obsolete(&self, batch: &Batch) -> bool {
-        let streams = self.chain.state().streams();
-        batch.header().control_records.is_empty()
-            && batch.submissions().iter().all(|submission| {
-                submission.first_sequence() < streams.get_head(submission.stream()).next_sequence
-            })
-    }
-
     pub(super) fn handle_proposal(
         &mut self,
         sender: NodeId,
@@ -53,45 +18,103 @@ impl Replica {
     ) -> Result<(), VerifyError> {
         let Some(id) = self.verify_new_block(&block)? else { return Ok(()) };
         // Only large clusters relay proposals.
-        let leader_id = self.epoch.committee.get_leader(id.view);
-        let may_deliver =
-            sender == leader_id || self.epoch.settings.vote_routing == VoteRouting::Leader;
-        if !may_deliver || id.view < self.view.number {
+        let may_deliver = sender == self.config.committee.get_leader(id.view)
+            || self.config.settings.vote_routing == VoteRouting::Leader;
+        if !may_deliver || id.view < self.core.view() {
             return Ok(());
         }
-        if id.view == self.view.number {
-            self.record_leader_message();
+        let now = self.environment.now();
+        if id.view == self.core.view() {
+            self.pacemaker.record_leader_message(self.core.chain(), now);
         }
         // A second block at one height is evidence already. It is fetched again if it ever matters.
-        if !self.chain.has_block_at(id.view, id.height) {
-            self.epoch.fetcher.record_proposal(leader_id, id, self.now);
+        if !self.core.chain().has_block_at(id.view, id.height) {
+            self.availability.record_proposal(id, now);
             self.insert_block(sender, id, block);
         }
         Ok(())
     }
 
-    /// Verifies and witnesses the proposal signature. Returns `None` if the block is not needed.
-    pub(super) fn verify_new_block(
+    pub(super) fn handle_heartbeat(
         &mut self,
-        block: &Block,
-    ) -> Result<Option<BlockId>, VerifyError> {
-        if self.chain.find_block(get_key(block.header.compute_id())).is_some() {
-            return Ok(None);
+        sender: NodeId,
+        proposal: BlockId,
+        needs_votes: bool,
+    ) {
+        if sender != self.config.committee.get_leader(proposal.view)
+            || proposal.view < self.core.view()
+        {
+            return;
         }
-        let id = block.verify_proposal(&self.epoch.committee)?;
-        if let Some(justification) = &block.justification {
-            justification.validate_signers(&self.epoch.committee)?;
+        if proposal.view == self.core.view() {
+            self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
         }
-        self.observe_statement(block.get_proposal(id, &self.epoch.committee), &[block]);
-        Ok(Some(id).filter(|id| id.height > self.chain.committed_height()))
+        self.availability.record_proposal(proposal, self.environment.now());
+        if needs_votes {
+            self.repeater.repeat_vote(proposal, &self.config, &mut self.environment);
+        }
     }
 
-    pub(super) fn insert_block(&mut self, source: NodeId, id: BlockId, block: Arc<Block>) {
-        self.chain.insert_pending(PendingBlock {
+    /// Accepts only a requested block and its ancestors.
+    pub(super) fn handle_fetched_blocks(
+        &mut self,
+        sender: NodeId,
+        blocks: Vec<Arc<Block>>,
+    ) -> Result<(), VerifyError> {
+        VerifyError::check_limit("the block count", blocks.len(), MAX_BLOCKS_PER_REPLY)?;
+        let mut expected = None;
+        for block in blocks {
+            let key = get_key(block.header.compute_id());
+            if expected != Some(key) && !self.availability.is_block_requested(key) {
+                break;
+            }
+            let Some(id) = self.verify_new_block(&block)? else { break };
+            expected = Some(get_parent_key(&block.header));
+            self.insert_block(sender, id, block);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_page_block(
+        &mut self,
+        sender: NodeId,
+        block: Arc<Block>,
+    ) -> Result<(), VerifyError> {
+        if self.availability.accept_page_block(sender, &block)
+            && let Some(id) = self.verify_new_block(&block)?
+        {
+            self.insert_block(sender, id, block);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_page_end(
+        &mut self,
+        sender: NodeId,
+        certificate: Option<Arc<Certificate>>,
+    ) -> Result<(), VerifyError> {
+        self.availability.end_page(sender);
+        // The certificate commits only blocks that are validated, unless it is the highest.
+        let epoch = self.config.epoch();
+        self.validate_blocks();
+        let certificate = certificate.filter(|_| epoch == self.config.epoch());
+        certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))
+    }
+
+    /// Verifies and witnesses the proposal signature. Returns `None` if the block is not needed.
+    fn verify_new_block(&mut self, block: &Block) -> Result<Option<BlockId>, VerifyError> {
+        let Some(id) = self.core.verify_proposal(block)? else { return Ok(None) };
+        self.observe_statement(block.get_proposal(id, &self.config.committee), &[block]);
+        Ok(Some(id).filter(|id| id.height > self.core.chain().committed_height()))
+    }
+
+    fn insert_block(&mut self, source: NodeId, id: BlockId, block: Arc<Block>) {
+        let received_at = self.environment.now();
+        self.core.insert_pending_block(PendingBlock {
             id,
             block,
             source,
-            received_at: self.now,
+            received_at,
             logged: None,
         });
         self.count_votes(id);
@@ -103,105 +126,145 @@ impl Replica {
         if full_block.block.header.is_recovery() {
             return;
         }
-        let (source, now) = (self.options.node_id, self.now);
-        for batch in &full_block.batches {
-            self.epoch.pool.insert(PooledBatch {
-                batch: batch.clone(),
-                sender: source,
-                arrived_at: now,
-                relayed_at: None,
-            });
-        }
+        let (source, received_at) = (self.config.node_id, self.environment.now());
+        self.availability.restore_batches(&full_block.batches, received_at);
         let (id, block) = (full_block.id, full_block.block.clone());
-        self.observe_statement(block.get_proposal(id, &self.epoch.committee), &[&block]);
-        self.chain.insert_pending(PendingBlock {
+        self.observe_statement(block.get_proposal(id, &self.config.committee), &[&block]);
+        self.core.insert_pending_block(PendingBlock {
             id,
             block,
             source,
-            received_at: now,
+            received_at,
             logged: Some(full_block),
         });
         self.validate_blocks();
-        // It forks below the committed tip. A report still needs it if it is the last vote (V2).
-        self.chain.discard_pending(get_key(id));
+        self.core.discard_pending_block(id);
     }
 
     /// Validates every pending block whose parent and batches are present.
     pub(super) fn validate_blocks(&mut self) {
-        let mut cursor = (self.chain.committed_height(), Digest::ZERO);
-        while let Some(pending) =
-            self.chain.find_next_connected(cursor).filter(|_| !self.log.is_full())
-        {
-            cursor = get_key(pending.id);
-            let Some(batches) = self.collect_batches(pending) else { continue };
-            let pending = self.chain.remove_pending(cursor).expect("the block is pending");
-            if let Err(error) = self.validate_block(&pending, batches) {
-                tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block");
-            }
+        let mut cursor = (self.core.chain().committed_height(), Digest::ZERO);
+        while let Some(validated) = self.core.validate_next_block(
+            &mut cursor,
+            |digest| self.availability.pool().find_batch(digest),
+            &mut self.environment.outbox,
+        ) {
+            self.apply_validated_block(validated);
         }
     }
 
-    fn collect_batches(&self, pending: &PendingBlock) -> Option<Vec<Arc<Batch>>> {
-        match &pending.logged {
-            Some(full_block) => Some(full_block.batches.clone()),
-            None => pending
+    fn apply_validated_block(&mut self, validated: ValidatedBlock) {
+        let ValidatedBlock { full_block, received_at, is_replayed, certificate } = validated;
+        let now = self.environment.now();
+        if !is_replayed {
+            self.certificate_records.record_block(now);
+        }
+        // The block or an ancestor has the view certificate, so a quorum has entered its view.
+        self.enter_view(full_block.id.view);
+        if full_block.id.view == self.core.view() {
+            if !self.core.queue_vote(&full_block, received_at) {
+                self.recovery.request_new_view();
+            }
+            let pool = self.availability.pool();
+            let mut batches = full_block
                 .block
                 .batch_digests
                 .iter()
-                .map(|digest| self.epoch.pool.find_batch(digest).cloned())
-                .collect(),
+                .filter_map(|digest| pool.find_uncommitted(digest));
+            if let Some(own) = batches.find(|pooled| pooled.sender == self.config.node_id) {
+                self.pacemaker.record_own_batch_proposal(own.arrived_at, received_at, now);
+            }
         }
-    }
-
-    /// S2. The checks on earlier headers were made when those were validated.
-    fn validate_block(
-        &mut self,
-        pending: &PendingBlock,
-        batches: Vec<Arc<Batch>>,
-    ) -> Result<(), VerifyError> {
-        let (id, block) = (pending.id, &pending.block);
-        let full_block = Arc::new(FullBlock { id, block: block.clone(), batches });
-        VerifyError::check_limit(
-            "the block's length",
-            full_block.get_batch_bytes(),
-            MAX_BLOCK_BYTES,
-        )?;
-        self.chain.check_prepared(block)?;
-        let certificate = self.verify_justification(block)?;
-        self.chain.insert_validated(self.chain.execute_block(full_block.clone())?);
-        if pending.logged.is_none() {
-            self.append_record(LogRecord::Block(full_block.clone()));
-        }
-        // The block or an ancestor has the view certificate, so a quorum has entered its view.
-        self.enter_view(id.view);
-        if id.view == self.view.number {
-            self.view.has_started = true;
-            self.queue_vote(&full_block, pending.received_at);
-            self.measure_ordering_delay(block, pending.received_at);
-        }
-        self.observe_justification(block, &[]);
+        self.observe_justification(&full_block.block, &[]);
         if let Some(certificate) = certificate {
             self.accept_certificate(certificate, true);
         }
-        self.commit_highest_certificate();
+        if let Some(certificate) = self.core.chain().highest_certificate().cloned() {
+            self.try_commit(certificate, false);
+        }
+    }
+
+    pub(super) fn handle_votes(
+        &mut self,
+        sender: NodeId,
+        votes: &[Vote],
+    ) -> Result<(), VerifyError> {
+        self.core.insert_votes(sender, votes)?;
+        // A commit may end the epoch, so every vote is witnessed before any is counted.
+        self.observe_votes(sender, votes);
+        let epoch = self.config.epoch();
+        for vote in votes {
+            if epoch == self.config.epoch() && self.core.is_collecting_votes(vote.block) {
+                self.count_votes(vote.block);
+            }
+        }
         Ok(())
     }
 
-    /// Returns the commit certificate that a quorum certificate also is (S4).
-    fn verify_justification(
-        &mut self,
-        block: &Block,
-    ) -> Result<Option<VerifiedCertificate>, VerifyError> {
-        match &block.justification {
-            Some(Justification::Votes(votes)) => {
-                let prepared = self.chain.find_valid_block(get_ref_key(block.header.prepared));
-                let header = prepared.expect("check_prepared found the ancestor").header;
-                self.verify_certificate(Certificate { header, votes: votes.clone() }).map(Some)
-            }
-            Some(view_certificate) => {
-                view_certificate.verify(&block.header, &self.epoch.committee).map(|()| None)
-            }
-            None => Ok(None),
+    fn count_votes(&mut self, block: BlockId) {
+        if let Some(certificate) = self.core.form_certificate(block) {
+            self.accept_certificate(certificate, false);
         }
+    }
+
+    pub(super) fn handle_certificate(
+        &mut self,
+        certificate: Arc<Certificate>,
+    ) -> Result<(), VerifyError> {
+        if let Some(certificate) = self.core.verify_new_certificate(certificate)? {
+            self.observe_certificate(&certificate);
+            self.accept_certificate(certificate, false);
+        }
+        Ok(())
+    }
+
+    /// `is_logged` tells whether the log has the certificate, as the justification of a block.
+    fn accept_certificate(&mut self, certificate: VerifiedCertificate, is_logged: bool) {
+        let view = certificate.header.view;
+        if self.core.chain().is_certificate_newer(view, certificate.committed_block().height) {
+            self.enter_view(view);
+            self.core.set_highest_certificate(certificate.clone());
+        }
+        self.try_commit(certificate, is_logged);
+    }
+
+    pub(super) fn try_commit(&mut self, certificate: VerifiedCertificate, is_logged: bool) {
+        let outbox = &mut self.environment.outbox;
+        let Some(commit) = self.core.try_commit(certificate, outbox) else { return };
+        let now = self.environment.timers.now();
+        self.certificate_records.record_commit(is_logged || commit.ends_epoch(), now);
+        if commit.ends_epoch() {
+            // A node that the next epoch removes gets no later message, and may lack the votes.
+            outbox.broadcast(Message::Certificate(commit.certificate.as_shared().clone()));
+            self.core.log_certificate(outbox);
+            outbox.push(Output::Commit(commit));
+            return self.enter_epoch();
+        }
+        self.apply_commit(&commit);
+        let has_uncommitted_block = self.core.chain().iter_validated().next().is_some();
+        if self.certificate_records.poll_burst_end(
+            has_uncommitted_block,
+            self.config.settings.block_interval,
+            now,
+        ) {
+            self.core.log_certificate(&mut self.environment.outbox);
+        }
+        self.environment.outbox.push(Output::Commit(commit));
+    }
+
+    fn apply_commit(&mut self, commit: &Commit) {
+        let now = self.environment.now();
+        for block in &commit.blocks {
+            // An origin that withholds batches cannot inflate the age of the block's newest batch.
+            let newest = block.full_block.block.batch_digests.last();
+            if let Some(pooled) =
+                newest.and_then(|digest| self.availability.pool().find_uncommitted(digest))
+            {
+                self.pacemaker.record_commit(pooled.arrived_at, now);
+            }
+            self.availability.commit_block(block, now);
+            self.check_conflicting_statements(block.full_block.id);
+        }
+        self.handle_committed_rejoins(commit);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::{FullBlock, LogRecord};
+use nuvale_execution::FullBlock;
 use nuvale_types::{Certificate, Epoch, EpochChain, EpochProof, Height, VerifyError};
 
 use super::Replica;
-use crate::chain::get_parent_key;
+use crate::core::get_parent_key;
 
 impl Replica {
     /// Adds the recovery proofs in `epochs`, which the node's operator has installed. Call it
@@ -24,7 +24,7 @@ impl Replica {
         &mut self,
         proof: Arc<EpochProof>,
     ) -> Result<(), VerifyError> {
-        let committee = &self.epoch.committee;
+        let committee = &self.config.committee;
         if proof.certificate.header.is_recovery() && !self.is_epoch_terminated() {
             proof.verify(committee)?;
             tracing::warn!(epoch = %committee.epoch(), "the operators have ended this epoch");
@@ -36,31 +36,31 @@ impl Replica {
 
     /// Whether the node knows that the operators ended its epoch. It then signs nothing in it.
     pub(super) fn is_epoch_terminated(&self) -> bool {
-        self.recovery_proofs.contains_key(&self.epoch.committee.epoch())
+        self.recovery_proofs.contains_key(&self.config.committee.epoch())
     }
 
     /// The height of the rebuilt chain, if the operators ended the epoch.
     pub(super) fn find_recovered_height(&self) -> Option<Height> {
-        let proof = self.recovery_proofs.get(&self.epoch.committee.epoch())?;
+        let proof = self.recovery_proofs.get(&self.config.committee.epoch())?;
         Some(proof.certificate.header.prepared.height)
     }
 
     /// Commits the recovery block once its parent is validated.
     pub(super) fn commit_recovery_block(&mut self) {
-        let committee = self.epoch.committee.clone();
+        let committee = self.config.committee.clone();
         let Some(proof) = self.recovery_proofs.get(&committee.epoch()) else { return };
         let header = proof.certificate.header;
-        if self.chain.find_extendable(get_parent_key(&header)).is_none() {
+        if self.core.chain().find_extendable(get_parent_key(&header)).is_none() {
             return;
         }
         let full_block = Arc::new(FullBlock::from_recovery_proof(proof));
-        let executed = match self.chain.execute_block(full_block.clone()) {
+        let executed = match self.core.chain().execute_block(full_block) {
             Ok(executed) => executed,
             Err(error) => return tracing::error!(%error, "cannot commit the recovery block"),
         };
         let certificate = Certificate::clone(&proof.certificate).verify(&committee);
-        self.append_record(LogRecord::Block(full_block));
-        self.chain.insert_validated(executed);
+        self.core.append_block(executed, &mut self.environment.outbox);
+        self.certificate_records.record_block(self.environment.now());
         self.try_commit(certificate.expect("the proof is verified"), false);
     }
 }

@@ -1,9 +1,11 @@
 //! Routes each input to the rule that handles it.
 
-use nuvale_types::{NodeId, VerifyError};
+use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
-use super::{Input, Replica};
-use crate::{Envelope, MAX_PAGE_BLOCKS, Message, Output, Timestamp};
+use super::Replica;
+use crate::availability::{answer_batch_query, serve_batches, serve_blocks, serve_page};
+use crate::core::EnclaveEvent;
+use crate::{Envelope, Input, Message, Timestamp};
 
 impl Replica {
     pub fn handle_input(&mut self, now: Timestamp, input: Input) {
@@ -15,20 +17,23 @@ impl Replica {
                 }
             }
             Input::Batch { sender, batch } => self.handle_batch(sender, batch),
-            Input::Connection { peer, is_connected: true } => {
-                self.connected_peers.insert(peer);
-                self.send_recovery_request(peer);
-                self.send_all_evidence(peer);
+            Input::Connection { peer, is_connected } => {
+                self.environment.peers.set_connected(peer, is_connected);
+                if is_connected {
+                    self.send_recovery_request(peer);
+                    self.send_all_evidence(peer);
+                }
             }
-            Input::Connection { peer, is_connected: false } => {
-                self.connected_peers.remove(&peer);
+            Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
+            Input::EnclaveResponse(lane, response) => {
+                if let Some(event) = self.core.handle_enclave_response(lane, response) {
+                    self.apply_enclave_event(event);
+                }
             }
-            Input::LogDurable { record_count } => self.log.set_durable_count(record_count),
-            Input::EnclaveResponse(lane, response) => self.handle_enclave_response(lane, response),
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
             Input::StoredBlocks(blocks) => self.handle_stored_blocks(&blocks),
             Input::Evidence(evidence) => self.keep_evidence(evidence),
-            Input::Shutdown => self.is_shutting_down = true,
+            Input::Shutdown => self.pacemaker.handle_shutdown(),
         }
     }
 
@@ -37,23 +42,17 @@ impl Replica {
         sender: NodeId,
         Envelope { epoch, message }: Envelope,
     ) -> Result<(), VerifyError> {
-        let own_epoch = self.epoch.committee.epoch();
+        let own_epoch = self.config.epoch();
         match message {
             Message::Evidence(evidence) => self.handle_evidence(*evidence)?,
             Message::FetchCommitted { from_height, block_count } if epoch <= own_epoch => {
-                let block_count = MAX_PAGE_BLOCKS.min(block_count as usize);
-                self.send_epoch_end(sender, epoch);
-                self.outputs.push_back(Output::ServePage {
-                    recipient: sender,
-                    epoch,
-                    from_height,
-                    block_count,
-                });
+                let outbox = &mut self.environment.outbox;
+                serve_page(sender, epoch, from_height, block_count, self.core.chain(), outbox);
             }
             _ if epoch > own_epoch => {
-                self.epoch.sync.record_peer_ahead(sender);
+                self.availability.record_peer_ahead(sender);
                 if epoch == own_epoch.next() {
-                    self.epoch.next_epoch_messages.insert(sender, message);
+                    self.next_epoch_messages.insert(sender, message);
                 }
             }
             _ if epoch == own_epoch => self.handle_message(sender, message)?,
@@ -61,31 +60,51 @@ impl Replica {
                 self.handle_recovery_reply(sender, nonce, None, &[])?
             }
             Message::EpochEnded => {}
-            _ => self.send(sender, Message::EpochEnded),
+            _ => self.environment.outbox.send(sender, Message::EpochEnded),
         }
         Ok(())
     }
 
-    fn handle_message(&mut self, sender: NodeId, message: Message) -> Result<(), VerifyError> {
+    pub(super) fn handle_message(
+        &mut self,
+        sender: NodeId,
+        message: Message,
+    ) -> Result<(), VerifyError> {
         match message {
             Message::Proposal(block) => self.handle_proposal(sender, block)?,
             Message::Votes(votes) => self.handle_votes(sender, &votes)?,
             Message::Certificate(certificate) => self.handle_certificate(certificate)?,
             Message::Heartbeat { proposal, needs_votes, certificate } => {
-                self.handle_heartbeat(sender, proposal, needs_votes, certificate)?
+                self.handle_heartbeat(sender, proposal, needs_votes);
+                certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))?;
             }
-            Message::Timeouts(timeouts) => self.handle_timeouts(sender, &timeouts)?,
+            Message::Timeouts(timeouts) => {
+                self.pacemaker.handle_timeouts(sender, &timeouts, &mut self.environment)?
+            }
             Message::Report(report) => self.handle_report(sender, *report)?,
             Message::NewView { view, reports } => self.handle_new_view(sender, view, reports)?,
             Message::ViewStart(signed) => self.handle_view_start(signed)?,
             Message::FetchBlocks { height, digest, committed_height } => {
-                self.serve_blocks(sender, (height, digest), committed_height);
+                let outbox = &mut self.environment.outbox;
+                serve_blocks(sender, (height, digest), committed_height, self.core.chain(), outbox);
             }
             Message::Blocks(blocks) => self.handle_fetched_blocks(sender, blocks)?,
-            Message::FetchBatches(digests) => self.serve_batches(sender, &digests),
-            Message::QueryBatches(digests) => self.answer_batch_query(sender, digests),
-            Message::HaveBatches(digests) => self.handle_batch_acknowledgements(sender, &digests),
-            Message::CommittedBlock(block) => self.handle_committed_block(sender, block)?,
+            Message::FetchBatches(digests) => self.handle_batch_fetch(sender, &digests),
+            Message::QueryBatches(digests) if self.config.is_voter => {
+                answer_batch_query(
+                    sender,
+                    digests,
+                    self.availability.pool(),
+                    &mut self.environment.outbox,
+                );
+            }
+            Message::QueryBatches(_) => {}
+            Message::HaveBatches(digests) => {
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.record_holder(sender, &digests, self.availability.pool());
+                }
+            }
+            Message::CommittedBlock(block) => self.handle_page_block(sender, block)?,
             Message::PageEnd { certificate } => self.handle_page_end(sender, certificate)?,
             Message::RecoveryRequest { nonce } => self.answer_recovery_request(sender, nonce),
             Message::RecoveryReply { nonce, certificate, statements } => {
@@ -97,5 +116,34 @@ impl Replica {
             Message::Evidence(_) | Message::FetchCommitted { .. } | Message::EpochEnded => {}
         }
         Ok(())
+    }
+
+    pub(super) fn handle_batch(&mut self, sender: NodeId, batch: VerifiedBatch) {
+        self.availability.handle_batch(sender, batch, self.core.chain(), &mut self.environment);
+    }
+
+    fn handle_batch_fetch(&mut self, peer: NodeId, digests: &[Digest]) {
+        let (chain, pool) = (self.core.chain(), self.availability.pool());
+        let batches = serve_batches(peer, digests, chain, pool, &mut self.environment.outbox);
+        if let Some(proposer) = &mut self.proposer {
+            batches
+                .iter()
+                .for_each(|batch| proposer.record_fetch(batch, peer, self.environment.now()));
+        }
+    }
+
+    fn apply_enclave_event(&mut self, event: EnclaveEvent) {
+        match event {
+            EnclaveEvent::Proposed(id, signature) => self.handle_signed_proposal(id, signature),
+            EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
+            EnclaveEvent::Voted { votes, received_at } => {
+                self.pacemaker.record_vote(received_at, self.environment.now());
+                self.recovery.record_vote();
+                self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
+                // The only error is that a new epoch has taken this node's vote away.
+                let _ = self.handle_votes(self.config.node_id, &votes);
+            }
+            EnclaveEvent::LeaderChangeSigned => self.send_leader_change_message(),
+        }
     }
 }

@@ -10,10 +10,10 @@ use nuvale_types::{
 };
 
 use super::Replica;
-use crate::chain::get_key;
-use crate::report::VerifiedReport;
+use crate::core::{VerifiedReport, get_key};
+use crate::timers::Timer;
 use crate::witness::get_signed_block;
-use crate::{BlockKey, Message, Output, Timestamp};
+use crate::{BlockKey, Message, Output, Timestamp, Vote};
 
 /// A broken enclave can produce evidence without end. This many proofs, of distinct views, are
 /// gossiped per epoch, node and kind. Storage keeps the first.
@@ -75,15 +75,16 @@ impl Replica {
     /// Compares a statement with its signer's others. The signature must be verified, unless the
     /// signer delivered it. `blocks` supplements the headers that the chain has.
     pub(super) fn observe_statement(&mut self, signed: SignedStatement, blocks: &[&Block]) {
-        if self.epoch.witness.contains(&signed) {
+        if self.witness.contains(&signed) {
             return;
         }
         let headers: Vec<_> = blocks.iter().map(|block| &block.header).collect();
         self.compare_statement(signed, &headers);
         if let Some(block) = get_signed_block(&signed.statement)
-            .filter(|block| block.height <= self.chain.committed_height())
+            .filter(|block| block.height <= self.core.chain().committed_height())
             && self
-                .chain
+                .core
+                .chain()
                 .find_committed_id(block.height)
                 .is_none_or(|committed| committed.view == block.view && committed != block)
         {
@@ -99,9 +100,9 @@ impl Replica {
                     .copied()
                     .find(|header| header.height == key.0 && header.compute_digest() == key.1)
             };
-            self.chain.find_block(key).map(|block| &block.header).or_else(supplied)
+            self.core.chain().find_block(key).map(|block| &block.header).or_else(supplied)
         };
-        for evidence in self.epoch.witness.observe(signed, &self.epoch.committee, find_header) {
+        for evidence in self.witness.observe(signed, &self.config.committee, find_header) {
             self.keep_evidence(evidence);
         }
     }
@@ -109,7 +110,7 @@ impl Replica {
     /// Witnesses the verified signatures of a block from the log.
     pub(super) fn observe_block(&mut self, block: &Block, headers: &[&Header]) {
         self.compare_statement(
-            block.get_proposal(block.header.compute_id(), &self.epoch.committee),
+            block.get_proposal(block.header.compute_id(), &self.config.committee),
             headers,
         );
         self.observe_justification(block, headers);
@@ -121,9 +122,22 @@ impl Replica {
         for signed in
             justification.signatures().iter().map(|signature| signature.attach_to(statement))
         {
-            if !self.epoch.witness.contains(&signed) {
+            if !self.witness.contains(&signed) {
                 self.compare_statement(signed, headers);
             }
+        }
+    }
+
+    /// Witnesses the votes that `voter` has sent, and the proposal signatures that they carry.
+    pub(super) fn observe_votes(&mut self, voter: NodeId, votes: &[Vote]) {
+        let committee = self.config.committee.clone();
+        for &Vote { block, signature, proposal_signature } in votes {
+            let proposal = SignedStatement::from_proposal(&committee, block, proposal_signature);
+            if !self.witness.contains(&proposal) && proposal.verify(&committee).is_ok() {
+                self.observe_statement(proposal, &[]);
+            }
+            let statement = Statement::Vote(block);
+            self.observe_statement(SignedStatement { node_id: voter, statement, signature }, &[]);
         }
     }
 
@@ -144,7 +158,7 @@ impl Replica {
 
     /// Checks the statements that arrived before `committed` made them divergent.
     pub(super) fn check_conflicting_statements(&mut self, committed: BlockId) {
-        for signed in self.epoch.witness.find_conflicting_statements(committed) {
+        for signed in self.witness.find_conflicting_statements(committed) {
             self.queue_divergent_statement(signed);
         }
     }
@@ -153,15 +167,15 @@ impl Replica {
         &mut self,
         signed: SignedStatement,
     ) -> Result<(), VerifyError> {
-        if !self.epoch.witness.contains(&signed) {
-            signed.verify(&self.epoch.committee)?;
+        if !self.witness.contains(&signed) {
+            signed.verify(&self.config.committee)?;
             self.observe_statement(signed, &[]);
         }
         Ok(())
     }
 
     fn queue_divergent_statement(&mut self, signed: SignedStatement) {
-        let DivergenceChecks { queued, remembered, .. } = &mut self.epoch.divergence_checks;
+        let DivergenceChecks { queued, remembered, .. } = &mut self.divergence_checks;
         let remembered = remembered.entry(signed.node_id).or_default();
         let queued_count = queued.iter().filter(|other| other.node_id == signed.node_id).count();
         if queued_count < MAX_QUEUED_STATEMENTS_PER_SIGNER && !remembered.contains(&signed) {
@@ -173,32 +187,36 @@ impl Replica {
 
     /// Loads the committed blocks at the next divergent statement's height, at a bounded rate.
     pub(super) fn check_next_divergent_statement(&mut self) {
-        let checks = &self.epoch.divergence_checks;
+        let checks = &self.divergence_checks;
         let interval = if checks.loading.is_some() {
-            self.epoch.settings.max_view_timeout
+            self.config.settings.max_view_timeout
         } else {
-            self.epoch.settings.retry_interval
+            self.config.settings.retry_interval
         };
-        if checks.queued.is_empty() || !self.is_due(checks.loaded_at + interval) {
+        if checks.queued.is_empty()
+            || !self.environment.timers.is_due(Timer::DivergenceCheck, checks.loaded_at + interval)
+        {
             return;
         }
-        let (epoch, checks) = (self.epoch.committee.epoch(), &mut self.epoch.divergence_checks);
+        let (epoch, checks) = (self.config.committee.epoch(), &mut self.divergence_checks);
         // A broken enclave can sign any number of these, and each costs every node a read.
         checks
             .queued
             .retain(|divergent| !self.evidence.covers_divergent_statement(epoch, divergent));
-        checks.loading =
-            checks.queued.pop_front().filter(|signed| signed.verify(&self.epoch.committee).is_ok());
-        checks.loaded_at = self.now;
+        checks.loading = checks
+            .queued
+            .pop_front()
+            .filter(|signed| signed.verify(&self.config.committee).is_ok());
+        checks.loaded_at = self.environment.now();
         if let Some(block) = checks.loading.and_then(|signed| get_signed_block(&signed.statement)) {
-            self.outputs.push_back(Output::LoadBlocks { epoch, from_height: block.height });
+            self.environment.outbox.push(Output::LoadBlocks { epoch, from_height: block.height });
         }
     }
 
     /// Compares the divergent statement with the signatures in `blocks`, and gossips it in case a
     /// peer holds the other half.
     pub(super) fn handle_stored_blocks(&mut self, blocks: &[Arc<Block>]) {
-        let Some(divergent) = self.epoch.divergence_checks.loading.take() else { return };
+        let Some(divergent) = self.divergence_checks.loading.take() else { return };
         let Some((signed_block, first)) =
             get_signed_block(&divergent.statement).zip(blocks.first())
         else {
@@ -208,7 +226,7 @@ impl Replica {
         let is_conflicting = (committed.view, committed.height)
             == (signed_block.view, signed_block.height)
             && get_key(committed) != get_key(signed_block);
-        if !is_conflicting || first.header.epoch != self.epoch.committee.epoch() {
+        if !is_conflicting || first.header.epoch != self.config.committee.epoch() {
             return;
         }
         let headers: Vec<_> = blocks.iter().map(|block| &block.header).collect();
@@ -216,12 +234,12 @@ impl Replica {
             self.observe_block(block, &headers);
         }
         self.compare_statement(divergent, &headers);
-        self.broadcast(Message::DivergentStatement(divergent));
+        self.environment.outbox.broadcast(Message::DivergentStatement(divergent));
     }
 
     pub(super) fn handle_evidence(&mut self, evidence: Evidence) -> Result<(), VerifyError> {
         if self.evidence.is_new(&evidence) {
-            let committee = self.chain.state().epochs().get_committee(evidence.epoch)?;
+            let committee = self.core.chain().state().epochs().get_committee(evidence.epoch)?;
             self.keep_evidence(evidence.verify(committee)?);
         }
         Ok(())
@@ -231,14 +249,19 @@ impl Replica {
         if self.evidence.is_new(&evidence) {
             tracing::warn!(node_id = %evidence.node_id, kind = ?evidence.kind, "found evidence of a broken enclave");
             self.evidence.insert(evidence.clone());
-            self.outputs.push_back(Output::StoreEvidence(evidence.clone()));
-            self.broadcast(Message::Evidence(Box::new(Evidence::clone(&evidence))));
+            self.update_excluded_leaders();
+            self.environment.outbox.push(Output::StoreEvidence(evidence.clone()));
+            self.environment
+                .outbox
+                .broadcast(Message::Evidence(Box::new(Evidence::clone(&evidence))));
         }
     }
 
     pub(super) fn send_all_evidence(&mut self, peer: NodeId) {
         for evidence in self.evidence.proofs.values().flatten().cloned().collect::<Vec<_>>() {
-            self.send(peer, Message::Evidence(Box::new(Evidence::clone(&evidence))));
+            self.environment
+                .outbox
+                .send(peer, Message::Evidence(Box::new(Evidence::clone(&evidence))));
         }
     }
 
@@ -246,7 +269,8 @@ impl Replica {
     fn is_named_by_evidence(&self, node_id: NodeId) -> bool {
         let find_key = |epoch| {
             Some(
-                self.chain
+                self.core
+                    .chain()
                     .state()
                     .epochs()
                     .get_committee(epoch)
@@ -258,24 +282,24 @@ impl Replica {
         };
         let mut proofs = self.evidence.proofs.keys();
         proofs.any(|&(epoch, named, _)| {
-            named == node_id && find_key(epoch) == find_key(self.epoch.committee.epoch())
+            named == node_id && find_key(epoch) == find_key(self.config.committee.epoch())
         })
     }
 
     /// V1: a named node does not lead, as long as that leaves a majority of nodes that do. An
     /// `enclave-only` ledger is the control that trusts enclaves, so it only records evidence.
     pub(super) fn is_excluded_by_evidence(&self, node_id: NodeId) -> bool {
-        if self.epoch.committee.configuration().commit_rule != CommitRule::Hybrid {
+        if self.config.committee.configuration().commit_rule != CommitRule::Hybrid {
             return false;
         }
         let named = self
-            .epoch
+            .config
             .committee
             .configuration()
             .nodes
             .iter()
             .filter(|node| self.is_named_by_evidence(node.id));
         self.is_named_by_evidence(node_id)
-            && named.count() < self.epoch.committee.quorums().majority
+            && named.count() < self.config.committee.quorums().majority
     }
 }

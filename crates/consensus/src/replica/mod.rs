@@ -1,53 +1,35 @@
-//! The state machine of one node. Each submodule holds the state and the rules of one concern.
+//! The state machine of one node. It holds no rule of its own: it routes each input to a component,
+//! and what that component returns to the others. Views and epochs change only here, after the
+//! handler that caused the change has returned.
 
 mod blocks;
-mod commit;
 mod disaster;
 mod dispatch;
 mod early_messages;
 mod evidence;
-mod fetch;
-mod leader;
-mod log;
-mod pacemaker;
+mod leading;
 mod recovery;
-mod reorder;
-mod signing;
-mod sync;
-mod view_change;
-mod watchdog;
-mod withholding;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use nuvale_enclave::{Counter, Response};
+use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
-use nuvale_types::{
-    Block, Committee, Digest, Epoch, EpochProof, NodeId, SigningKey, VerifiedBatch,
-    VerifiedCertificate, VerifiedEvidence, View,
-};
+use nuvale_types::{Digest, Epoch, EpochProof, NodeId, SigningKey, VerifiedEvidence, View};
 
 use self::early_messages::EarlyMessages;
 use self::evidence::{DivergenceChecks, EvidenceLog};
-use self::fetch::Fetcher;
-use self::leader::Leader;
-use self::log::Log;
-use self::pacemaker::Pacemaker;
 use self::recovery::Recovery;
-use self::signing::{EnclaveClient, VoteQueue};
-use self::sync::PageSync;
-use self::view_change::ViewChange;
-use self::watchdog::Watchdog;
-use crate::chain::Chain;
-use crate::pool::Pool;
-use crate::votes::VoteCollector;
+use crate::availability::{Availability, Demand};
+use crate::certificate_records::CertificateRecords;
+use crate::core::{Chain, Core, SigningPermission};
+use crate::environment::Environment;
+use crate::epoch_config::EpochConfig;
+use crate::pacemaker::{Pacemaker, Participation};
+use crate::proposer::Proposer;
+use crate::repeater::Repeater;
 use crate::witness::Witness;
-use crate::{
-    EnclaveLane, Envelope, Message, Output, Recipients, Report, Settings, SettingsOverrides,
-    Timestamp,
-};
+use crate::{Envelope, Input, NodeState, Output, Settings, SettingsOverrides, Status, Timestamp};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaOptions {
@@ -58,164 +40,27 @@ pub struct ReplicaOptions {
     pub overrides: SettingsOverrides,
 }
 
-#[derive(Clone, Debug)]
-pub enum Input {
-    Message {
-        sender: NodeId,
-        envelope: Envelope,
-    },
-    /// `sender` is this node for a batch of its own, which the replica then sends to all nodes.
-    Batch {
-        sender: NodeId,
-        batch: VerifiedBatch,
-    },
-    Connection {
-        peer: NodeId,
-        is_connected: bool,
-    },
-    /// This many of the records of [`Output::Append`] are durable.
-    LogDurable {
-        record_count: u64,
-    },
-    EnclaveResponse(EnclaveLane, Response),
-    /// The enclave process was replaced. Requests in flight are lost.
-    EnclaveRestarted(Box<Counter>),
-    /// Answers [`Output::LoadBlocks`].
-    StoredBlocks(Vec<Arc<Block>>),
-    /// Evidence that was found outside the protocol.
-    Evidence(VerifiedEvidence),
-    /// The node is about to stop. It hands over the first view that it leads from now on.
-    Shutdown,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NodeState {
-    /// R1: it answers only requests for its status and for epoch proofs.
-    CatchingUp,
-    /// It serves clients, and has not voted since it started.
-    Rejoining,
-    /// It has voted since it started and can sign a report.
-    Active,
-    /// It serves clients, and the configuration gives it no vote.
-    Standby,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Status {
-    pub state: NodeState,
-    pub epoch: Epoch,
-    pub view: View,
-    pub leader_id: NodeId,
-    pub committed_size: u64,
-    /// Entries in validated blocks that are not committed yet.
-    pub uncommitted_entry_count: u64,
-    /// How many entries the highest known certificate commits beyond `committed_size`.
-    pub lag_entry_count: u64,
-    /// The time from a batch's arrival to its commit, averaged.
-    pub commit_latency: Duration,
-}
-
 /// A driver passes inputs to [`Replica::handle_input`], then calls [`Replica::advance`], then
 /// performs each [`Replica::poll_output`]. It calls `advance` again at [`Replica::get_deadline`].
 #[derive(Clone, Debug)]
 pub struct Replica {
     options: ReplicaOptions,
-    now: Timestamp,
-    deadline: Timestamp,
-    outputs: VecDeque<Output>,
-    connected_peers: BTreeSet<NodeId>,
-    is_shutting_down: bool,
-    chain: Chain,
-    log: Log,
-    enclave: EnclaveClient,
+    config: EpochConfig,
+    environment: Environment,
+    core: Core,
+    pacemaker: Pacemaker,
+    availability: Availability,
+    /// Set while this node proposes.
+    proposer: Option<Proposer>,
+    repeater: Repeater,
+    certificate_records: CertificateRecords,
+    next_epoch_messages: EarlyMessages,
     recovery: Recovery,
     /// C5: verified proofs by the epoch that they end.
     recovery_proofs: BTreeMap<Epoch, Arc<EpochProof>>,
     evidence: EvidenceLog,
-    epoch: EpochState,
-    view: ViewState,
-}
-
-/// What starts anew in each epoch.
-#[derive(Clone, Debug)]
-struct EpochState {
-    committee: Arc<Committee>,
-    settings: Settings,
-    is_voter: bool,
-    /// By view, then committed height. Its block may be missing.
-    highest_certificate: Option<VerifiedCertificate>,
-    pool: Pool,
-    votes: VoteCollector,
     witness: Witness,
     divergence_checks: DivergenceChecks,
-    pacemaker: Pacemaker,
-    /// Each node's newest report for a view that this node leads and has not entered.
-    early_reports: BTreeMap<NodeId, Report>,
-    next_epoch_messages: EarlyMessages,
-    fetcher: Fetcher,
-    sync: PageSync,
-}
-
-/// What starts anew in each view.
-#[derive(Clone, Debug)]
-struct ViewState {
-    number: View,
-    leader_id: NodeId,
-    /// Whether a block of this view is validated, which shows its view certificate.
-    has_started: bool,
-    change: ViewChange,
-    vote_queue: VoteQueue,
-    watchdog: Watchdog,
-    /// Set while this node proposes.
-    leader: Option<Leader>,
-}
-
-impl EpochState {
-    fn new(state: &CommittedState, options: &ReplicaOptions) -> Self {
-        let committee = state.committee().clone();
-        let identity = committee.get_voter(options.node_id);
-        Self {
-            settings: Settings::derive(committee.quorums().node_count, &options.overrides),
-            is_voter: identity
-                .is_ok_and(|identity| identity.host_key == options.host_key.public_key()),
-            highest_certificate: state
-                .certificate()
-                .filter(|known| known.header.epoch == committee.epoch())
-                .cloned(),
-            committee,
-            pool: Pool::default(),
-            votes: VoteCollector::default(),
-            witness: Witness::default(),
-            divergence_checks: DivergenceChecks::default(),
-            pacemaker: Pacemaker::default(),
-            early_reports: BTreeMap::new(),
-            next_epoch_messages: EarlyMessages::default(),
-            fetcher: Fetcher::default(),
-            sync: PageSync::default(),
-        }
-    }
-
-    /// The view of the newest commit or signature. Every epoch starts in view 1 (V1).
-    fn get_first_view(&self, counter: &Counter) -> View {
-        let certified =
-            self.highest_certificate.as_ref().map(|certificate| certificate.header.view);
-        let signed = (counter.epoch == self.committee.epoch()).then_some(counter.view);
-        certified.max(signed).unwrap_or_default().max(View(1))
-    }
-}
-
-impl ViewState {
-    fn new(number: View, committee: &Committee, counter: &Counter, now: Timestamp) -> Self {
-        Self {
-            number,
-            leader_id: committee.get_leader(number),
-            has_started: false,
-            change: ViewChange::default(),
-            vote_queue: VoteQueue::new(committee.epoch(), number, counter),
-            watchdog: Watchdog::new(now),
-            leader: None,
-        }
-    }
 }
 
 impl Replica {
@@ -228,27 +73,31 @@ impl Replica {
         now: Timestamp,
     ) -> Self {
         let Recovered { state, recent_blocks, uncommitted_blocks, last_vote } = recovered;
-        let epoch = EpochState::new(&state, &options);
+        let config = EpochConfig::new(state.committee().clone(), &options);
+        let chain = Chain::new(state, recent_blocks.clone());
+        let core = Core::new(config.clone(), chain, counter, last_vote);
         let mut replica = Self {
-            view: ViewState::new(epoch.get_first_view(&counter), &epoch.committee, &counter, now),
-            epoch,
-            now,
-            deadline: now,
-            outputs: VecDeque::new(),
-            connected_peers: BTreeSet::new(),
-            is_shutting_down: false,
-            chain: Chain::new(state, recent_blocks.clone()),
-            log: Log::new(last_vote),
-            enclave: EnclaveClient::new(counter),
+            environment: Environment::new(options.node_id, config.epoch(), now),
+            pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
+            availability: Availability::new(config.clone()),
+            proposer: None,
+            repeater: Repeater::default(),
+            certificate_records: CertificateRecords::default(),
+            next_epoch_messages: EarlyMessages::default(),
             recovery: Recovery::new(options.nonce_seed),
             recovery_proofs: BTreeMap::new(),
             evidence: EvidenceLog::new(evidence),
+            witness: Witness::default(),
+            divergence_checks: DivergenceChecks::default(),
+            core,
+            config,
             options,
         };
+        replica.update_excluded_leaders();
         for block in &recent_blocks {
             replica.observe_block(block, &[]);
         }
-        if let Some(certificate) = replica.epoch.highest_certificate.clone() {
+        if let Some(certificate) = replica.core.chain().highest_certificate().cloned() {
             replica.observe_certificate(&certificate);
         }
         for block in uncommitted_blocks {
@@ -260,27 +109,30 @@ impl Replica {
     /// Applies every rule that the inputs so far, or the passing of time, have enabled.
     pub fn advance(&mut self, now: Timestamp) {
         self.set_time(now);
-        self.deadline = self.now + self.epoch.settings.heartbeat_interval;
+        let tick_at = self.environment.now() + self.config.settings.heartbeat_interval;
+        self.environment.timers.reset(tick_at);
         self.validate_blocks();
         self.commit_recovery_block();
         self.advance_recovery();
-        self.check_leader();
         self.advance_pacemaker();
-        self.advance_view_change();
-        self.advance_signing();
-        self.advance_leader();
+        self.advance_leader_change();
+        self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
+        self.advance_proposer();
         self.request_missing_data();
         self.check_next_divergent_statement();
-        self.log_idle_certificate();
+        let block_interval = self.config.settings.block_interval;
+        if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {
+            self.core.log_certificate(&mut self.environment.outbox);
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.environment.outbox.pop()
     }
 
     /// When to call [`Replica::advance`] if no input arrives.
     pub fn get_deadline(&self) -> Timestamp {
-        self.deadline
+        self.environment.timers.get_deadline()
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -288,105 +140,143 @@ impl Replica {
     }
 
     pub fn settings(&self) -> &Settings {
-        &self.epoch.settings
+        &self.config.settings
     }
 
     pub fn committed_state(&self) -> &CommittedState {
-        self.chain.state()
+        self.core.chain().state()
     }
 
     pub fn get_status(&self) -> Status {
-        let committed_size = self.chain.state().tip().checkpoint.size;
+        let chain = self.core.chain();
+        let committed_size = chain.state().tip().checkpoint.size;
         let validated_size =
-            self.chain.iter_validated().next_back().map(|block| block.execution.checkpoint.size);
-        let certified_size = self
-            .epoch
-            .highest_certificate
-            .as_ref()
-            .map(|certificate| certificate.checkpoint().size);
+            chain.iter_validated().next_back().map(|block| block.execution.checkpoint.size);
+        let certified_size = chain.highest_certificate().map(|highest| highest.checkpoint().size);
         Status {
             state: self.get_node_state(),
-            epoch: self.epoch.committee.epoch(),
-            view: self.view.number,
-            leader_id: self.view.leader_id,
+            epoch: self.config.epoch(),
+            view: self.core.view(),
+            leader_id: self.core.get_leader_id(),
             committed_size,
             uncommitted_entry_count: validated_size.unwrap_or(0).saturating_sub(committed_size),
-            commit_latency: self.epoch.pacemaker.commit_latency,
+            commit_latency: self.pacemaker.commit_latency(),
             lag_entry_count: certified_size.unwrap_or(0).saturating_sub(committed_size),
         }
     }
 
     fn set_time(&mut self, now: Timestamp) {
-        // Time that this node spent paused says nothing about the leader.
-        if now > self.deadline + self.epoch.settings.retry_interval {
-            self.view.watchdog.restart(now);
+        if now > self.get_deadline() + self.config.settings.retry_interval {
+            self.pacemaker.handle_pause(now);
         }
-        self.now = self.now.max(now);
+        self.environment.timers.set_time(now);
     }
 
-    /// Whether `time` has come. If not, [`Replica::advance`] runs again at `time`.
-    fn is_due(&mut self, time: Timestamp) -> bool {
-        if time > self.now {
-            self.deadline = self.deadline.min(time);
+    fn get_signing_permission(&self) -> SigningPermission {
+        SigningPermission {
+            must_declare_loss: self.recovery.must_declare_loss,
+            may_sign: !self.is_epoch_terminated() && self.recovery.may_sign_in(self.core.view()),
+            may_report: self.recovery.has_rejoined(),
         }
-        time <= self.now
     }
 
-    fn is_leader(&self) -> bool {
-        self.epoch.is_voter && self.view.leader_id == self.options.node_id
+    fn advance_pacemaker(&mut self) {
+        let (view, chain) = (self.core.view(), self.core.chain());
+        let participation = Participation {
+            has_view_started: self.core.has_view_started(),
+            is_proposing: self.proposer.is_some(),
+            may_sign: self.recovery.may_sign_in(view),
+            has_rejoined: self.recovery.has_rejoined(),
+        };
+        self.pacemaker.check_leader(
+            participation,
+            chain,
+            &mut self.environment,
+            |started_at, timeout, environment| {
+                self.availability.relay_stale_batches(
+                    view,
+                    (started_at, timeout),
+                    chain,
+                    environment,
+                )
+            },
+        );
+        if let Some(view) = self.pacemaker.poll_next_view(&mut self.environment) {
+            self.enter_view(view);
+            // The new leader may be unusable too.
+            self.environment.timers.wake_now();
+        }
     }
 
-    /// V2: from here on this node votes in no earlier view.
+    fn update_excluded_leaders(&mut self) {
+        let node_ids = self.config.committee.configuration().nodes.iter().map(|node| node.id);
+        let excluded = node_ids.filter(|node_id| self.is_excluded_by_evidence(*node_id)).collect();
+        self.pacemaker.set_excluded_leaders(excluded);
+    }
+
+    fn request_missing_data(&mut self) {
+        let (chain, now) = (self.core.chain(), self.environment.now());
+        let demand = Demand {
+            view: self.core.view(),
+            has_view_started: self.core.has_view_started(),
+            leader_change_goals: self.core.list_leader_change_goals(),
+            last_vote: self.core.get_last_vote(),
+            recovered_height: self.find_recovered_height(),
+            is_log_full: self.core.is_log_full(),
+            is_cut_off_from_leader: self.pacemaker.is_cut_off_from_leader(chain, now),
+            commit_latency: self.pacemaker.commit_latency(),
+        };
+        self.availability.request_missing_data(&demand, chain, &mut self.environment);
+    }
+
+    /// Does nothing unless `view` is above the current one.
     fn enter_view(&mut self, view: View) {
-        if view <= self.view.number {
+        if view <= self.core.view() {
             return;
         }
-        let uncommitted_entry_count = self.get_status().uncommitted_entry_count;
-        tracing::info!(epoch = %self.epoch.committee.epoch(), %view, leader = %self.epoch.committee.get_leader(view), uncommitted_entry_count, "entered view");
-        self.record_view_end();
-        self.epoch.votes.remove_below_view(view);
-        self.view = ViewState::new(view, &self.epoch.committee, &self.enclave.counter, self.now);
+        let Status { state, epoch, uncommitted_entry_count, .. } = self.get_status();
+        let leader = self.config.committee.get_leader(view);
+        tracing::info!(%epoch, %view, %leader, uncommitted_entry_count, "entered view");
+        self.pacemaker.enter_view(
+            view,
+            self.core.chain(),
+            state == NodeState::Active,
+            &self.environment,
+        );
+        self.core.enter_view(view);
+        (self.proposer, self.repeater) = (None, Repeater::default());
     }
 
     /// C3: follows the committed state into the epoch that it has just entered.
     fn enter_epoch(&mut self) {
-        let early_messages = std::mem::take(&mut self.epoch.next_epoch_messages);
-        self.epoch = EpochState::new(self.chain.state(), &self.options);
-        let view = self.epoch.get_first_view(&self.enclave.counter);
-        self.view = ViewState::new(view, &self.epoch.committee, &self.enclave.counter, self.now);
-        tracing::info!(epoch = %self.epoch.committee.epoch(), is_voter = self.epoch.is_voter, "entered epoch");
+        self.config = EpochConfig::new(self.committed_state().committee().clone(), &self.options);
+        let (epoch, now) = (self.config.epoch(), self.environment.now());
+        tracing::info!(%epoch, is_voter = self.config.is_voter, "entered epoch");
+        self.environment.outbox.set_epoch(epoch);
+        self.core.enter_epoch(self.config.clone());
+        self.pacemaker.enter_epoch(self.config.clone(), self.core.view(), now);
+        self.availability = Availability::new(self.config.clone());
+        (self.proposer, self.repeater) = (None, Repeater::default());
+        (self.witness, self.divergence_checks) = Default::default();
+        self.update_excluded_leaders();
         self.carry_recovery_into_epoch();
-        let epoch = self.epoch.committee.epoch();
-        for (sender, message) in early_messages.into_messages() {
+        for (sender, message) in std::mem::take(&mut self.next_epoch_messages).into_messages() {
             self.handle_input(
-                self.now,
+                now,
                 Input::Message { sender, envelope: Envelope { epoch, message } },
             );
         }
-        self.deadline = self.now;
+        self.environment.timers.wake_now();
     }
 
-    fn send(&mut self, recipient: NodeId, message: Message) {
-        self.emit_message(Recipients::One(recipient), message);
-    }
-
-    fn broadcast(&mut self, message: Message) {
-        self.emit_message(Recipients::All, message);
-    }
-
-    fn emit_message(&mut self, recipients: Recipients, message: Message) {
-        self.outputs.push_back(Output::Send(
-            recipients,
-            Envelope { epoch: self.epoch.committee.epoch(), message },
-        ));
-    }
-
-    /// The peer to ask at attempt number `attempt`: `preferred` first, then each connected peer in turn.
-    fn choose_peer(&self, preferred: Option<NodeId>, attempt: usize) -> Option<NodeId> {
-        let peers = &self.connected_peers;
-        let index = (attempt + usize::from(self.options.node_id.0)).checked_rem(peers.len())?;
-        preferred
-            .filter(|peer| attempt == 0 && peers.contains(peer))
-            .or(peers.iter().nth(index).copied())
+    /// An enclave's restart is a start of the node, as far as signing goes (R1).
+    fn handle_enclave_restart(&mut self, counter: Counter) {
+        let now = self.environment.now();
+        self.core.reset_enclave(counter);
+        self.recovery.restart();
+        self.enter_view(self.core.get_first_view());
+        self.core.restart_view(now);
+        self.pacemaker.handle_enclave_restart(now);
+        (self.proposer, self.repeater) = (None, Repeater::default());
     }
 }

@@ -11,8 +11,9 @@ use nuvale_types::{
     SignedStatement, Statement, VerifiedBatch, VerifyError, View,
 };
 
-use super::{NodeState, Replica};
-use crate::{Message, Output, Recipients, Timestamp};
+use super::Replica;
+use crate::timers::Timer;
+use crate::{Message, NodeState, Output, Recipients, Timestamp};
 
 /// R3: a node's rejoin records end at most one view per this interval...
 const REJOIN_INTERVAL_PER_NODE: Duration = Duration::from_millis(500);
@@ -126,7 +127,7 @@ impl Replica {
     pub(super) fn get_node_state(&self) -> NodeState {
         match self.recovery {
             Recovery { is_serving: false, .. } => NodeState::CatchingUp,
-            _ if !self.epoch.is_voter => NodeState::Standby,
+            _ if !self.config.is_voter => NodeState::Standby,
             Recovery { is_active: true, .. } => NodeState::Active,
             _ => NodeState::Rejoining,
         }
@@ -142,44 +143,50 @@ impl Replica {
         if matches!(self.recovery.phase, Phase::Rejoining { .. } | Phase::Rejoined) {
             // After a restart of all nodes, the log's last blocks may be acknowledged and not yet
             // certified again. Clients are not shown the ledger without them.
-            self.recovery.is_serving |= self.has_committed_in_view() && self.view.has_started
-                || self.chain.iter_validated().next().is_none();
+            self.recovery.is_serving |= self.core.has_committed_in_view()
+                && self.core.has_view_started()
+                || self.core.chain().iter_validated().next().is_none();
             self.recovery.is_active =
                 self.recovery.is_active || self.recovery.has_voted && self.is_view_settled();
             self.send_rejoin_record();
         }
         if let Some(view) = self.recovery.ending_view
-            && self.is_due(self.recovery.view_ended_at + REJOIN_INTERVAL)
+            && self
+                .environment
+                .timers
+                .is_due(Timer::RejoinViewEnd, self.recovery.view_ended_at + REJOIN_INTERVAL)
         {
-            (self.recovery.ending_view, self.recovery.view_ended_at) = (None, self.now);
-            if view == self.view.number {
-                self.send_timeout(view);
+            (self.recovery.ending_view, self.recovery.view_ended_at) =
+                (None, self.environment.now());
+            if view == self.core.view() {
+                self.pacemaker.send_timeout(view, &mut self.environment);
             }
         }
     }
 
     /// Whether the view has committed, and no rejoin record that this node knows will end it.
     fn is_view_settled(&self) -> bool {
-        self.has_committed_in_view()
+        self.core.has_committed_in_view()
             && self.recovery.ending_view.is_none()
-            && self.now >= self.recovery.view_ended_at + REJOIN_INTERVAL
+            && self.environment.now() >= self.recovery.view_ended_at + REJOIN_INTERVAL
             && self.find_own_rejoin_batch().is_none()
     }
 
     fn find_own_rejoin_batch(&self) -> Option<&Arc<Batch>> {
         let is_own = |record: &ControlRecord| matches!(record, ControlRecord::Rejoin(record) if record.nonce == self.recovery.nonce);
-        let mut batches = self.epoch.pool.iter_from(0).map(|(_, pooled)| &pooled.batch);
+        let mut batches = self.availability.pool().iter_from(0).map(|(_, pooled)| &pooled.batch);
         batches.find(|batch| batch.header().control_records.iter().any(is_own))
     }
 
     fn advance_polling(&mut self) {
         let Phase::Polling { repliers, sent_at } = &mut self.recovery.phase else { return };
-        if repliers.len() + 1 >= self.epoch.committee.quorums().quorum {
-            self.recovery.phase = Phase::CatchingUp { height: self.get_certified_height() };
-            self.deadline = self.now;
-        } else if self.now >= *sent_at + self.epoch.settings.retry_interval {
-            *sent_at = self.now;
-            for peer in self.connected_peers.clone() {
+        if repliers.len() + 1 >= self.config.committee.quorums().quorum {
+            self.recovery.phase =
+                Phase::CatchingUp { height: self.core.chain().get_certified_height() };
+            self.environment.timers.wake_now();
+        } else if self.environment.now() >= *sent_at + self.config.settings.retry_interval {
+            *sent_at = self.environment.now();
+            for peer in self.environment.peers.iter().collect::<Vec<_>>() {
                 self.send_recovery_request(peer);
             }
         }
@@ -188,16 +195,20 @@ impl Replica {
     pub(super) fn send_recovery_request(&mut self, peer: NodeId) {
         if matches!(&self.recovery.phase, Phase::Polling { repliers, .. } if !repliers.contains(&peer))
         {
-            self.send(peer, Message::RecoveryRequest { nonce: self.recovery.nonce });
+            self.environment
+                .outbox
+                .send(peer, Message::RecoveryRequest { nonce: self.recovery.nonce });
         }
     }
 
     /// R1: a node replies in every phase, so that a restart of all nodes completes.
     pub(super) fn answer_recovery_request(&mut self, asker: NodeId, nonce: Digest) {
         let certificate =
-            self.epoch.highest_certificate.as_ref().map(|highest| highest.as_shared().clone());
-        let statements = self.epoch.witness.get_newest_statements(asker);
-        self.send(asker, Message::RecoveryReply { nonce, certificate, statements });
+            self.core.chain().highest_certificate().map(|highest| highest.as_shared().clone());
+        let statements = self.witness.get_newest_statements(asker);
+        self.environment
+            .outbox
+            .send(asker, Message::RecoveryReply { nonce, certificate, statements });
     }
 
     pub(super) fn handle_recovery_reply(
@@ -212,13 +223,12 @@ impl Replica {
             statements.len(),
             MAX_STATEMENTS_PER_REPLY,
         )?;
-        self.epoch.committee.get_voter(sender)?;
+        self.config.committee.get_voter(sender)?;
         if nonce != self.recovery.nonce {
             return Ok(());
         }
         for signed in statements {
-            if !self.epoch.witness.contains(signed) && signed.verify(&self.epoch.committee).is_ok()
-            {
+            if !self.witness.contains(signed) && signed.verify(&self.config.committee).is_ok() {
                 self.observe_statement(*signed, &[]);
             }
         }
@@ -229,11 +239,11 @@ impl Replica {
     }
 
     fn advance_catch_up(&mut self, height: Height) {
-        let is_current = self.chain.committed_height() >= height
-            && !self.is_syncing()
+        let is_current = self.core.chain().committed_height() >= height
+            && !self.core.chain().is_far_behind()
             && !self.is_epoch_terminated();
-        if is_current && self.enclave.counter.epoch <= self.epoch.committee.epoch() {
-            let resume_at = self.now + self.epoch.settings.rejoin_timeout;
+        if is_current && self.core.counter().epoch <= self.config.committee.epoch() {
+            let resume_at = self.environment.now() + self.config.settings.rejoin_timeout;
             self.recovery.phase = Phase::Rejoining { resume_at, lowest_view: None };
             self.detect_lost_state();
         }
@@ -241,9 +251,9 @@ impl Replica {
 
     /// R2: looks for a statement of this node's enclave, from a peer or the log, that the counter lacks.
     fn detect_lost_state(&mut self) {
-        let (epoch, counter) = (self.epoch.committee.epoch(), &self.enclave.counter);
-        let statements = self.epoch.witness.get_newest_statements(self.options.node_id);
-        if self.epoch.is_voter
+        let (epoch, counter) = (self.config.committee.epoch(), self.core.counter());
+        let statements = self.witness.get_newest_statements(self.options.node_id);
+        if self.config.is_voter
             && statements.iter().any(|signed| is_beyond_counter(&signed.statement, epoch, counter))
         {
             if !self.recovery.must_declare_loss {
@@ -257,11 +267,11 @@ impl Replica {
 
     /// R3: a node that has not lost state resumes from its own counter after `REJOIN_TIMEOUT`.
     fn advance_rejoin(&mut self, resume_at: Timestamp) {
-        if !self.recovery.may_sign_in(self.view.number) {
+        if !self.recovery.may_sign_in(self.core.view()) {
             self.detect_lost_state();
         }
-        let has_lost_state = self.recovery.must_declare_loss || self.enclave.counter.has_lost_state;
-        if !has_lost_state && self.is_due(resume_at) {
+        let has_lost_state = self.recovery.must_declare_loss || self.core.counter().has_lost_state;
+        if !has_lost_state && self.environment.timers.is_due(Timer::Rejoin, resume_at) {
             self.recovery.phase = Phase::Rejoined;
         }
     }
@@ -271,15 +281,18 @@ impl Replica {
     fn send_rejoin_record(&mut self) {
         let due_at = self.recovery.record_sent_at
             + 2 * REJOIN_INTERVAL_PER_NODE
-            + self.epoch.settings.min_view_timeout;
+            + self.config.settings.min_view_timeout;
         let is_finished = self.recovery.has_voted && self.recovery.is_active;
-        if is_finished || !self.epoch.is_voter || !self.is_due(due_at) {
+        if is_finished
+            || !self.config.is_voter
+            || !self.environment.timers.is_due(Timer::RejoinRecord, due_at)
+        {
             return;
         }
-        self.recovery.record_sent_at = self.now;
-        let (committee, node_id) = (&self.epoch.committee, self.options.node_id);
+        self.recovery.record_sent_at = self.environment.now();
+        let (committee, node_id) = (&self.config.committee, self.options.node_id);
         if let Some(batch) = self.find_own_rejoin_batch().cloned() {
-            return self.outputs.push_back(Output::SendBatch(Recipients::All, batch));
+            return self.environment.outbox.push(Output::SendBatch(Recipients::All, batch));
         }
         if self.recovery.has_voted {
             return;
@@ -289,7 +302,7 @@ impl Replica {
         let batch = VerifiedBatch::from_control_record(
             committee,
             node_id,
-            self.now.as_micros() as u64,
+            self.environment.now().as_micros() as u64,
             ControlRecord::Rejoin(record),
         );
         let batch = batch.expect("a voter's host key signs valid rejoin records");
@@ -305,14 +318,16 @@ impl Replica {
             let ControlRecord::Rejoin(record) = record else { continue };
             let recovery = &mut self.recovery;
             let rejoined_at = recovery.peer_rejoin_times.entry(record.node_id).or_default();
-            if view == self.view.number && self.now >= *rejoined_at + REJOIN_INTERVAL_PER_NODE {
-                (*rejoined_at, recovery.ending_view) = (self.now, Some(view));
+            if view == self.core.view()
+                && self.environment.now() >= *rejoined_at + REJOIN_INTERVAL_PER_NODE
+            {
+                (*rejoined_at, recovery.ending_view) = (self.environment.now(), Some(view));
             }
             if let Phase::Rejoining { lowest_view: lowest_view @ None, .. } = &mut recovery.phase
                 && (record.node_id, record.nonce) == (self.options.node_id, recovery.nonce)
             {
                 // R4: it also avoids every view in which a peer has seen it sign.
-                let statements = self.epoch.witness.get_newest_statements(record.node_id);
+                let statements = self.witness.get_newest_statements(record.node_id);
                 *lowest_view = Some(
                     statements
                         .iter()
@@ -325,7 +340,7 @@ impl Replica {
     }
 
     pub(super) fn carry_recovery_into_epoch(&mut self) {
-        (self.recovery.ending_view, self.recovery.record_sent_at) = (None, self.now);
+        (self.recovery.ending_view, self.recovery.record_sent_at) = (None, self.environment.now());
         match &mut self.recovery.phase {
             Phase::Polling { .. } | Phase::CatchingUp { .. } => self.recovery.restart(),
             Phase::Rejoining { lowest_view, .. } => *lowest_view = lowest_view.map(|_| View(1)),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use nuvale_types::{BlockId, Committee, Digest, Height, NodeId, NodeSignature, Statement, View};
 
-use crate::chain::remove_below;
+use super::chain::remove_below;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Validity {

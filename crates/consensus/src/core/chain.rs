@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
+use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Batch, Block, BlockId, BlockRef, Digest, Header, Height, Justification, NodeId,
     VerifiedCertificate, VerifyError, View, VoteProof,
@@ -36,7 +37,7 @@ pub(crate) struct PendingBlock {
     pub block: Arc<Block>,
     pub source: NodeId,
     pub received_at: Timestamp,
-    /// Set if the block was recovered from the log.
+    /// Set if the block was replayed from the log.
     pub logged: Option<Arc<FullBlock>>,
 }
 
@@ -50,6 +51,8 @@ pub(crate) struct Chain {
     recent: BTreeMap<BlockKey, Arc<Block>>,
     /// The committed ones among `recent`.
     committed_ids: BTreeMap<Height, BlockId>,
+    /// Of this epoch, by view and then committed height. Its block may be missing.
+    highest_certificate: Option<VerifiedCertificate>,
 }
 
 impl Chain {
@@ -64,7 +67,18 @@ impl Chain {
             committed_ids.insert(key.0, block.header.compute_id());
             key = get_parent_key(&block.header);
         }
-        Self { state, pending: BTreeMap::new(), validated: BTreeMap::new(), recent, committed_ids }
+        let epoch = state.committee().epoch();
+        Self {
+            highest_certificate: state
+                .certificate()
+                .filter(|known| known.header.epoch == epoch)
+                .cloned(),
+            state,
+            pending: BTreeMap::new(),
+            validated: BTreeMap::new(),
+            recent,
+            committed_ids,
+        }
     }
 
     pub fn state(&self) -> &CommittedState {
@@ -73,6 +87,46 @@ impl Chain {
 
     pub fn committed_height(&self) -> Height {
         self.state.tip().height
+    }
+
+    pub fn highest_certificate(&self) -> Option<&VerifiedCertificate> {
+        self.highest_certificate.as_ref()
+    }
+
+    /// Whether a certificate of `view` that commits `committed_height` would be the highest.
+    pub fn is_certificate_newer(&self, view: View, committed_height: Height) -> bool {
+        self.highest_certificate().is_none_or(|highest| {
+            (highest.header.view, highest.committed_block().height) < (view, committed_height)
+        })
+    }
+
+    pub fn set_highest_certificate(&mut self, certificate: VerifiedCertificate) {
+        self.highest_certificate = Some(certificate);
+    }
+
+    /// The highest height that is known to be committed.
+    pub fn get_certified_height(&self) -> Height {
+        let certified = self.highest_certificate().map(|highest| highest.committed_block().height);
+        certified.unwrap_or_default().max(self.committed_height())
+    }
+
+    /// How many blocks the highest certificate commits above the committed tip.
+    pub fn get_lag_height(&self) -> u64 {
+        self.get_certified_height().0 - self.committed_height().0
+    }
+
+    /// Whether this node is so far behind that only pages of committed blocks help it.
+    pub fn is_far_behind(&self) -> bool {
+        self.get_lag_height() > PIPELINE_WINDOW
+    }
+
+    pub fn has_certificate_in(&self, view: View) -> bool {
+        self.highest_certificate().is_some_and(|highest| highest.header.view == view)
+    }
+
+    /// Whether this node has committed everything that a certificate of `view` commits.
+    pub fn has_committed_in(&self, view: View) -> bool {
+        self.has_certificate_in(view) && self.get_lag_height() == 0
     }
 
     /// Finds a validated block, whether uncommitted, committed or discarded.
@@ -249,6 +303,7 @@ impl Chain {
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
+            self.highest_certificate = None;
             return commit;
         }
 

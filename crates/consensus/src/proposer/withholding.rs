@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use nuvale_types::{Batch, Digest, NodeId};
 
-use super::Replica;
-use crate::pool::Pool;
+use crate::availability::Pool;
+use crate::environment::Environment;
+use crate::epoch_config::EpochConfig;
+use crate::message::MAX_QUERY_DIGESTS;
+use crate::timers::Timer;
 use crate::{Message, Timestamp};
 
 /// An origin is late while this many of its batches were fetched widely within `LATE_PERIOD`.
 const LATE_BATCH_COUNT: usize = 4;
 const LATE_PERIOD: Duration = Duration::from_secs(5);
 const MAX_TRACKED_FETCHES: usize = 4096;
-const MAX_QUERY_DIGESTS: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Withholding {
@@ -88,45 +90,39 @@ impl Withholding {
         }
         self.deferred.retain(|_, queue| !queue.is_empty());
     }
-}
 
-impl Replica {
-    pub(super) fn query_deferred_batches(&mut self, withholding: &mut Withholding) {
-        if withholding.deferred.is_empty()
-            || !self.is_due(withholding.queried_at + 2 * self.epoch.settings.block_interval)
-        {
+    /// Asks the other nodes which of the deferred batches they hold.
+    pub fn query_holders(
+        &mut self,
+        config: &EpochConfig,
+        pool: &Pool,
+        environment: &mut Environment,
+    ) {
+        let due_at = self.queried_at + 2 * config.settings.block_interval;
+        if self.deferred.is_empty() || !environment.timers.is_due(Timer::BatchQuery, due_at) {
             return;
         }
-        withholding.queried_at = self.now;
-        withholding.release_batches(&self.epoch.pool, self.epoch.committee.quorums().quorum - 1);
-        let count_per_origin = MAX_QUERY_DIGESTS / withholding.deferred.len().max(1);
-        let oldest =
-            withholding.deferred.values().flat_map(|queue| queue.iter().take(count_per_origin));
-        self.broadcast(Message::QueryBatches(oldest.map(|(digest, _)| *digest).collect()));
+        self.queried_at = environment.now();
+        self.release_batches(pool, config.quorums().quorum - 1);
+        let count_per_origin = MAX_QUERY_DIGESTS / self.deferred.len().max(1);
+        let oldest = self.deferred.values().flat_map(|queue| queue.iter().take(count_per_origin));
+        let digests = oldest.map(|(digest, _)| *digest).collect();
+        environment.outbox.broadcast(Message::QueryBatches(digests));
     }
 
-    pub(super) fn answer_batch_query(&mut self, sender: NodeId, mut digests: Vec<Digest>) {
-        digests.truncate(MAX_QUERY_DIGESTS);
-        digests.retain(|digest| self.epoch.pool.find_batch(digest).is_some());
-        if self.epoch.is_voter && !digests.is_empty() {
-            self.send(sender, Message::HaveBatches(digests));
-        }
-    }
-
-    pub(super) fn handle_batch_acknowledgements(&mut self, sender: NodeId, digests: &[Digest]) {
-        let Some(leader) = &mut self.view.leader else { return };
+    pub fn record_holder(
+        &mut self,
+        holder: NodeId,
+        digests: &[Digest],
+        config: &EpochConfig,
+        pool: &Pool,
+    ) {
         let digests: BTreeSet<_> = digests.iter().take(MAX_QUERY_DIGESTS).collect();
-        for queue in leader.withholding.deferred.values_mut() {
-            for (_, holders) in queue
-                .iter_mut()
-                .take(MAX_QUERY_DIGESTS)
-                .filter(|(digest, _)| digests.contains(digest))
-            {
-                holders.insert(sender);
-            }
+        let queried =
+            self.deferred.values_mut().flat_map(|queue| queue.iter_mut().take(MAX_QUERY_DIGESTS));
+        for (_, holders) in queried.filter(|(digest, _)| digests.contains(digest)) {
+            holders.insert(holder);
         }
-        leader
-            .withholding
-            .release_batches(&self.epoch.pool, self.epoch.committee.quorums().quorum - 1);
+        self.release_batches(pool, config.quorums().quorum - 1);
     }
 }

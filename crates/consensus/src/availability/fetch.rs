@@ -1,0 +1,167 @@
+//! Fetches the blocks and batches that are missing near the committed tip.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nuvale_types::limits::PIPELINE_WINDOW;
+use nuvale_types::{Block, BlockId, Digest, NodeId};
+
+use super::{Demand, Pool};
+use crate::core::{BlockKey, Chain, get_key, get_parent_key, get_ref_key};
+use crate::environment::Environment;
+use crate::epoch_config::EpochConfig;
+use crate::timers::Timer;
+use crate::{Message, Settings, Timestamp};
+
+pub(crate) const MAX_BLOCKS_PER_REPLY: usize = PIPELINE_WINDOW as usize;
+/// For how many blocks of one chain batches are fetched at once.
+const MAX_FETCHING_BLOCKS: usize = 32;
+/// Repeated fetches back off, because their answers may only be queued behind other traffic.
+const MAX_BACKOFF_EXPONENT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Missing {
+    Block(BlockKey),
+    BatchesOf(BlockKey),
+}
+
+/// Each missing item, with a node that should have it.
+type MissingItems = BTreeMap<Missing, Option<NodeId>>;
+
+#[derive(Clone, Copy, Debug)]
+struct Attempt {
+    count: usize,
+    due_at: Timestamp,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Fetcher {
+    /// The latest block that each leader has announced, and when.
+    proposals: BTreeMap<NodeId, (BlockId, Timestamp)>,
+    attempts: BTreeMap<Missing, Attempt>,
+}
+
+impl Fetcher {
+    pub fn record_proposal(&mut self, leader_id: NodeId, block: BlockId, now: Timestamp) {
+        self.proposals.insert(leader_id, (block, now));
+    }
+
+    pub fn is_block_requested(&self, key: BlockKey) -> bool {
+        self.attempts.contains_key(&Missing::Block(key))
+    }
+
+    pub fn request_missing_data(
+        &mut self,
+        demand: &Demand,
+        config: &EpochConfig,
+        chain: &Chain,
+        pool: &Pool,
+        environment: &mut Environment,
+    ) {
+        let (now, leader_id) = (environment.now(), config.committee.get_leader(demand.view));
+        let mut missing = MissingItems::new();
+        if !chain.is_far_behind() {
+            for (goal, holder) in self.collect_goals(demand, config, chain, now) {
+                find_missing_data(goal, holder, chain, pool, &mut missing);
+            }
+        }
+        self.attempts.retain(|item, _| missing.contains_key(item));
+        let delay = get_fetch_delay(demand, &config.settings);
+        for (item, holder) in missing {
+            let attempt =
+                self.attempts.entry(item).or_insert(Attempt { count: 0, due_at: now + delay });
+            if !environment.timers.is_due(Timer::Fetch, attempt.due_at) {
+                continue;
+            }
+            // After a relay, the leader is asked. It has the data, and learns what was withheld.
+            let is_leader_next = attempt.count == 1
+                && holder != Some(leader_id)
+                && !config.is_leader_of(demand.view);
+            let peer = is_leader_next
+                .then_some(leader_id)
+                .or(environment.peers.choose_peer(holder, attempt.count));
+            if let Some(peer) = peer {
+                environment.outbox.send(peer, build_request(item, chain, pool));
+            }
+            let backoff = 2u32.pow(attempt.count.min(MAX_BACKOFF_EXPONENT) as u32);
+            attempt.due_at = now + backoff * delay.max(config.settings.retry_interval / 2);
+            attempt.count += 1;
+        }
+    }
+
+    /// The blocks whose chains this node needs, each with a node that should have it.
+    fn collect_goals(
+        &mut self,
+        demand: &Demand,
+        config: &EpochConfig,
+        chain: &Chain,
+        now: Timestamp,
+    ) -> Vec<(BlockKey, Option<NodeId>)> {
+        let (view, lifetime) = (demand.view, config.settings.max_view_timeout);
+        // A faulty node can announce a view that never comes. A real leader's heartbeats renew the goal.
+        self.proposals.retain(|_, (block, announced_at)| {
+            block.view == view || block.view > view && now < *announced_at + lifetime
+        });
+        let proposals =
+            self.proposals.iter().map(|(leader_id, (block, _))| (get_key(*block), *leader_id));
+        let certified = chain.highest_certificate().map(|highest| {
+            (get_ref_key(highest.committed_block()), config.committee.get_leader(view))
+        });
+        let goals = proposals.chain(demand.leader_change_goals.iter().copied()).chain(certified);
+        // R3: a node with an old data directory needs the chain of its last vote to report.
+        let last_vote = demand.last_vote.filter(|_| !demand.has_view_started);
+        goals
+            .map(|(goal, holder)| (goal, Some(holder)))
+            .chain(last_vote.map(|vote| (get_key(vote), None)))
+            .collect()
+    }
+}
+
+/// What a proposal names is usually in flight, and fetching it adds to any congestion that delays it.
+/// What a leader change needs is not in flight.
+fn get_fetch_delay(demand: &Demand, settings: &Settings) -> Duration {
+    let adapted = (demand.commit_latency / 2).min(2 * settings.min_view_timeout);
+    if demand.has_view_started { settings.fetch_delay.max(adapted) } else { Duration::ZERO }
+}
+
+fn iter_missing_batches(block: &Block, pool: &Pool) -> impl Iterator<Item = Digest> {
+    block.batch_digests.iter().copied().filter(|digest| pool.find_batch(digest).is_none())
+}
+
+/// Adds what keeps `goal` from being validated.
+fn find_missing_data(
+    goal: BlockKey,
+    holder: Option<NodeId>,
+    chain: &Chain,
+    pool: &Pool,
+    missing: &mut MissingItems,
+) {
+    let mut path = Vec::new();
+    let mut key = goal;
+    while let Some(pending) = chain.find_pending(key) {
+        path.push(pending);
+        key = get_parent_key(&pending.block.header);
+    }
+    if chain.find_extendable(key).is_some() {
+        let lowest = path.iter().rev().take(MAX_FETCHING_BLOCKS);
+        for pending in
+            lowest.filter(|pending| iter_missing_batches(&pending.block, pool).next().is_some())
+        {
+            missing.entry(Missing::BatchesOf(get_key(pending.id))).or_insert(Some(pending.source));
+        }
+    } else if !chain.is_obsolete(key) {
+        missing.entry(Missing::Block(key)).or_insert(holder);
+    }
+}
+
+fn build_request(item: Missing, chain: &Chain, pool: &Pool) -> Message {
+    match item {
+        Missing::Block((height, digest)) => {
+            Message::FetchBlocks { height, digest, committed_height: chain.committed_height() }
+        }
+        Missing::BatchesOf(key) => {
+            let pending = chain.find_pending(key).expect("the block is pending");
+            Message::FetchBatches(iter_missing_batches(&pending.block, pool).collect())
+        }
+    }
+}

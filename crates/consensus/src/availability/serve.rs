@@ -1,0 +1,100 @@
+//! Answers peers that lack blocks or batches.
+
+use std::sync::Arc;
+
+use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
+use nuvale_types::{Batch, Digest, Epoch, Height, NodeId};
+
+use super::{MAX_BLOCKS_PER_REPLY, Pool};
+use crate::core::{BlockKey, Chain};
+use crate::message::MAX_QUERY_DIGESTS;
+use crate::output::Outbox;
+use crate::{Envelope, MAX_PAGE_BLOCKS, Message, Output, Recipients};
+
+/// Sends the block `key` and its ancestors above the peer's `committed_height`.
+pub(crate) fn serve_blocks(
+    peer: NodeId,
+    key: BlockKey,
+    committed_height: Height,
+    chain: &Chain,
+    outbox: &mut Outbox,
+) {
+    let ancestors =
+        chain.iter_ancestors(key).take_while(|block| block.header.height > committed_height);
+    let blocks: Vec<_> = ancestors.take(MAX_BLOCKS_PER_REPLY).cloned().collect();
+    if !blocks.is_empty() {
+        outbox.send(peer, Message::Blocks(blocks));
+    }
+    if committed_height < chain.committed_height() {
+        send_highest_certificate(peer, chain, outbox);
+    }
+}
+
+/// Returns the batches that it has sent.
+pub(crate) fn serve_batches(
+    peer: NodeId,
+    digests: &[Digest],
+    chain: &Chain,
+    pool: &Pool,
+    outbox: &mut Outbox,
+) -> Vec<Arc<Batch>> {
+    let digests = &digests[..digests.len().min(MAX_BLOCK_BATCHES)];
+    let (mut sent, mut sent_bytes) = (Vec::new(), 0);
+    for digest in digests {
+        // A validated block keeps its batches after the pool has evicted them.
+        let mut proposed = chain.iter_validated().flat_map(|block| &block.full_block.batches);
+        let batch =
+            pool.find_batch(digest).or_else(|| proposed.find(|batch| batch.digest() == *digest));
+        if let Some(batch) = batch.filter(|_| sent_bytes < MAX_BLOCK_BYTES) {
+            sent_bytes += batch.encoded().len();
+            outbox.push(Output::SendBatch(Recipients::One(peer), batch.clone()));
+            sent.push(batch.clone());
+        }
+    }
+    if sent.len() < digests.len() {
+        send_highest_certificate(peer, chain, outbox);
+    }
+    sent
+}
+
+/// Lets a peer that is behind fetch committed blocks from storage.
+fn send_highest_certificate(peer: NodeId, chain: &Chain, outbox: &mut Outbox) {
+    if let Some(certificate) = chain.highest_certificate() {
+        outbox.send(peer, Message::Certificate(certificate.as_shared().clone()));
+    }
+}
+
+pub(crate) fn answer_batch_query(
+    peer: NodeId,
+    mut digests: Vec<Digest>,
+    pool: &Pool,
+    outbox: &mut Outbox,
+) {
+    digests.truncate(MAX_QUERY_DIGESTS);
+    digests.retain(|digest| pool.find_batch(digest).is_some());
+    if !digests.is_empty() {
+        outbox.send(peer, Message::HaveBatches(digests));
+    }
+}
+
+/// Has the driver send a page of committed blocks. The end of a past epoch precedes it: a node that
+/// knows the last height requests pages from several peers at once, and a recovery block has no other
+/// authentication (C5).
+pub(crate) fn serve_page(
+    recipient: NodeId,
+    epoch: Epoch,
+    from_height: Height,
+    block_count: u32,
+    chain: &Chain,
+    outbox: &mut Outbox,
+) {
+    if let Some(proof) = chain.state().epochs().proofs().get(epoch.0 as usize) {
+        let message = match proof.certificate.header.is_recovery() {
+            true => Message::RecoveryProof(proof.clone()),
+            false => Message::Certificate(proof.certificate.clone()),
+        };
+        outbox.push(Output::Send(Recipients::One(recipient), Envelope { epoch, message }));
+    }
+    let block_count = MAX_PAGE_BLOCKS.min(block_count as usize);
+    outbox.push(Output::ServePage { recipient, epoch, from_height, block_count });
+}

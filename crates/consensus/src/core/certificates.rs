@@ -1,0 +1,134 @@
+//! Turns votes into certificates, and certificates into commits (S4).
+
+use std::sync::Arc;
+
+use nuvale_execution::{Commit, LogRecord};
+use nuvale_types::limits::PIPELINE_WINDOW;
+use nuvale_types::{
+    BlockId, Certificate, Height, NodeId, NodeSignature, VerifiedCertificate, VerifyError,
+};
+
+use super::voting::MAX_VOTES_PER_REQUEST;
+use super::{Core, get_key, get_ref_key};
+use crate::Vote;
+use crate::output::Outbox;
+
+/// How far above the committed tip votes are collected.
+const MAX_VOTE_LEAD: u64 = 1024;
+
+impl Core {
+    /// Stores the votes of `voter` unverified.
+    pub fn insert_votes(&mut self, voter: NodeId, votes: &[Vote]) -> Result<(), VerifyError> {
+        VerifyError::check_limit("the vote count", votes.len(), MAX_VOTES_PER_REQUEST)?;
+        self.config.committee.get_voter(voter)?;
+        for &Vote { block, signature, .. } in votes {
+            if self.is_collecting_votes(block) {
+                self.votes.insert_unverified(block, NodeSignature { node_id: voter, signature });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_collecting_votes(&self, block: BlockId) -> bool {
+        let committed = self.chain.committed_height().0;
+        (self.view.number..=self.view.number.next()).contains(&block.view)
+            && (committed.saturating_sub(PIPELINE_WINDOW)..=committed + MAX_VOTE_LEAD)
+                .contains(&block.height.0)
+    }
+
+    /// S4: attempts both commit paths with the votes that `block` has.
+    pub fn form_certificate(&mut self, block: BlockId) -> Option<VerifiedCertificate> {
+        let committee = &self.config.committee;
+        let vote_count = self.votes.count_votes(block);
+        if vote_count < committee.quorums().majority {
+            return None;
+        }
+        let header = self.chain.find_block(get_key(block))?.header;
+        let paths = [
+            (committee.get_one_round_threshold(), header.height),
+            (committee.quorums().quorum, header.prepared.height),
+        ];
+        let is_useful = |&(threshold, committed_height): &(usize, Height)| {
+            header.view == block.view
+                && vote_count >= threshold
+                && self.chain.is_certificate_newer(header.view, committed_height)
+        };
+        let votes = paths
+            .into_iter()
+            .filter(is_useful)
+            .find_map(|(threshold, _)| self.votes.collect_verified(block, threshold, committee))?;
+        let certificate = Certificate { header, votes }.verify_remaining(committee, |_| true);
+        Some(certificate.expect("the header and the votes are verified"))
+    }
+
+    /// Verifies a peer's certificate, unless it says nothing new.
+    pub fn verify_new_certificate(
+        &mut self,
+        certificate: Arc<Certificate>,
+    ) -> Result<Option<VerifiedCertificate>, VerifyError> {
+        let (_, block) = certificate.get_claim(&self.config.committee)?;
+        let committed = self.chain.find_committed_id(block.height);
+        let is_new = committed.is_some_and(|committed| committed.digest != block.digest)
+            || block.height > self.chain.committed_height()
+            || self.chain.is_certificate_newer(certificate.header.view, block.height);
+        is_new.then(|| self.verify_certificate(Arc::unwrap_or_clone(certificate))).transpose()
+    }
+
+    /// Verifies each vote once, however many certificates contain it.
+    pub(super) fn verify_certificate(
+        &mut self,
+        certificate: Certificate,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        let block = certificate.header.compute_id();
+        let certificate = certificate
+            .verify_remaining(&self.config.committee, |vote| self.votes.is_verified(block, vote))?;
+        if self.is_collecting_votes(block) {
+            self.votes.insert_verified(block, &certificate.votes);
+        }
+        Ok(certificate)
+    }
+
+    pub fn set_highest_certificate(&mut self, certificate: VerifiedCertificate) {
+        assert!(certificate.header.view <= self.view.number, "the certificate's view is entered");
+        self.chain.set_highest_certificate(certificate);
+    }
+
+    /// Commits the block that `certificate` names, if it is validated and above the committed tip.
+    pub fn try_commit(
+        &mut self,
+        certificate: VerifiedCertificate,
+        outbox: &mut Outbox,
+    ) -> Option<Commit> {
+        let block = certificate.committed_block();
+        // Even the empty ledger needs a certificate, so that it can be read.
+        let is_progress = block.height > self.chain.committed_height()
+            || self.chain.state().certificate().is_none();
+        if !is_progress || self.chain.find_extendable(get_ref_key(block)) != Some(block) {
+            return None;
+        }
+        self.preserve_last_vote(block.height, outbox);
+        self.votes.remove_below_height(Height(block.height.0.saturating_sub(PIPELINE_WINDOW)));
+        Some(self.chain.commit(certificate))
+    }
+
+    /// Logs the certificate of the newest commit.
+    pub fn log_certificate(&mut self, outbox: &mut Outbox) {
+        let certificate = self.chain.state().certificate().expect("a commit has happened");
+        self.log.append_record(LogRecord::Certificate(certificate.as_shared().clone()), outbox);
+        if self.chain.state().committee().epoch() != self.config.epoch() {
+            self.log.mark_epoch_end();
+        }
+    }
+
+    /// Logs the chain of the last vote if a commit at `height` leaves it far behind. A node that
+    /// catches up without voting can then still report (V2), also after another restart.
+    fn preserve_last_vote(&mut self, height: Height, outbox: &mut Outbox) {
+        if let Some(vote) = self.get_last_vote()
+            && height.0.saturating_sub(vote.height.0) > PIPELINE_WINDOW
+            && self.log.find_logged_vote(vote).is_none()
+            && let Some(proof) = self.chain.build_vote_proof(vote)
+        {
+            self.log.append_record(LogRecord::LastVote(Arc::new(proof)), outbox);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Starts a view: reports (V2, V3), the base (V4) and the view certificate (V5).
+
+use std::collections::BTreeMap;
+
+use nuvale_enclave::Request;
+use nuvale_types::{
+    BlockId, BlockRef, Justification, NodeId, NodeSignature, SignedStatement, Statement,
+    VerifyError, View, VoteProof,
+};
+
+use super::report::{ReportVerifier, VerifiedReport, compact_reports};
+use super::{BlockKey, Chain, Core, Report, Selection, SigningPermission, select_base};
+use crate::Message;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct LeaderChange {
+    has_requested_report: bool,
+    has_requested_view_start: bool,
+    own_report: Option<Report>,
+    own_view_start: Option<SignedStatement>,
+    /// The result of V4 on the leader's reports.
+    base: Option<BlockKey>,
+
+    /// The remaining fields are used only by the view's leader.
+    verifier: ReportVerifier,
+    reports: Vec<VerifiedReport>,
+    selected_reports: Vec<Report>,
+    view_starts: BTreeMap<NodeId, NodeSignature>,
+}
+
+/// Signed data that a handler has met. It may be evidence even if the handler then fails.
+#[derive(Debug)]
+pub(crate) enum Observation {
+    /// The signature is verified, or the signer has delivered it.
+    Statement(SignedStatement),
+    Report(Box<VerifiedReport>),
+}
+
+/// V3: whether the report's chain is validated, or cannot contribute to the base because the base
+/// extends every commit.
+fn is_report_countable(report: &VerifiedReport, chain: &Chain) -> bool {
+    let (reported, tip) = (&report.chain, chain.state().tip());
+    // Every quorum of reports has a vote of this view or a later one, so V4 ignores earlier votes.
+    let certified_view = chain.highest_certificate().map(|highest| highest.header.view);
+    chain.find_extendable(reported.vote()).is_some()
+        || chain.is_obsolete(reported.vote())
+        || Some(reported.view) < certified_view
+        || reported
+            .blocks
+            .iter()
+            .any(|&(height, digest)| height == tip.height && digest != tip.digest)
+}
+
+impl Core {
+    /// The next signature that the leader change needs from the enclave.
+    pub(super) fn take_leader_change_request(
+        &mut self,
+        permission: SigningPermission,
+    ) -> Option<Request> {
+        let (epoch, view) = (self.config.epoch(), self.view.number);
+        if self.view.has_started {
+            return None;
+        }
+        if let Some(base @ (base_height, base_digest)) = self.view.change.base {
+            // V5: an honest host signs only a base that it has validated.
+            let is_ready = !self.view.change.has_requested_view_start
+                && self.chain.find_extendable(base).is_some();
+            self.view.change.has_requested_view_start |= is_ready;
+            return is_ready.then_some(Request::StartView {
+                epoch,
+                view,
+                base_height,
+                base_digest,
+            });
+        }
+        let is_ready =
+            !self.view.change.has_requested_report && permission.may_report && self.can_report();
+        self.view.change.has_requested_report |= is_ready;
+        is_ready.then_some(Request::Report { epoch, view })
+    }
+
+    /// V2, E2.
+    fn can_report(&self) -> bool {
+        !self.counter().has_lost_state
+            && self.get_last_vote().is_none_or(|vote| {
+                vote.view < self.view.number && self.find_vote_proof(vote).is_some()
+            })
+    }
+
+    fn find_vote_proof(&self, vote: BlockId) -> Option<VoteProof> {
+        self.chain.build_vote_proof(vote).or_else(|| self.log.find_logged_vote(vote).cloned())
+    }
+
+    /// Keeps this node's report or view start. Returns whether it is for the current view.
+    pub(super) fn record_own_statement(&mut self, signed: SignedStatement) -> bool {
+        if signed.statement.view() != self.view.number {
+            return false;
+        }
+        if let Statement::Report { last_vote, .. } = signed.statement {
+            let proof = last_vote.and_then(|vote| self.find_vote_proof(vote));
+            self.view.change.own_report = Some(Report { signed, proof });
+        } else {
+            self.view.change.own_view_start = Some(signed);
+        }
+        true
+    }
+
+    /// The newer of this node's report and view start, for the leader.
+    pub fn build_leader_change_message(&self) -> Option<Message> {
+        let change = &self.view.change;
+        let build_report = || Some(Message::Report(Box::new(change.own_report.clone()?)));
+        change.own_view_start.map(Message::ViewStart).or_else(build_report)
+    }
+
+    /// V5: the selected reports, for all nodes, once this node as the leader has selected them.
+    pub fn build_new_view_message(&self) -> Option<Message> {
+        let reports = &self.view.change.selected_reports;
+        (!reports.is_empty())
+            .then(|| Message::NewView { view: self.view.number, reports: reports.clone() })
+    }
+
+    /// Whether this node leads the view and still needs reports.
+    pub fn is_collecting_reports(&self) -> bool {
+        self.is_leader() && self.view.change.base.is_none()
+    }
+
+    /// V2.
+    pub fn handle_report(
+        &mut self,
+        sender: NodeId,
+        report: Report,
+        observations: &mut Vec<Observation>,
+    ) -> Result<(), VerifyError> {
+        let (view, committee) = (report.signed.statement.view(), &self.config.committee);
+        if report.signed.node_id != sender {
+            return Err(VerifyError::InvalidReport("the sender is not the signer"));
+        }
+        let is_needed = view == self.view.number
+            && self.is_collecting_reports()
+            && self.view.change.reports.iter().all(|known| known.chain.node_id != sender);
+        if !is_needed {
+            report.signed.verify(committee)?;
+            observations.push(Observation::Statement(report.signed));
+            if view > self.view.number && committee.get_leader(view) == self.config.node_id {
+                self.early_reports.insert(sender, report);
+            }
+            return Ok(());
+        }
+        // The statement is evidence even if its proof is invalid. Its signer delivered it.
+        observations.push(Observation::Statement(report.signed));
+        let verified = self.view.change.verifier.verify_report(report, committee)?;
+        observations.push(Observation::Report(Box::new(verified.clone())));
+        self.view.change.reports.push(verified);
+        Ok(())
+    }
+
+    /// The reports that arrived before this node entered their view, with their senders.
+    pub fn take_early_reports(&mut self) -> Vec<(NodeId, Report)> {
+        let view = self.view.number;
+        self.early_reports
+            .extract_if(.., |_, report| report.signed.statement.view() <= view)
+            .collect()
+    }
+
+    /// The blocks that the leader change waits for, each with a node that should have it.
+    pub fn list_leader_change_goals(&self) -> Vec<(BlockKey, NodeId)> {
+        let change = &self.view.change;
+        match change.base {
+            _ if self.view.has_started => Vec::new(),
+            Some(base) => vec![(base, self.get_leader_id())],
+            None => {
+                let waiting = change
+                    .reports
+                    .iter()
+                    .filter(|report| !is_report_countable(report, &self.chain));
+                waiting.map(|report| (report.chain.vote(), report.chain.node_id)).collect()
+            }
+        }
+    }
+
+    /// V4 on the first `quorum` countable reports. Returns whether it has selected the base.
+    pub fn try_select_base(&mut self) -> bool {
+        let (committee, change) = (&self.config.committee, &mut self.view.change);
+        let mut countable: Vec<_> = change
+            .reports
+            .iter()
+            .filter(|report| is_report_countable(report, &self.chain))
+            .collect();
+        while let Some(selected) = countable.get(..committee.quorums().quorum) {
+            let chains: Vec<_> = selected.iter().map(|report| &report.chain).collect();
+            match select_base(&chains, |view| committee.get_leader(view)) {
+                Selection::ReplaceReport(node_id) => {
+                    countable.retain(|report| report.chain.node_id != node_id)
+                }
+                Selection::Base(base) => {
+                    change.selected_reports = compact_reports(selected, &change.reports);
+                    change.base = Some(base);
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// V5: recomputes V4 from the leader's reports. Returns the base of `view`, unless the message
+    /// says nothing new.
+    pub fn verify_new_view(
+        &self,
+        sender: NodeId,
+        view: View,
+        reports: Vec<Report>,
+        observations: &mut Vec<Observation>,
+    ) -> Result<Option<BlockKey>, VerifyError> {
+        let committee = &self.config.committee;
+        let is_known =
+            view == self.view.number && (self.view.has_started || self.view.change.base.is_some());
+        if sender != committee.get_leader(view) || view < self.view.number || is_known {
+            return Ok(None);
+        }
+        let (actual, required) = (reports.len(), committee.quorums().quorum);
+        if actual != required {
+            return Err(VerifyError::WrongSignatureCount { actual, required });
+        }
+        let (mut verifier, mut chains) = (ReportVerifier::default(), BTreeMap::new());
+        for report in reports {
+            let report = verifier.verify_report(report, committee)?;
+            let is_valid = report.view() == view
+                && chains.insert(report.chain.node_id, report.chain.clone()).is_none();
+            observations.push(Observation::Report(Box::new(report)));
+            if !is_valid {
+                return Err(VerifyError::InvalidReport(
+                    "it is for another view, or repeats a node",
+                ));
+            }
+        }
+        match select_base(&chains.values().collect::<Vec<_>>(), |view| committee.get_leader(view)) {
+            Selection::Base(base) => Ok(Some(base)),
+            Selection::ReplaceReport(_) => {
+                Err(VerifyError::InvalidReport("it is by a leader that signed two chains"))
+            }
+        }
+    }
+
+    /// `base` is the result of [`Core::verify_new_view`] for the current view.
+    pub fn set_base(&mut self, base: BlockKey) {
+        self.view.change.base = Some(base);
+    }
+
+    /// V5: returns the base and the view certificate once `quorum` view starts name that base.
+    pub fn handle_view_start(
+        &mut self,
+        signed: SignedStatement,
+        observations: &mut Vec<Observation>,
+    ) -> Result<Option<(BlockRef, Justification)>, VerifyError> {
+        signed.verify(&self.config.committee)?;
+        observations.push(Observation::Statement(signed));
+        let (view, quorum) = (self.view.number, self.config.quorums().quorum);
+        let is_starting = self.is_leader() && !self.view.has_started;
+        let base = self.view.change.base.and_then(|base| self.chain.find_extendable(base));
+        let Some(base) = base.filter(|_| is_starting) else { return Ok(None) };
+        let view_starts = &mut self.view.change.view_starts;
+        let SignedStatement { node_id, statement, signature } = signed;
+        if statement
+            == (Statement::ViewStart { view, base_height: base.height, base_digest: base.digest })
+        {
+            view_starts.insert(node_id, NodeSignature { node_id, signature });
+        }
+        let signatures = view_starts.values().take(quorum).copied();
+        Ok((view_starts.len() >= quorum)
+            .then(|| (base, Justification::ViewStarts(signatures.collect()))))
+    }
+}

@@ -1,0 +1,85 @@
+//! Tracks which log records are durable (S3).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use nuvale_execution::LogRecord;
+use nuvale_types::{BlockId, VoteProof};
+
+use crate::Output;
+use crate::output::Outbox;
+
+/// With more bytes waiting for the disk, the node validates no further block and falls behind.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// The memory that a record occupies besides its batches.
+const RECORD_OVERHEAD_BYTES: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub(super) struct Log {
+    durable_count: u64,
+    /// The bytes of each record that is not durable yet.
+    backlog: VecDeque<usize>,
+    backlog_bytes: usize,
+    /// C3: the enclave signs nothing until this many records are durable.
+    epoch_record_count: u64,
+    logged_vote: Option<Arc<VoteProof>>,
+}
+
+impl Log {
+    pub fn new(logged_vote: Option<Arc<VoteProof>>) -> Self {
+        Self {
+            durable_count: 0,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            epoch_record_count: 0,
+            logged_vote,
+        }
+    }
+
+    pub fn append_record(&mut self, record: LogRecord, outbox: &mut Outbox) {
+        let mut bytes = RECORD_OVERHEAD_BYTES;
+        match &record {
+            LogRecord::Block(block) => bytes += block.get_batch_bytes(),
+            LogRecord::LastVote(proof) => self.logged_vote = Some(proof.clone()),
+            _ => {}
+        }
+        self.backlog.push_back(bytes);
+        self.backlog_bytes += bytes;
+        outbox.push(Output::Append(record));
+    }
+
+    /// Marks the records so far as the proof that the previous epoch has ended.
+    pub fn mark_epoch_end(&mut self) {
+        self.epoch_record_count = self.get_record_count();
+    }
+
+    pub fn is_epoch_end_durable(&self) -> bool {
+        self.is_durable(self.epoch_record_count)
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.durable_count + self.backlog.len() as u64
+    }
+
+    pub fn is_durable(&self, record_count: u64) -> bool {
+        record_count <= self.durable_count
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog_bytes > MAX_BACKLOG_BYTES
+    }
+
+    pub fn set_durable_count(&mut self, record_count: u64) {
+        while self.durable_count < record_count {
+            self.backlog_bytes -=
+                self.backlog.pop_front().expect("only appended records become durable");
+            self.durable_count += 1;
+        }
+    }
+
+    pub fn find_logged_vote(&self, vote: BlockId) -> Option<&VoteProof> {
+        self.logged_vote
+            .as_deref()
+            .filter(|proof| proof.headers.last().is_some_and(|voted| voted.compute_id() == vote))
+    }
+}

@@ -1,0 +1,161 @@
+//! The rules on which safety depends: validation and votes (S2, S3), certificates (S4) and the leader
+//! change (V2 to V5). The core reads no clock and sends no message. Its only outputs are log records
+//! and requests to the enclave.
+
+mod certificates;
+mod chain;
+mod leader_change;
+mod log;
+mod report;
+mod select_base;
+mod validation;
+mod votes;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nuvale_enclave::Counter;
+use nuvale_types::{BlockId, NodeId, View, VoteProof};
+
+pub(crate) use self::chain::{Chain, PendingBlock, get_key, get_parent_key, get_ref_key};
+use self::leader_change::LeaderChange;
+pub(crate) use self::leader_change::Observation;
+use self::log::Log;
+pub use self::report::Report;
+pub(crate) use self::report::VerifiedReport;
+pub use self::select_base::{BlockKey, ReportedChain, Selection, select_base};
+pub(crate) use self::validation::ValidatedBlock;
+pub(crate) use self::votes::VoteCollector;
+pub(crate) use self::voting::{EnclaveEvent, SigningPermission};
+use self::voting::{EnclaveState, VoteQueue};
+use crate::epoch_config::EpochConfig;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Core {
+    config: EpochConfig,
+    chain: Chain,
+    log: Log,
+    enclave: EnclaveState,
+    votes: VoteCollector,
+    /// Each node's newest report for a view that this node leads and has not entered.
+    early_reports: BTreeMap<NodeId, Report>,
+    view: ViewState,
+}
+
+/// What starts anew in each view.
+#[derive(Clone, Debug)]
+struct ViewState {
+    number: View,
+    /// Whether a block of this view is validated, which shows its view certificate.
+    has_started: bool,
+    change: LeaderChange,
+    vote_queue: VoteQueue,
+}
+
+impl ViewState {
+    fn new(number: View, config: &EpochConfig, counter: &Counter) -> Self {
+        Self {
+            number,
+            has_started: false,
+            change: LeaderChange::default(),
+            vote_queue: VoteQueue::new(config.epoch(), number, counter),
+        }
+    }
+}
+
+/// The view of the newest commit or signature. Every epoch starts in view 1 (V1).
+fn get_first_view(config: &EpochConfig, chain: &Chain, counter: &Counter) -> View {
+    let certified = chain.highest_certificate().map(|certificate| certificate.header.view);
+    let signed = (counter.epoch == config.epoch()).then_some(counter.view);
+    certified.max(signed).unwrap_or_default().max(View(1))
+}
+
+impl Core {
+    /// `logged_vote` is the log's last `LogRecord::LastVote`.
+    pub fn new(
+        config: EpochConfig,
+        chain: Chain,
+        counter: Counter,
+        logged_vote: Option<Arc<VoteProof>>,
+    ) -> Self {
+        Self {
+            view: ViewState::new(get_first_view(&config, &chain, &counter), &config, &counter),
+            config,
+            chain,
+            log: Log::new(logged_vote),
+            enclave: EnclaveState::new(counter),
+            votes: VoteCollector::default(),
+            early_reports: BTreeMap::new(),
+        }
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The proposer takes its justifications from the collected votes, which verifies them.
+    pub fn chain_and_votes(&mut self) -> (&Chain, &mut VoteCollector) {
+        (&self.chain, &mut self.votes)
+    }
+
+    /// The enclave's epoch, view, last vote and loss flag as of its last response.
+    pub fn counter(&self) -> &Counter {
+        &self.enclave.counter
+    }
+
+    pub fn view(&self) -> View {
+        self.view.number
+    }
+
+    pub fn get_leader_id(&self) -> NodeId {
+        self.config.committee.get_leader(self.view.number)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.config.is_leader_of(self.view.number)
+    }
+
+    pub fn has_view_started(&self) -> bool {
+        self.view.has_started
+    }
+
+    pub fn has_committed_in_view(&self) -> bool {
+        self.chain.has_committed_in(self.view.number)
+    }
+
+    /// The enclave's last vote, if it is of the current epoch.
+    pub fn get_last_vote(&self) -> Option<BlockId> {
+        let counter = self.counter();
+        counter.last_vote.filter(|_| counter.epoch == self.config.epoch()).map(|vote| vote.block)
+    }
+
+    pub fn is_log_full(&self) -> bool {
+        self.log.is_full()
+    }
+
+    pub fn set_durable_record_count(&mut self, record_count: u64) {
+        self.log.set_durable_count(record_count);
+    }
+
+    /// The lowest view that the highest certificate and the counter allow.
+    pub fn get_first_view(&self) -> View {
+        get_first_view(&self.config, &self.chain, self.counter())
+    }
+
+    /// V2: from here on this node votes in no earlier view.
+    pub fn enter_view(&mut self, view: View) {
+        assert!(view > self.view.number, "view {view} does not follow view {}", self.view.number);
+        self.votes.remove_below_view(view);
+        self.view = ViewState::new(view, &self.config, &self.enclave.counter);
+    }
+
+    /// C3: follows the committed state into the epoch that it has just entered.
+    pub fn enter_epoch(&mut self, config: EpochConfig) {
+        assert_eq!(config.epoch(), self.chain.state().committee().epoch());
+        self.config = config;
+        self.votes = VoteCollector::default();
+        self.early_reports.clear();
+        self.view = ViewState::new(self.get_first_view(), &self.config, &self.enclave.counter);
+    }
+}

@@ -1,0 +1,130 @@
+//! Admits blocks and validates them (S2).
+
+use std::sync::Arc;
+
+use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord};
+use nuvale_types::limits::MAX_BLOCK_BYTES;
+use nuvale_types::{
+    Batch, Block, BlockId, Certificate, Digest, Justification, VerifiedCertificate, VerifyError,
+};
+
+use super::{BlockKey, Core, PendingBlock, get_key, get_ref_key};
+use crate::Timestamp;
+use crate::output::Outbox;
+
+/// A block that has passed S2 and is in the log.
+#[derive(Debug)]
+pub(crate) struct ValidatedBlock {
+    pub full_block: Arc<FullBlock>,
+    pub received_at: Timestamp,
+    /// Whether the log had the block before this start.
+    pub is_replayed: bool,
+    /// S4: the commit certificate that the block's justification also is.
+    pub certificate: Option<VerifiedCertificate>,
+}
+
+impl Core {
+    /// Verifies the proposal signature. Returns `None` if the block is known.
+    pub fn verify_proposal(&self, block: &Block) -> Result<Option<BlockId>, VerifyError> {
+        if self.chain.find_block(get_key(block.header.compute_id())).is_some() {
+            return Ok(None);
+        }
+        let id = block.verify_proposal(&self.config.committee)?;
+        if let Some(justification) = &block.justification {
+            justification.validate_signers(&self.config.committee)?;
+        }
+        Ok(Some(id))
+    }
+
+    pub fn insert_pending_block(&mut self, block: PendingBlock) {
+        self.chain.insert_pending(block);
+    }
+
+    /// Keeps a replayed block that forks below the committed tip, because a report still needs it if
+    /// it is the last vote (V2).
+    pub fn discard_pending_block(&mut self, id: BlockId) {
+        self.chain.discard_pending(get_key(id));
+    }
+
+    /// Validates the first valid block after `cursor` whose parent and batches are present, and moves
+    /// `cursor` to it. Invalid blocks on the way are dropped.
+    pub fn validate_next_block<'pool>(
+        &mut self,
+        cursor: &mut BlockKey,
+        find_batch: impl Fn(&Digest) -> Option<&'pool Arc<Batch>>,
+        outbox: &mut Outbox,
+    ) -> Option<ValidatedBlock> {
+        loop {
+            let pending =
+                self.chain.find_next_connected(*cursor).filter(|_| !self.log.is_full())?;
+            *cursor = get_key(pending.id);
+            let digests = pending.block.batch_digests.iter();
+            let batches = match &pending.logged {
+                Some(full_block) => Some(full_block.batches.clone()),
+                None => digests.map(|digest| find_batch(digest).cloned()).collect(),
+            };
+            let Some(batches) = batches else { continue };
+            let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
+            match self.validate_block(&pending, batches, outbox) {
+                Ok(validated) => return Some(validated),
+                Err(error) => {
+                    tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block")
+                }
+            }
+        }
+    }
+
+    /// S2. The checks on earlier headers were made when those were validated.
+    fn validate_block(
+        &mut self,
+        pending: &PendingBlock,
+        batches: Vec<Arc<Batch>>,
+        outbox: &mut Outbox,
+    ) -> Result<ValidatedBlock, VerifyError> {
+        let (id, block) = (pending.id, &pending.block);
+        let full_block = Arc::new(FullBlock { id, block: block.clone(), batches });
+        VerifyError::check_limit(
+            "the block's length",
+            full_block.get_batch_bytes(),
+            MAX_BLOCK_BYTES,
+        )?;
+        self.chain.check_prepared(block)?;
+        let certificate = self.verify_justification(block)?;
+        let executed = self.chain.execute_block(full_block.clone())?;
+        let is_replayed = pending.logged.is_some();
+        match is_replayed {
+            true => self.chain.insert_validated(executed),
+            false => self.append_block(executed, outbox),
+        }
+        Ok(ValidatedBlock {
+            full_block,
+            received_at: pending.received_at,
+            is_replayed,
+            certificate,
+        })
+    }
+
+    /// Adds a valid block to the chain and the log.
+    pub fn append_block(&mut self, block: Arc<ExecutedBlock>, outbox: &mut Outbox) {
+        self.log.append_record(LogRecord::Block(block.full_block.clone()), outbox);
+        self.chain.insert_validated(block);
+    }
+
+    /// Returns the commit certificate that a quorum certificate also is (S4).
+    fn verify_justification(
+        &mut self,
+        block: &Block,
+    ) -> Result<Option<VerifiedCertificate>, VerifyError> {
+        match &block.justification {
+            Some(Justification::Votes(votes)) => {
+                let prepared = self.chain.find_valid_block(get_ref_key(block.header.prepared));
+                let header = prepared.expect("check_prepared found the ancestor").header;
+                self.verify_certificate(Certificate { header, votes: votes.clone() }).map(Some)
+            }
+            Some(view_certificate) => {
+                view_certificate.verify(&block.header, &self.config.committee).map(|()| None)
+            }
+            None => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Decides what the enclave signs next, and votes (S2, S3).
+
+use std::collections::VecDeque;
+
+use nuvale_enclave::{Counter, LastVote, Request, Response};
+use nuvale_execution::FullBlock;
+use nuvale_types::limits::PIPELINE_WINDOW;
+use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View};
+
+use super::{Core, ViewState, get_key, get_parent_key};
+use crate::output::Outbox;
+use crate::{EnclaveLane, Output, Timestamp, Vote};
+
+/// A certificate needs votes on one header, so a node signs every block that one fsync covers.
+pub(super) const MAX_VOTES_PER_REQUEST: usize = PIPELINE_WINDOW as usize;
+const MAX_HEADERS_PER_REQUEST: usize = 4096;
+const MAX_QUEUED_VOTES: usize = 16_384;
+
+#[derive(Clone, Debug)]
+pub(super) struct EnclaveState {
+    pub counter: Counter,
+    is_proposal_in_flight: bool,
+    is_counter_request_in_flight: bool,
+    /// The votes that the request in flight asks for.
+    requested_votes: Vec<QueuedVote>,
+}
+
+impl EnclaveState {
+    pub fn new(counter: Counter) -> Self {
+        Self {
+            counter,
+            is_proposal_in_flight: false,
+            is_counter_request_in_flight: false,
+            requested_votes: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+struct QueuedVote {
+    header: Header,
+    proposal_signature: Signature,
+    /// S3: the vote waits until this many log records are durable.
+    record_count: u64,
+    received_at: Timestamp,
+}
+
+/// The chain that this node votes for in one view.
+#[derive(Clone, Debug)]
+pub(super) struct VoteQueue {
+    /// The last block that was queued or voted for in this view.
+    tip: Option<BlockId>,
+    queued: VecDeque<QueuedVote>,
+    has_requested: bool,
+}
+
+impl VoteQueue {
+    pub fn new(epoch: Epoch, view: View, counter: &Counter) -> Self {
+        let tip = counter
+            .last_vote
+            .map(|vote| vote.block)
+            .filter(|vote| (counter.epoch, vote.view) == (epoch, view));
+        Self { tip, queued: VecDeque::new(), has_requested: tip.is_some() }
+    }
+}
+
+/// What the rules of a restart and of a disaster recovery allow the enclave to do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SigningPermission {
+    /// R2: the enclave must record lost state before it signs again.
+    pub must_declare_loss: bool,
+    /// R1, R3, C5: the node may sign in the current view.
+    pub may_sign: bool,
+    /// R3.
+    pub may_report: bool,
+}
+
+/// What a response of the enclave means for the other components.
+#[derive(Debug)]
+pub(crate) enum EnclaveEvent {
+    Proposed(BlockId, Signature),
+    ProposalRefused,
+    Voted {
+        /// The votes that can still contribute to a certificate.
+        votes: Vec<Vote>,
+        /// When the highest voted block was received.
+        received_at: Timestamp,
+    },
+    /// The report or view start of the current view is signed.
+    LeaderChangeSigned,
+}
+
+impl Core {
+    /// S2: queues a vote for a validated block of the current view that extends the last one. Returns
+    /// `false` if the queue has overflowed, after which this node can vote only in a later view.
+    pub fn queue_vote(&mut self, full_block: &FullBlock, received_at: Timestamp) -> bool {
+        assert_eq!(full_block.id.view, self.view.number);
+        self.view.has_started = true;
+        let (queue, block) = (&mut self.view.vote_queue, &full_block.block);
+        if queue.queued.len() == MAX_QUEUED_VOTES {
+            if queue.has_requested {
+                // The enclave needs every header since its last vote.
+                return false;
+            }
+            queue.queued.pop_front();
+        }
+        if self.config.is_voter
+            && queue.tip.is_none_or(|tip| get_key(tip) == get_parent_key(&block.header))
+        {
+            queue.tip = Some(full_block.id);
+            queue.queued.push_back(QueuedVote {
+                header: block.header,
+                proposal_signature: block.proposal_signature,
+                record_count: self.log.get_record_count(),
+                received_at,
+            });
+        }
+        true
+    }
+
+    /// Whether `permission`, the counter and the log allow signing in the current view.
+    fn can_sign(&self, permission: SigningPermission) -> bool {
+        let counter = self.counter();
+        self.config.is_voter
+            && permission.may_sign
+            && (counter.epoch, counter.view) <= (self.config.epoch(), self.view.number)
+            && self.log.is_epoch_end_durable()
+    }
+
+    /// Sends the enclave the next request that moves its counter, if there is one.
+    pub fn request_signatures(&mut self, permission: SigningPermission, outbox: &mut Outbox) {
+        if self.enclave.is_counter_request_in_flight {
+            return;
+        }
+        let request = if permission.must_declare_loss && !self.counter().has_lost_state {
+            Some(Request::DeclareLostState)
+        } else if self.can_sign(permission) {
+            self.take_leader_change_request(permission).or_else(|| self.take_vote_request())
+        } else {
+            None
+        };
+        if let Some(request) = request {
+            self.enclave.is_counter_request_in_flight = true;
+            outbox.push(Output::CallEnclave(EnclaveLane::Counter, request));
+        }
+    }
+
+    pub fn can_request_proposal(&self, permission: SigningPermission) -> bool {
+        !self.enclave.is_proposal_in_flight && self.can_sign(permission)
+    }
+
+    /// S1.
+    pub fn request_proposal(&mut self, header: Header, outbox: &mut Outbox) {
+        assert!(!std::mem::replace(&mut self.enclave.is_proposal_in_flight, true));
+        outbox.push(Output::CallEnclave(EnclaveLane::Proposal, Request::Propose(Box::new(header))));
+    }
+
+    /// S3: asks for votes on the queued blocks that are durable.
+    fn take_vote_request(&mut self) -> Option<Request> {
+        let queue = &mut self.view.vote_queue;
+        let durable = queue.queued.iter().take_while(|vote| self.log.is_durable(vote.record_count));
+        let header_count =
+            Some(durable.take(MAX_HEADERS_PER_REQUEST).count()).filter(|count| *count > 0)?;
+        let mut votes: Vec<_> = queue.queued.drain(..header_count).collect();
+        let headers = votes.iter().map(|vote| vote.header).collect();
+        queue.has_requested = true;
+        self.enclave.requested_votes =
+            votes.split_off(header_count.saturating_sub(MAX_VOTES_PER_REQUEST));
+        Some(Request::Vote { headers, vote_count: self.enclave.requested_votes.len() as u32 })
+    }
+
+    pub fn handle_enclave_response(
+        &mut self,
+        lane: EnclaveLane,
+        response: Response,
+    ) -> Option<EnclaveEvent> {
+        let requested_votes = match lane {
+            EnclaveLane::Proposal => {
+                self.enclave.is_proposal_in_flight = false;
+                Vec::new()
+            }
+            EnclaveLane::Counter => {
+                self.enclave.is_counter_request_in_flight = false;
+                std::mem::take(&mut self.enclave.requested_votes)
+            }
+        };
+        match response {
+            Response::Counter(counter) => {
+                self.enclave.counter = *counter;
+                None
+            }
+            Response::Signed { epoch, statements } => {
+                self.handle_signatures(epoch, &statements, &requested_votes)
+            }
+            Response::Signature(_) => None,
+            Response::Refused(refusal) => {
+                tracing::info!(?lane, %refusal, "the enclave refused a request");
+                (lane == EnclaveLane::Proposal).then_some(EnclaveEvent::ProposalRefused)
+            }
+        }
+    }
+
+    fn handle_signatures(
+        &mut self,
+        epoch: Epoch,
+        statements: &[(Statement, Signature)],
+        requested_votes: &[QueuedVote],
+    ) -> Option<EnclaveEvent> {
+        let &(statement, signature) = statements.last()?;
+        let counter = &mut self.enclave.counter;
+        if epoch > counter.epoch {
+            counter.last_vote = None;
+        }
+        (counter.epoch, counter.view) =
+            (counter.epoch, counter.view).max((epoch, statement.view()));
+        let is_current_epoch = epoch == self.config.epoch();
+        match statement {
+            Statement::Vote(block) => {
+                let last = requested_votes.last()?;
+                // A proposal of the next epoch can overtake this response, on the other connection.
+                counter.last_vote = (epoch == counter.epoch)
+                    .then_some(LastVote { block, prepared_height: last.header.prepared.height });
+                counter.has_lost_state = false;
+                let statements = if is_current_epoch { statements } else { &[] };
+                let votes = self.build_votes(statements, requested_votes);
+                Some(EnclaveEvent::Voted { votes, received_at: last.received_at })
+            }
+            _ if !is_current_epoch => None,
+            Statement::Proposal(id) => Some(EnclaveEvent::Proposed(id, signature)),
+            Statement::Report { .. } | Statement::ViewStart { .. } => {
+                let signed = SignedStatement { node_id: self.config.node_id, statement, signature };
+                self.record_own_statement(signed).then_some(EnclaveEvent::LeaderChangeSigned)
+            }
+        }
+    }
+
+    fn build_votes(
+        &self,
+        statements: &[(Statement, Signature)],
+        requested_votes: &[QueuedVote],
+    ) -> Vec<Vote> {
+        // While catching up, a node signs only to move its counter.
+        let lowest_height =
+            Height(self.chain.get_certified_height().0.saturating_sub(PIPELINE_WINDOW));
+        let build_vote = |(&(statement, signature), queued): (_, &QueuedVote)| match statement {
+            Statement::Vote(block) if block.height >= lowest_height => {
+                Some(Vote { block, signature, proposal_signature: queued.proposal_signature })
+            }
+            _ => None,
+        };
+        statements.iter().zip(requested_votes).filter_map(build_vote).collect()
+    }
+
+    /// Forgets the requests in flight, which the replaced enclave process has lost.
+    pub fn reset_enclave(&mut self, counter: Counter) {
+        self.enclave = EnclaveState::new(counter);
+    }
+
+    /// Starts the current view again from the counter, and queues the votes that it lacks.
+    pub fn restart_view(&mut self, now: Timestamp) {
+        let ViewState { number, has_started, .. } = self.view;
+        self.view =
+            ViewState { has_started, ..ViewState::new(number, &self.config, self.counter()) };
+        let blocks = self.chain.iter_validated().map(|block| block.full_block.clone());
+        for block in blocks.filter(|block| block.id.view == number).collect::<Vec<_>>() {
+            self.queue_vote(&block, now);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What every component may use besides its own state: the time, the connections and the outputs.
+
+use std::collections::BTreeSet;
+
+use nuvale_types::{Epoch, NodeId};
+
+use crate::Timestamp;
+use crate::output::Outbox;
+use crate::timers::Timers;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Environment {
+    pub timers: Timers,
+    pub peers: ConnectedPeers,
+    pub outbox: Outbox,
+}
+
+impl Environment {
+    pub fn new(node_id: NodeId, epoch: Epoch, now: Timestamp) -> Self {
+        Self {
+            timers: Timers::new(now),
+            peers: ConnectedPeers { node_id, connected: BTreeSet::new() },
+            outbox: Outbox::new(epoch),
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.timers.now()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ConnectedPeers {
+    node_id: NodeId,
+    connected: BTreeSet<NodeId>,
+}
+
+impl ConnectedPeers {
+    pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {
+        match is_connected {
+            true => self.connected.insert(peer),
+            false => self.connected.remove(&peer),
+        };
+    }
+
+    pub fn contains(&self, peer: NodeId) -> bool {
+        self.connected.contains(&peer)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.connected.iter().copied()
+    }
+
+    /// The peer to ask at attempt number `attempt`: `preferred` first, then each peer in turn.
+    pub fn choose_peer(&self, preferred: Option<NodeId>, attempt: usize) -> Option<NodeId> {
+        let index = (attempt + usize::from(self.node_id.0)).checked_rem(self.connected.len())?;
+        preferred.filter(|peer| attempt == 0 && self.contains(*peer)).or(self.iter().nth(index))
+    }
+}

@@ -1,0 +1,40 @@
+//! What a driver tells a replica.
+
+use std::sync::Arc;
+
+use nuvale_enclave::{Counter, Response};
+use nuvale_types::{Block, NodeId, VerifiedBatch, VerifiedEvidence};
+
+#[cfg(doc)]
+use crate::Output;
+use crate::{EnclaveLane, Envelope};
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Message {
+        sender: NodeId,
+        envelope: Envelope,
+    },
+    /// `sender` is this node for a batch of its own, which the replica then sends to all nodes.
+    Batch {
+        sender: NodeId,
+        batch: VerifiedBatch,
+    },
+    Connection {
+        peer: NodeId,
+        is_connected: bool,
+    },
+    /// This many of the records of [`Output::Append`] are durable.
+    LogDurable {
+        record_count: u64,
+    },
+    EnclaveResponse(EnclaveLane, Response),
+    /// The enclave process was replaced. Requests in flight are lost.
+    EnclaveRestarted(Box<Counter>),
+    /// Answers [`Output::LoadBlocks`].
+    StoredBlocks(Vec<Arc<Block>>),
+    /// Evidence that was found outside the protocol.
+    Evidence(VerifiedEvidence),
+    /// The node is about to stop. It hands over the first view that it leads from now on.
+    Shutdown,
+}

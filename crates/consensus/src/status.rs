@@ -1,0 +1,32 @@
+//! What a replica reports about itself.
+
+use std::time::Duration;
+
+use nuvale_types::{Epoch, NodeId, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeState {
+    /// R1: it answers only requests for its status and for epoch proofs.
+    CatchingUp,
+    /// It serves clients, and has not voted since it started.
+    Rejoining,
+    /// It has voted since it started and can sign a report.
+    Active,
+    /// It serves clients, and the configuration gives it no vote.
+    Standby,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub state: NodeState,
+    pub epoch: Epoch,
+    pub view: View,
+    pub leader_id: NodeId,
+    pub committed_size: u64,
+    /// Entries in validated blocks that are not committed yet.
+    pub uncommitted_entry_count: u64,
+    /// How many entries the highest known certificate commits beyond `committed_size`.
+    pub lag_entry_count: u64,
+    /// The time from a batch's arrival to its commit, averaged.
+    pub commit_latency: Duration,
+}
