@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use nuvale_flow::Router;
 use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey};
 use parking_lot::Mutex;
 
 use crate::checkpoints::Checkpoints;
+use crate::clock::read_time;
 use crate::connection::{ConnectionPool, Rpc};
-use crate::health::Fault;
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
@@ -53,8 +54,7 @@ pub(crate) struct ClientState {
     pub checkpoints: Mutex<Checkpoints>,
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
-    /// The node that last answered a request after another had failed, and when.
-    pub fallback_node: Mutex<Option<(NodeId, Instant)>>,
+    pub router: Router,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
@@ -73,6 +73,11 @@ impl Client {
         options.timeout = options.timeout.min(MAX_TIMEOUT);
         let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
         Self(Arc::new(ClientState {
+            router: Router::new(
+                cluster.health().clone(),
+                options.pinned_node,
+                options.preferred_node,
+            ),
             cluster,
             public_key: key.public_key(),
             key,
@@ -80,7 +85,6 @@ impl Client {
             connections: ConnectionPool::default(),
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
-            fallback_node: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))
     }
@@ -124,22 +128,23 @@ impl Client {
         Ok(Node { client: self.clone(), id, rpc })
     }
 
-    /// Records what a failed attempt shows about the node.
+    /// Records a failed attempt of which no `Writer` or `Request` knows.
     pub(crate) fn record_failure(&self, node_id: NodeId, error: &NodeError) {
+        self.inspect_failure(node_id, error);
+        self.cluster().health().record_failure(node_id, error.to_failure(), read_time());
+        if error.to_failure().drops_connection() {
+            self.0.connections.discard_connection(node_id);
+        }
+    }
+
+    /// Does what every failed attempt needs besides the choice of a node.
+    pub(crate) fn inspect_failure(&self, node_id: NodeId, error: &NodeError) {
         tracing::debug!(%node_id, %error, "an attempt failed");
-        let fault = match error {
-            NodeError::Connection(_) | NodeError::Timeout => {
-                self.0.connections.discard_connection(node_id);
-                Fault::Unreachable
-            }
-            NodeError::Invalid(_) => {
-                self.cluster().count_verification_error();
-                Fault::Invalid
-            }
-            NodeError::Unavailable(_) => return self.search_for_successor(node_id),
-            NodeError::Refused(_) | NodeError::Fork(_) => return,
-        };
-        self.cluster().lock_health().record_fault(node_id, fault, Instant::now());
+        match error {
+            NodeError::Invalid(_) => self.cluster().count_verification_error(),
+            NodeError::Unavailable(_) => self.search_for_successor(node_id),
+            _ => {}
+        }
     }
 
     /// A node that an epoch has retired serves nothing but the proofs that name its successors.

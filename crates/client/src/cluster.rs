@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::FileError;
+use nuvale_flow::ClusterHealth;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
     Committee, Configuration, ConfigurationError, Epoch, EpochChain, EpochProof, LedgerId,
     VerifyError,
 };
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::RwLock;
 
 use crate::certificate_cache::CertificateCache;
-use crate::health::Health;
 
 /// The verified epochs, recently verified certificates and the health of each node. Cheap to clone.
 #[derive(Clone)]
@@ -23,7 +23,7 @@ pub struct Cluster(Arc<SharedState>);
 struct SharedState {
     certificates: RwLock<Arc<CertificateCache>>,
     epoch_verification: tokio::sync::Mutex<()>,
-    health: Mutex<Health>,
+    health: ClusterHealth,
     verification_error_count: AtomicU64,
 }
 
@@ -42,9 +42,9 @@ impl Cluster {
     /// Starts from saved epochs, which works even if no node of the genesis remains.
     pub fn from_epochs(epochs: EpochChain) -> Self {
         Self(Arc::new(SharedState {
+            health: ClusterHealth::new(epochs.current().clone()),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),
             epoch_verification: tokio::sync::Mutex::default(),
-            health: Mutex::default(),
             verification_error_count: AtomicU64::new(0),
         }))
     }
@@ -69,6 +69,7 @@ impl Cluster {
         let mut epochs = EpochChain::clone(&certificates.epochs);
         epochs.extend(proof)?;
         if epochs.current().epoch() > certificates.epochs.current().epoch() {
+            self.0.health.set_committee(epochs.current().clone());
             *certificates = Arc::new(CertificateCache::new(epochs));
         }
         Ok(())
@@ -103,7 +104,7 @@ impl Cluster {
         self.0.certificates.read().clone()
     }
 
-    pub(crate) fn lock_health(&self) -> MutexGuard<'_, Health> {
-        self.0.health.lock()
+    pub(crate) fn health(&self) -> &ClusterHealth {
+        &self.0.health
     }
 }

@@ -4,23 +4,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nuvale_flow::{ProvedEntry, SaltSource};
 use nuvale_types::merkle::{PartialTree, prove_inclusion};
-use nuvale_types::{
-    Digest, Entry, Position, Receipt, Salt, StreamHead, StreamKey, VerifiedCertificate,
-};
+use nuvale_types::{Digest, Entry, Position, Receipt, StreamHead, StreamKey, VerifiedCertificate};
 
 /// What one response proved about a stream. All entries of the response share it.
 pub(crate) struct StreamProof {
     pub stream: StreamKey,
     pub tree: PartialTree,
     pub certificate: VerifiedCertificate,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum SaltSource {
-    Entry(Salt),
-    /// The entry's salt costs a hash, so it is derived only for a receipt.
-    Submission(Salt),
 }
 
 /// A verified acknowledgement. Cheap to clone.
@@ -69,6 +61,20 @@ impl CommittedEntry {
             next_sequence: self.sequence.saturating_add(1),
             last_leaf_hash: self.leaf_hash,
         }
+    }
+}
+
+impl From<ProvedEntry<Arc<StreamProof>>> for CommittedEntry {
+    fn from(entry: ProvedEntry<Arc<StreamProof>>) -> Self {
+        let ProvedEntry { position, sequence, leaf_hash, payload, salt, proof } = entry;
+        Self { position, sequence, leaf_hash, payload, salt, proof }
+    }
+}
+
+impl From<CommittedEntry> for ProvedEntry<Arc<StreamProof>> {
+    fn from(entry: CommittedEntry) -> Self {
+        let CommittedEntry { position, sequence, leaf_hash, payload, salt, proof } = entry;
+        Self { position, sequence, leaf_hash, payload, salt, proof }
     }
 }
 

@@ -4,6 +4,7 @@ use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_flow::{Failure, Refusal};
 use nuvale_types::{NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
@@ -31,6 +32,22 @@ pub enum NodeError {
 impl NodeError {
     pub(crate) fn from_violation(description: impl Into<String>) -> Self {
         Self::Invalid(VerifyError::Malformed(description.into()))
+    }
+
+    pub(crate) fn from_refusal(refusal: &Refusal) -> Self {
+        let (name, detail) = (refusal.reason.get_name(), Self::sanitize_detail(&refusal.detail));
+        let variant = if refusal.reason.is_permanent() { Self::Refused } else { Self::Unavailable };
+        variant(format!("REFUSAL_REASON_{name} ({detail})"))
+    }
+
+    pub(crate) fn to_failure(&self) -> Failure {
+        match self {
+            Self::Connection(_) => Failure::Connection,
+            Self::Timeout => Failure::Timeout,
+            Self::Unavailable(_) => Failure::Unavailable,
+            Self::Refused(_) | Self::Fork(_) => Failure::Refused,
+            Self::Invalid(_) => Failure::Invalid,
+        }
     }
 
     /// The longest text from a node that an error repeats.

@@ -4,20 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nuvale_api::{decode_hashes, proto};
+use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{Entry, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate};
 
 use crate::client::Node;
-use crate::committed::{SaltSource, StreamProof};
+use crate::committed::StreamProof;
 use crate::read::build_freshness;
 use crate::{Client, CommittedEntry, Error, NodeError};
-
-/// Which entries of a stream to read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum StreamQuery {
-    Range { from_sequence: u64, max_count: u64 },
-    LastEntry,
-}
 
 impl Client {
     /// Returns the receipt of one of this member's entries, or `None` if a quorum has no such entry.

@@ -1,12 +1,43 @@
 //! Flow control as state machines without I/O, a clock, threads or ambient randomness.
 //!
 //! `handle_*` functions take inputs, `poll_*` functions return outputs, and time is a parameter.
+//! Signing, hashing and verifying are the driver's work.
+//!
+//! | Type | Job | One per |
+//! |---|---|---|
+//! | [`Writer`] | Groups, sends and resolves the entries of one stream | Stream |
+//! | [`Request`] | Retries one read | Request |
+//! | [`Router`] | Orders the nodes for both | Client |
+//! | [`ClusterHealth`] | Remembers which nodes are faulty or slow | Process |
+//! | [`Ingress`] | Admits submissions, batches them and reports their outcomes | Node |
 
 mod average;
 mod backoff;
+mod health;
+mod ingress;
+mod refusal;
+mod request;
+mod router;
+mod writer;
 
 pub use average::MovingAverage;
 pub use backoff::Backoff;
+pub use health::{ClusterHealth, Failure};
+pub use ingress::{Answers, BatchTiming, Ingress, Outcome, get_batch_time};
+pub use refusal::{Refusal, RefusalReason};
+pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};
+pub use router::Router;
+pub use writer::{
+    Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, Response, SaltSource, Sealer,
+    StreamQuery, Transmission, Writer, WriterAction, WriterOptions, get_queue_cost,
+};
 
-/// The time since an origin that the driver chooses. It never decreases.
+/// The time since an origin that the driver chooses.
 pub type Timestamp = std::time::Duration;
+
+/// Names one `Append` call within one [`Writer`] or one [`Ingress`]. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// The generator is named, so that a seed means the same on every platform.
+type Random = rand::rngs::Xoshiro256PlusPlus;

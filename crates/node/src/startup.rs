@@ -85,7 +85,7 @@ pub async fn run_node(
     tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state = counter.has_lost_state, "starting");
 
     let clock = Clock::start();
-    let ingress = Ingress::new(recovered.state.streams().clone());
+    let ingress = Ingress::new(node_id, &recovered.state);
     let replica_options = ReplicaOptions {
         node_id,
         host_key: host_key.clone(),

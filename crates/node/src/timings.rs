@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use nuvale_consensus::{EnclaveLane, Input, Output, Timestamp};
 use nuvale_execution::LogRecord;
+use nuvale_flow::get_batch_time;
 use nuvale_types::Height;
 
 use crate::context::Context;
-use crate::ingress::get_batch_time;
 use crate::metrics::Stage;
 
 /// When the operations in progress began.

@@ -1,14 +1,15 @@
 //! One `Append` call: sends submissions and verifies what the node answers.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use nuvale_api::{decode_hashes, proto};
+use nuvale_flow::{Refusal, RefusalReason, Response, Transmission};
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{Checkpoint, Position, StreamKey};
 
-use super::machine::Transmission;
 use super::transport::Transport;
 use crate::NodeError;
 use crate::client::Node;
@@ -25,20 +26,10 @@ pub(super) struct Call {
     /// Each response with a certificate extends it.
     frontier: Frontier,
     checkpoint: Checkpoint,
-    /// By submission index, each with the time of its sending.
-    unanswered: HashMap<u64, (Transmission, Instant)>,
+    /// By submission index.
+    unanswered: HashMap<u64, Transmission>,
     unanswered_bytes: usize,
     next_index: u64,
-}
-
-/// One verified response.
-#[derive(Default)]
-pub(super) struct Answers {
-    /// Each with its first position.
-    pub appended: Vec<(Transmission, Position, Arc<StreamProof>)>,
-    pub refused: Vec<(Transmission, proto::Refusal)>,
-    /// The longest wait among the appended submissions that no other call had carried.
-    pub latency: Option<Duration>,
 }
 
 impl Call {
@@ -78,10 +69,10 @@ impl Call {
         })
     }
 
-    pub fn send(&mut self, transmission: Transmission, now: Instant) -> Result<(), NodeError> {
+    pub fn send(&mut self, transmission: Transmission) -> Result<(), NodeError> {
         let encoded = transmission.submission.encoded().clone();
         self.unanswered_bytes += encoded.len();
-        self.unanswered.insert(self.next_index, (transmission, now));
+        self.unanswered.insert(self.next_index, transmission);
         self.next_index += 1;
         if self.unanswered.len() > MAX_UNANSWERED_SUBMISSIONS
             || self.unanswered_bytes > MAX_UNANSWERED_BYTES
@@ -91,26 +82,31 @@ impl Call {
         self.transport.send(proto::AppendRequest { start: None, submissions: vec![encoded] })
     }
 
-    /// Cancel safe.
-    pub async fn receive(&mut self) -> Result<proto::AppendResponse, NodeError> {
-        self.transport.receive().await
+    pub fn poll_response(
+        &mut self,
+        task: &mut Context<'_>,
+    ) -> Poll<Result<proto::AppendResponse, NodeError>> {
+        self.transport.poll_response(task)
     }
 
     /// Verifies a response, and raises the client's highest checkpoint before any caller learns of
     /// an entry (P3). After an error or a cancellation the call is unusable.
-    pub async fn verify(&mut self, response: proto::AppendResponse) -> Result<Answers, NodeError> {
-        let mut answers = Answers::default();
+    pub async fn verify(
+        &mut self,
+        response: proto::AppendResponse,
+    ) -> Result<Response<Arc<StreamProof>>, NodeError> {
+        let mut answers = Response { appended: Vec::new(), refused: Vec::new() };
         for refusal in response.refusals {
-            answers.refused.push((self.take_unanswered(refusal.submission_index)?.0, refusal));
+            answers
+                .refused
+                .push((self.take_unanswered(refusal.submission_index)?, convert_refusal(refusal)));
         }
         if response.certificate.is_empty() && response.appended.is_empty() {
             return Ok(answers);
         }
         let mut appended: Vec<(Transmission, Position)> = Vec::new();
         for proto::Appended { submission_index, first_position } in response.appended {
-            let (transmission, send_time) = self.take_unanswered(submission_index)?;
-            let latency = (!transmission.is_resend).then(|| send_time.elapsed());
-            answers.latency = answers.latency.max(latency);
+            let transmission = self.take_unanswered(submission_index)?;
             // A submission that was resent on this call is answered once per sending.
             let is_repeat = appended.last().is_some_and(|(previous, position)| {
                 position.0 == first_position
@@ -137,13 +133,27 @@ impl Call {
         Ok(answers)
     }
 
-    fn take_unanswered(&mut self, index: u64) -> Result<(Transmission, Instant), NodeError> {
-        let (transmission, send_time) = self.unanswered.remove(&index).ok_or_else(|| {
+    fn take_unanswered(&mut self, index: u64) -> Result<Transmission, NodeError> {
+        let transmission = self.unanswered.remove(&index).ok_or_else(|| {
             NodeError::from_violation(format!("submission {index} is unsent or already answered"))
         })?;
         self.unanswered_bytes -= transmission.submission.encoded().len();
-        Ok((transmission, send_time))
+        Ok(transmission)
     }
+}
+
+/// A reason that this client does not know counts as `Retry`.
+fn convert_refusal(refusal: proto::Refusal) -> Refusal {
+    let reason = match refusal.reason() {
+        proto::RefusalReason::Invalid => RefusalReason::Invalid,
+        proto::RefusalReason::SequenceUsed => RefusalReason::SequenceUsed,
+        proto::RefusalReason::OutOfOrder => RefusalReason::OutOfOrder,
+        proto::RefusalReason::Overloaded => RefusalReason::Overloaded,
+        proto::RefusalReason::Retry | proto::RefusalReason::Unspecified => RefusalReason::Retry,
+        proto::RefusalReason::TooManyStreams => RefusalReason::TooManyStreams,
+    };
+    let retry_after = Duration::from_millis(refusal.retry_after_ms.into());
+    Refusal { reason, retry_after, detail: refusal.detail }
 }
 
 /// Sends one submission on a call of its own, and verifies the answer.
@@ -153,7 +163,7 @@ pub(super) async fn send_duplicate(
 ) -> Result<(), NodeError> {
     // One submission does not justify a TLS handshake.
     let mut call = Call::open_with(node, transmission.submission.stream(), false).await?;
-    call.send(transmission, Instant::now())?;
-    let response = call.receive().await?;
+    call.send(transmission)?;
+    let response = call.transport.receive().await?;
     call.verify(response).await.map(drop)
 }

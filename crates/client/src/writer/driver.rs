@@ -1,62 +1,43 @@
-//! The task of one writer: connects its machine to the callers, the network and the clock.
+//! The task of one writer: connects a `nuvale_flow::Writer` to the callers, the network and the clock.
 
-mod routing;
-
-use std::future::pending;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::future::BoxFuture;
-use nuvale_api::proto;
-use nuvale_types::{NodeId, Salt, StreamHead, StreamKey};
+use nuvale_flow::{
+    CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions,
+};
+use nuvale_types::{NodeId, Position, StreamHead, StreamKey};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use super::call::{Answers, Call};
-use super::failover::FailoverTimers;
-use super::inbox::{Backlog, Inbox, Recipient};
-use super::machine::{Machine, QueuedEntry, Signer};
-use super::pacing::Pacing;
-use crate::read_stream::StreamQuery;
-use crate::retry::Rotation;
-use crate::{Client, CommittedEntry, Completion, NodeError, StreamOptions};
+use super::call::send_duplicate;
+use super::calls::{CallEvent, Calls};
+use super::inbox::{Inbox, Recipient};
+use super::sealer::Signer;
+use crate::client::Node;
+use crate::clock::{convert_to_instant, read_time};
+use crate::committed::StreamProof;
+use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
-/// The limit for a request that the silence timeout does not cover.
+/// The limit for a request of which the writer does not know.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(2);
-
-type Request<T> = Option<BoxFuture<'static, T>>;
-
-enum Event {
-    Input,
-    Timer,
-    Opened(Result<Call, NodeError>),
-    Returned(Option<Call>),
-    Response(Result<proto::AppendResponse, NodeError>),
-    Page(StreamQuery, Result<Vec<CommittedEntry>, NodeError>),
-}
+const MAX_BACKGROUND_REQUESTS: usize = 64;
+/// How often a busy writer looks for a new epoch, and for a fork that another task has found.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Driver {
     client: Client,
     stream: StreamKey,
     options: StreamOptions,
     inbox: Arc<Inbox>,
-    machine: Machine<Recipient>,
-    rotation: Rotation,
-    timers: FailoverTimers,
-    /// The node of `call` or `opening`, and since when. With neither, the node that was last used.
-    node_id: NodeId,
-    node_start: Instant,
-    call: Option<Call>,
-    opening: Request<Result<Call, NodeError>>,
-    /// Opens a call to the preferred node while `call` still carries the submissions.
-    returning: Request<Option<Call>>,
-    query: Request<(StreamQuery, Result<Vec<CommittedEntry>, NodeError>)>,
-    /// When `opening` may start.
-    reconnect_time: Instant,
-    health_check_time: Instant,
+    writer: Writer<Recipient, Arc<StreamProof>>,
+    signer: Signer,
+    calls: Calls,
+    refresh_time: Timestamp,
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
-    background: JoinSet<Option<()>>,
+    background: JoinSet<()>,
     arrivals: Vec<QueuedEntry<Recipient>>,
     completions: Vec<Completion>,
 }
@@ -69,33 +50,21 @@ impl Driver {
         inbox: Arc<Inbox>,
         options: StreamOptions,
     ) -> Self {
-        let now = Instant::now();
-        let signer = Signer {
-            ledger_id: client.cluster().ledger_id(),
-            stream,
-            key: client.0.key.clone(),
-            salt_seed: Salt(nuvale_types::generate_random_bytes()),
+        let writer_options = WriterOptions {
+            has_fixed_sequences: options.first_sequence.is_some(),
+            min_group_interval: options.min_group_interval,
+            duplicate_fraction: options.duplicate_fraction,
+            random_seed: rand::random(),
         };
-        let pacing = Pacing::new(options.min_group_interval, now);
-        let timers =
-            FailoverTimers::new(client.cluster().get_committee().quorums().node_count, now);
-        let rotation = Rotation::new(&client, stream.stream_id);
         Self {
-            machine: Machine::new(signer, head, options.first_sequence.is_some(), pacing),
-            node_id: rotation.get_preferred_node(&client),
+            writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
+            signer: Signer::new(&client, stream),
             client,
             stream,
             options,
             inbox,
-            rotation,
-            timers,
-            node_start: now,
-            call: None,
-            opening: None,
-            returning: None,
-            query: None,
-            reconnect_time: now,
-            health_check_time: now,
+            calls: Calls::default(),
+            refresh_time: Timestamp::ZERO,
             last_failure: None,
             background: JoinSet::new(),
             arrivals: Vec::new(),
@@ -103,162 +72,160 @@ impl Driver {
         }
     }
 
-    /// Runs until the writer is dropped and every entry has its outcome.
+    /// Runs until the `StreamWriter` is dropped and every entry has its outcome.
     pub async fn run(mut self) {
-        self.open_call(Instant::now());
-        let mut timer = std::pin::pin!(sleep_until(Instant::now().into()));
+        let mut timer = std::pin::pin!(sleep_until(convert_to_instant(Timestamp::ZERO)));
         loop {
             let is_closed = self.inbox.take_entries(&mut self.arrivals);
-            let now = Instant::now();
-            self.machine.push_entries(self.arrivals.drain(..), now);
+            let now = read_time();
+            self.writer.handle_entries(self.arrivals.drain(..), now);
             self.advance(now);
-            if is_closed && !self.is_waiting() {
+            if is_closed && !self.writer.is_waiting() {
                 return;
             }
-            let wake_time = self.prepare_sleep(now);
+            self.inbox.publish_backlog(self.writer.get_backlog(now), now);
+            let wake_time = self.writer.get_wake_time().map(convert_to_instant);
             // A timer that fires early costs one idle iteration, and each reset takes a lock.
             if let Some(time) = wake_time
-                && (timer.is_elapsed() || time < timer.deadline().into_std())
+                && (timer.is_elapsed() || time < timer.deadline())
             {
-                timer.as_mut().reset(time.into());
+                timer.as_mut().reset(time);
             }
-            let event = tokio::select! {
+            let (call_id, node_id, event) = tokio::select! {
                 biased;
-                response = receive_response(&mut self.call) => Event::Response(response),
-                (query, result) = complete_request(&mut self.query) => Event::Page(query, result),
-                result = complete_request(&mut self.opening) => Event::Opened(result),
-                call = complete_request(&mut self.returning) => Event::Returned(call),
-                () = self.inbox.wait_for_input() => Event::Input,
-                () = &mut timer, if wake_time.is_some() => Event::Timer,
+                event = poll_fn(|task| self.calls.poll_event(task)) => event,
+                () = self.inbox.wait_for_input() => continue,
+                () = &mut timer, if wake_time.is_some() => continue,
             };
-            if let Err(error) = self.handle_event(event).await {
-                self.handle_failure(error, Instant::now());
+            if let Err(error) = self.handle_event(call_id, node_id, event).await {
+                self.handle_failure(call_id, node_id, error);
             }
         }
-    }
-
-    fn is_waiting(&self) -> bool {
-        self.machine.get_deadline().is_some()
     }
 
     /// Does everything that is due at `now`.
-    fn advance(&mut self, now: Instant) {
-        if self.machine.get_deadline().is_some_and(|deadline| deadline <= now) {
-            let (node_id, cause) =
-                self.last_failure.clone().unwrap_or((self.node_id, NodeError::Timeout));
-            self.machine.handle_timeout(now, &self.client.build_timeout_error(node_id, cause));
+    fn advance(&mut self, now: Timestamp) {
+        if self.writer.is_waiting() && now >= self.refresh_time {
+            self.refresh_time = now + REFRESH_INTERVAL;
+            self.inbox.refresh_entry_limit();
+            if self.client.check_fork().is_err() {
+                self.writer.handle_permanent_error();
+            }
         }
-        if self.is_waiting() && now >= self.health_check_time {
-            self.check_health(now);
-        }
+        self.writer.advance(now);
         self.deliver_outcomes();
-        self.timers.set_waiting(self.is_waiting(), now);
-        if self.get_silence_deadline().is_some_and(|deadline| deadline <= now) {
-            self.handle_silence(now);
+        while let Some(action) = self.writer.poll_action(now, &mut self.signer) {
+            self.perform_action(action);
         }
-        if let Err(error) = self.send_requests(now) {
-            self.handle_failure(error, now);
-        }
-        if self.needs_call() && now >= self.reconnect_time {
-            self.open_call(now);
-        }
-        self.timers.set_waiting(self.is_waiting(), now);
     }
 
-    fn send_requests(&mut self, now: Instant) -> Result<(), NodeError> {
-        if let Some(call) = &self.call
-            && self.query.is_none()
-            && let Some(query) = self.machine.get_query(now)
-        {
-            let request = call.node.clone().read_stream(self.stream, query);
-            self.query = Some(Box::pin(async move { (query, request.await) }));
-        }
-        while let Some(call) = &mut self.call
-            && let Some(transmission) = self.machine.poll_transmission(now)
-        {
-            let fraction = self.options.duplicate_fraction;
-            let is_duplicated =
-                fraction > 0.0 && !transmission.is_resend && rand::random::<f64>() < fraction;
-            let duplicate = is_duplicated.then(|| transmission.clone());
-            call.send(transmission, now)?;
-            if let Some(duplicate) = duplicate {
-                self.spawn_duplicate(duplicate);
+    fn perform_action(&mut self, action: WriterAction) {
+        match action {
+            WriterAction::Open { call_id, node_id } => {
+                self.calls.open_call(call_id, node_id, &self.client, self.stream)
+            }
+            WriterAction::Send { call_id, transmission } => {
+                let call = self.calls.get_call(call_id);
+                if let Err(error) = call.send(transmission) {
+                    let node_id = call.node.id;
+                    self.handle_failure(call_id, node_id, error);
+                }
+            }
+            WriterAction::Query { call_id, query } => {
+                self.calls.start_query(call_id, self.stream, query)
+            }
+            WriterAction::Close { call_id } => self.calls.close_call(call_id),
+            WriterAction::DropConnection { node_id } => {
+                self.client.0.connections.discard_connection(node_id)
+            }
+            WriterAction::Duplicate { node_id, transmission } => {
+                self.spawn_request(node_id, |node| send_duplicate(node, transmission))
             }
         }
-        Ok(())
     }
 
-    /// Publishes the backlog, and returns when the task must run again without any input.
-    fn prepare_sleep(&mut self, now: Instant) -> Option<Instant> {
-        let can_send = self.call.is_some() && self.query.is_none();
-        let send_time = self.machine.get_wake_time().filter(|_| can_send);
-        let backlog = Backlog {
-            queued_bytes: self.machine.queued_bytes(),
-            overload_limit: self.machine.pacing.get_overload_limit(now),
-            // Arrivals clock a busy writer, because timers tick only once per millisecond.
-            wake_time: if self.machine.has_unsigned_entries() { send_time } else { Some(now) },
-        };
-        self.inbox.publish_backlog(backlog, now);
-        let reconnect_time = self.needs_call().then_some(self.reconnect_time);
-        let times =
-            [send_time, reconnect_time, self.get_silence_deadline(), self.machine.get_deadline()];
-        times.into_iter().flatten().min()
-    }
-
-    async fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
-        match event {
-            Event::Input | Event::Timer | Event::Returned(None) => {}
-            Event::Opened(result) => self.adopt_call(result?),
-            Event::Returned(Some(call)) => {
-                self.timers.start_trial(self.machine.pacing.latency(), Instant::now());
-                self.adopt_call(call);
-            }
-            Event::Response(response) => {
-                let call = self.call.as_mut().expect("a response comes from the call");
+    async fn handle_event(
+        &mut self,
+        call_id: CallId,
+        node_id: NodeId,
+        event: Result<CallEvent, NodeError>,
+    ) -> Result<(), NodeError> {
+        match event? {
+            CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
+            CallEvent::Page(query, page) => self.writer.handle_page(call_id, query, page),
+            CallEvent::Response(response) => {
                 // Verification waits for the node if it needs epoch proofs.
-                let answers = timeout(BACKGROUND_TIMEOUT, call.verify(response?)).await;
-                self.handle_answers(answers.map_err(|_| NodeError::Timeout)??)?;
+                let verification = self.calls.get_call(call_id).verify(response);
+                let response = timeout(BACKGROUND_TIMEOUT, verification).await;
+                let response = response.map_err(|_| NodeError::Timeout)??;
+                let refusals = response.refused.iter().map(|(_, refusal)| refusal);
+                if let Some(refusal) = refusals.max_by_key(|refusal| refusal.reason.is_permanent())
+                {
+                    self.last_failure = Some((node_id, NodeError::from_refusal(refusal)));
+                }
+                self.writer.handle_response(call_id, response, read_time());
             }
-            Event::Page(query, result) => self.machine.handle_page(query, result?),
         }
         Ok(())
     }
 
-    fn handle_answers(&mut self, answers: Answers) -> Result<(), NodeError> {
-        use proto::RefusalReason::{Invalid, TooManyStreams};
-        let now = Instant::now();
-        for (transmission, first_position, proof) in answers.appended {
-            self.machine.handle_appended(&transmission.submission, first_position, proof);
+    fn handle_failure(&mut self, call_id: CallId, node_id: NodeId, error: NodeError) {
+        self.client.inspect_failure(node_id, &error);
+        match &error {
+            NodeError::Fork(_) => self.writer.handle_permanent_error(),
+            // A proof also fails if the node is on another branch of a fork, which a read detects.
+            NodeError::Invalid(_) => self.spawn_request(node_id, |node| async {
+                if let Err(error) = node.read(Position(0), 0, 0).await {
+                    tracing::debug!(%error, "a read after an invalid response failed");
+                }
+                Ok(())
+            }),
+            _ => {}
         }
-        for (transmission, refusal) in answers.refused {
-            let reason = refusal.reason();
-            let detail = NodeError::sanitize_detail(&refusal.detail);
-            let description = format!("{} ({detail})", reason.as_str_name());
-            if matches!(reason, Invalid | TooManyStreams) {
-                return Err(NodeError::Refused(description));
-            }
-            self.last_failure = Some((self.node_id, NodeError::Unavailable(description)));
-            let retry_after = Duration::from_millis(refusal.retry_after_ms.into());
-            self.machine.handle_refusal(&transmission, reason, retry_after, now);
+        self.writer.handle_failure(call_id, error.to_failure(), read_time());
+        self.last_failure = Some((node_id, error));
+    }
+
+    /// Runs a request that no entry waits for, unless too many are in progress.
+    fn spawn_request<Attempt: Future<Output = Result<(), NodeError>> + Send + 'static>(
+        &mut self,
+        node_id: NodeId,
+        attempt: impl FnOnce(Node) -> Attempt,
+    ) {
+        while self.background.try_join_next().is_some() {}
+        if self.background.len() < MAX_BACKGROUND_REQUESTS
+            && let Ok(node) = self.client.get_node(node_id)
+        {
+            let (client, request) = (self.client.clone(), attempt(node));
+            self.background.spawn(async move {
+                let result = timeout(BACKGROUND_TIMEOUT, request).await;
+                if let Err(error) = result.unwrap_or(Err(NodeError::Timeout)) {
+                    client.record_failure(node_id, &error);
+                }
+            });
         }
-        if let Some(latency) = answers.latency {
-            self.handle_latency(latency, now);
-        }
-        Ok(())
     }
 
     fn deliver_outcomes(&mut self) {
-        if self.machine.outcomes.iter().any(|(_, result)| result.is_ok()) {
-            self.timers.record_commit();
-            self.rotation.record_success();
-            self.last_failure = None;
-        }
-        for (recipient, result) in self.machine.outcomes.drain(..) {
+        let (current_node, mut cause, mut has_committed) = (self.writer.node_id(), None, false);
+        let mut get_cause = || {
+            let build_cause = || match (self.client.check_fork(), self.last_failure.clone()) {
+                (Err(fork), _) => Error::Fork(fork),
+                (_, Some((node_id, cause))) => self.client.build_timeout_error(node_id, cause),
+                (_, None) => self.client.build_timeout_error(current_node, NodeError::Timeout),
+            };
+            cause.get_or_insert_with(build_cause).clone()
+        };
+        for (recipient, result) in self.writer.drain_outcomes() {
+            has_committed |= result.is_ok();
+            let result =
+                result.map(Into::into).map_err(|error| convert_error(error, &mut get_cause));
             match recipient {
                 Recipient::Future(sender) => drop(sender.send(result)),
                 Recipient::Callback(tag) => self.completions.push(Completion { tag, result }),
             }
         }
+        self.last_failure.take_if(|_| has_committed);
         if let Some(callback) = &self.options.on_completion
             && !self.completions.is_empty()
         {
@@ -268,17 +235,13 @@ impl Driver {
     }
 }
 
-async fn receive_response(call: &mut Option<Call>) -> Result<proto::AppendResponse, NodeError> {
-    match call {
-        Some(call) => call.receive().await,
-        None => pending().await,
+fn convert_error(error: EntryError, get_cause: impl FnOnce() -> Error) -> AppendError {
+    match error {
+        EntryError::Unknown => AppendError::Unknown(get_cause()),
+        EntryError::NotSent => Rejection::NotSent(get_cause()).into(),
+        EntryError::SequenceConflict { sequence, position } => {
+            Rejection::SequenceConflict { sequence, position }.into()
+        }
+        EntryError::EarlierEntryRejected => Rejection::EarlierEntryRejected.into(),
     }
-}
-
-/// Waits for the request and clears it, or waits forever if there is none. Cancel safe.
-async fn complete_request<T>(request: &mut Request<T>) -> T {
-    let Some(future) = request else { return pending().await };
-    let output = future.await;
-    *request = None;
-    output
 }

@@ -1,12 +1,13 @@
 //! The bounded queue from a writer's callers to its task.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use super::machine::{QueuedEntry, get_queue_cost};
+use crate::clock::read_time;
 use crate::{AppendError, Client, Cluster, CommittedEntry, Rejection, StreamOptions};
 
 /// A caller that waits for space keeps the queue this short, which fills the send window and leaves
@@ -34,20 +35,10 @@ pub(super) enum Admission {
     Always,
 }
 
-/// What the task tells the callers before it sleeps.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Backlog {
-    /// The cost of the entries that the task holds.
-    pub queued_bytes: usize,
-    /// A lower limit that applies while the node reports overload.
-    pub overload_limit: Option<usize>,
-    /// From when a new entry wakes the task. `None` if the task could not send it anyway.
-    pub wake_time: Option<Instant>,
-}
-
 struct State {
     entries: Vec<QueuedEntry<Recipient>>,
     entry_bytes: usize,
+    /// What the task published before it slept.
     backlog: Backlog,
     max_entry_bytes: usize,
     has_rejected: bool,
@@ -55,8 +46,9 @@ struct State {
 }
 
 impl State {
-    fn get_queued_bytes(&self) -> usize {
-        self.entry_bytes + self.backlog.queued_bytes
+    /// Includes the entries that the task has not taken.
+    fn get_backlog(&self) -> Backlog {
+        Backlog { queued_bytes: self.entry_bytes + self.backlog.queued_bytes, ..self.backlog }
     }
 }
 
@@ -102,7 +94,7 @@ impl Inbox {
         mut reject: impl FnMut(Recipient, Rejection),
     ) {
         let mut state = self.state.lock();
-        let now = Instant::now();
+        let now = read_time();
         for (payload, recipient) in entries {
             if let Err(rejection) = self.check_entry(&state, payload.len(), admission) {
                 state.has_rejected = true;
@@ -139,18 +131,14 @@ impl Inbox {
     }
 
     fn check_space(&self, state: &State) -> Result<(), Rejection> {
-        let queued_bytes = state.get_queued_bytes();
-        if state.backlog.overload_limit.is_some_and(|limit| queued_bytes >= limit) {
-            Err(Rejection::Overloaded)
-        } else if queued_bytes >= self.max_queued_bytes {
-            Err(Rejection::QueueFull { limit: self.max_queued_bytes })
-        } else {
-            Ok(())
-        }
+        state.get_backlog().check_space(self.max_queued_bytes).map_err(|limit| match limit {
+            QueueLimit::Overload => Rejection::Overloaded,
+            QueueLimit::MaxQueuedBytes => Rejection::QueueFull { limit: self.max_queued_bytes },
+        })
     }
 
     fn must_wait(&self, state: &State) -> bool {
-        state.get_queued_bytes() >= BACKPRESSURE_BYTES || self.check_space(state).is_err()
+        state.get_backlog().queued_bytes >= BACKPRESSURE_BYTES || self.check_space(state).is_err()
     }
 
     pub async fn wait_for_space(&self) {
@@ -182,7 +170,7 @@ impl Inbox {
         state.is_closed
     }
 
-    pub fn publish_backlog(&self, backlog: Backlog, now: Instant) {
+    pub fn publish_backlog(&self, backlog: Backlog, now: Timestamp) {
         let mut state = self.state.lock();
         let was_full = self.must_wait(&state);
         state.backlog = backlog;

@@ -1,15 +1,13 @@
 //! Appends to one stream: exactly once, in order, and grouped into submissions as load rises.
 //!
-//! A [`StreamWriter`] puts entries into an [`inbox`]. A task, the [`driver`], moves them into the
-//! [`machine`], which holds the protocol and performs no I/O, and exchanges its submissions over
-//! one [`call`]. [`pacing`] decides when to sign, and [`failover`] when to change nodes.
+//! A [`StreamWriter`] puts entries into an [`inbox`]. A task, the [`driver`], moves them into a
+//! `nuvale_flow::Writer`, which makes every decision, and performs its actions on the [`calls`].
 
 mod call;
+mod calls;
 mod driver;
-mod failover;
 mod inbox;
-mod machine;
-mod pacing;
+mod sealer;
 mod transport;
 
 use std::pin::Pin;
@@ -18,13 +16,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nuvale_flow::StreamQuery;
 use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
 use self::driver::Driver;
 use self::inbox::{Admission, Inbox, Recipient};
 use crate::client::Node;
-use crate::read_stream::StreamQuery;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
 /// The outcome of one [`StreamWriter::append_tagged`].

@@ -71,14 +71,13 @@ impl Transport {
 
     /// Cancel safe.
     pub async fn receive(&mut self) -> Result<AppendResponse, NodeError> {
-        let response = poll_fn(|task| self.poll_response(task)).await?;
-        response.ok_or_else(|| NodeError::Unavailable("the node ended the call".into()))
+        poll_fn(|task| self.poll_response(task)).await
     }
 
-    fn poll_response(
+    pub fn poll_response(
         &mut self,
         task: &mut Context<'_>,
-    ) -> Poll<Result<Option<AppendResponse>, NodeError>> {
+    ) -> Poll<Result<AppendResponse, NodeError>> {
         let result = match self {
             Self::Framed { frames, needs_flush, .. } => {
                 if *needs_flush {
@@ -90,7 +89,11 @@ impl Transport {
             }
             Self::Grpc { responses, .. } => responses.poll_next_unpin(task),
         };
-        result.map(|result| Ok(result.transpose()?))
+        result.map(|result| {
+            result
+                .transpose()?
+                .ok_or_else(|| NodeError::Unavailable("the node ended the call".into()))
+        })
     }
 }
 

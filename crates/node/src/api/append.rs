@@ -3,73 +3,70 @@
 //! The response stream also drives the request stream. A client that stops reading responses
 //! therefore stops being read, which bounds the memory of its call.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use nuvale_api::encode_hashes;
-use nuvale_api::proto::{self, AppendRequest, AppendResponse, Appended, Freshness, RefusalReason};
+use nuvale_api::proto::{self, AppendRequest, AppendResponse, Appended, Freshness};
+use nuvale_flow::{Answers, CallId, Outcome, Refusal, RefusalReason};
 use nuvale_types::encoding::encode;
 use nuvale_types::merkle::SubtreeSource;
-use nuvale_types::{ClientRole, MemberId, Submission, VerifiedCertificate};
+use nuvale_types::{ClientRole, Submission, VerifiedCertificate};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use tonic::Status;
 
 use super::call::{Call, convert_storage_error};
-use crate::ingress::{Outcome, Outcomes, Refusal, Waiter};
 
 /// How long a new call waits for the node to reach the client's size.
 const START_WAIT_MS: u32 = 200;
-/// How long a submission waits for capacity before it is refused. Waiting is cheaper than a refusal,
-/// after which the client sends everything in flight again.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(50);
-const OVERLOAD_RETRY_AFTER_MS: u32 = 20;
 const MAX_SUBMISSIONS_PER_REQUEST: usize = 16_384;
-
-static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
 
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 struct AppendCall {
     call: Call,
-    call_id: u64,
-    member_id: MemberId,
+    call_id: CallId,
     /// `None` once the client has finished sending.
     requests: Option<Requests>,
-    /// Received submissions that wait for capacity, until `admission_deadline`.
-    unadmitted: VecDeque<Bytes>,
-    admission_deadline: Instant,
-    next_submission_index: u64,
+    /// False while submissions wait for capacity.
+    may_read: bool,
     unanswered_count: usize,
-    outcome_sender: mpsc::UnboundedSender<Outcomes>,
-    outcomes: mpsc::UnboundedReceiver<Outcomes>,
+    answers: mpsc::UnboundedReceiver<Answers>,
     /// The size of the client's frontier.
     proven_size: u64,
 }
 
+impl Drop for AppendCall {
+    fn drop(&mut self) {
+        self.call.context.ingress.close_call(self.call_id);
+    }
+}
+
 /// The content of the next response.
 #[derive(Default)]
-struct Answers {
+struct Content {
     certificate: Option<VerifiedCertificate>,
     appended: Vec<(u64, Range<u64>)>,
     refusals: Vec<proto::Refusal>,
 }
 
-impl Answers {
-    fn add_refusal(&mut self, submission_index: u64, Refusal { reason, detail }: Refusal) {
-        let retry_after_ms =
-            if reason == RefusalReason::Overloaded { OVERLOAD_RETRY_AFTER_MS } else { 0 };
-        self.refusals.push(proto::Refusal {
-            submission_index,
-            reason: reason.into(),
-            retry_after_ms,
-            detail,
-        });
+fn convert_refusal(submission_index: u64, refusal: Refusal) -> proto::Refusal {
+    let reason = match refusal.reason {
+        RefusalReason::Invalid => proto::RefusalReason::Invalid,
+        RefusalReason::SequenceUsed => proto::RefusalReason::SequenceUsed,
+        RefusalReason::OutOfOrder => proto::RefusalReason::OutOfOrder,
+        RefusalReason::Overloaded => proto::RefusalReason::Overloaded,
+        RefusalReason::Retry => proto::RefusalReason::Retry,
+        RefusalReason::TooManyStreams => proto::RefusalReason::TooManyStreams,
+    };
+    let retry_after_ms = refusal.retry_after.as_millis() as u32;
+    proto::Refusal {
+        submission_index,
+        reason: reason.into(),
+        retry_after_ms,
+        detail: refusal.detail,
     }
 }
 
@@ -98,18 +95,14 @@ pub async fn start_append(
         })
         .await?;
 
-    let (outcome_sender, outcomes) = mpsc::unbounded_channel();
+    let (call_id, answers) = call.context.ingress.open_call(member_id);
     let mut append_call = AppendCall {
         call,
-        call_id: NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed),
-        member_id,
+        call_id,
         requests: Some(requests),
-        unadmitted: VecDeque::new(),
-        admission_deadline: Instant::now(),
-        next_submission_index: 0,
+        may_read: true,
         unanswered_count: 0,
-        outcome_sender,
-        outcomes,
+        answers,
         proven_size,
     };
     append_call.receive_submissions(first.submissions)?;
@@ -123,30 +116,24 @@ pub async fn start_append(
 impl AppendCall {
     /// Returns `None` when the client has finished and has every answer.
     async fn wait_for_response(&mut self) -> Result<Option<AppendResponse>, Status> {
-        let mut answers = Answers::default();
+        let mut content = Content::default();
         loop {
-            self.admit_submissions(&mut answers)?;
-            while let Ok(outcomes) = self.outcomes.try_recv() {
-                self.collect_outcomes(outcomes, &mut answers);
+            while let Ok(answers) = self.answers.try_recv() {
+                self.collect_answers(answers, &mut content);
             }
-            if !answers.appended.is_empty() || !answers.refusals.is_empty() {
-                return self.build_response(answers).map(Some);
+            if !content.appended.is_empty() || !content.refusals.is_empty() {
+                return self.build_response(content).map(Some);
             }
-            if self.requests.is_none() && self.unanswered_count == 0 && self.unadmitted.is_empty() {
+            if self.requests.is_none() && self.unanswered_count == 0 {
                 return Ok(None);
             }
-            let can_receive = self.unadmitted.is_empty();
-            let mut committed_size =
-                (!can_receive).then(|| self.call.context.committed_size.subscribe());
             tokio::select! {
                 biased;
-                Some(outcomes) = self.outcomes.recv() => self.collect_outcomes(outcomes, &mut answers),
-                Some(request) = async { Some(self.requests.as_mut()?.try_next().await) }, if can_receive => match request? {
+                Some(answers) = self.answers.recv() => self.collect_answers(answers, &mut content),
+                Some(request) = async { Some(self.requests.as_mut()?.try_next().await) }, if self.may_read => match request? {
                     Some(request) => self.receive_submissions(request.submissions)?,
                     None => self.requests = None,
                 },
-                // Every commit may free capacity.
-                Some(_) = async { Some(tokio::time::timeout_at(self.admission_deadline, committed_size.as_mut()?.changed()).await) } => {}
             }
         }
     }
@@ -157,83 +144,40 @@ impl AppendCall {
                 "a request has more than {MAX_SUBMISSIONS_PER_REQUEST} submissions"
             )));
         }
-        self.unadmitted = submissions.into();
-        self.admission_deadline = Instant::now() + ADMISSION_TIMEOUT;
-        Ok(())
-    }
-
-    fn admit_submissions(&mut self, answers: &mut Answers) -> Result<(), Status> {
-        if self.unadmitted.is_empty() {
-            return Ok(());
-        }
         self.call.check_role()?;
-        while !self.unadmitted.is_empty() {
-            let has_capacity = self.call.context.ingress.has_capacity(self.member_id);
-            if !has_capacity && Instant::now() < self.admission_deadline {
-                break;
-            }
-            let encoded = self.unadmitted.pop_front().expect("the queue is not empty");
-            let submission_index = self.next_submission_index;
-            self.next_submission_index += 1;
-            let result = if has_capacity {
-                self.submit(submission_index, encoded)
-            } else {
-                self.call.context.metrics.overload_refusals.inc();
-                Err(RefusalReason::Overloaded.into())
-            };
-            match result {
-                Ok(()) => self.unanswered_count += 1,
-                Err(refusal) => answers.add_refusal(submission_index, refusal),
-            }
-        }
+        self.unanswered_count += submissions.len();
+        let submissions = submissions.into_iter().map(Submission::decode).collect();
+        let context = &self.call.context;
+        self.may_read =
+            context.ingress.handle_request(self.call_id, submissions, context.clock.read_time());
         Ok(())
     }
 
-    fn submit(&self, submission_index: u64, encoded: Bytes) -> Result<(), Refusal> {
-        let submission = Submission::decode(encoded).map_err(Refusal::invalid)?;
-        if submission.stream().member_id != self.member_id {
-            return Err(Refusal::invalid(format!(
-                "the submission is not of member {}",
-                self.member_id
-            )));
-        }
-        let context = &self.call.context;
-        let waiter = Waiter {
-            call_id: self.call_id,
-            submission_index,
-            outcomes: self.outcome_sender.clone(),
-        };
-        context.ingress.submit(
-            submission,
-            waiter,
-            &context.get_committee(),
-            context.clock.read_time(),
-        )
-    }
-
-    fn collect_outcomes(&mut self, outcomes: Outcomes, answers: &mut Answers) {
-        self.unanswered_count -= outcomes.by_submission.len();
-        for (submission_index, outcome) in outcomes.by_submission {
+    fn collect_answers(&mut self, answers: Answers, content: &mut Content) {
+        self.may_read |= answers.may_read;
+        self.unanswered_count -= answers.by_submission.len();
+        for (submission_index, outcome) in answers.by_submission {
             let proven_size =
-                answers.appended.last().map_or(self.proven_size, |(_, positions)| positions.end);
-            match outcome {
+                content.appended.last().map_or(self.proven_size, |(_, positions)| positions.end);
+            let refusal = match outcome {
                 Outcome::Appended(positions) if positions.start >= proven_size => {
-                    answers.appended.push((submission_index, positions));
-                    answers.certificate.clone_from(&outcomes.certificate);
+                    content.appended.push((submission_index, positions));
+                    content.certificate.clone_from(&answers.certificate);
+                    continue;
                 }
                 // The call sent this submission twice, and the proof can cover it once.
-                Outcome::Appended(_) => {
-                    answers.add_refusal(submission_index, RefusalReason::SequenceUsed.into())
-                }
-                Outcome::Refused(refusal) => answers.add_refusal(submission_index, refusal),
+                Outcome::Appended(_) => RefusalReason::SequenceUsed.into(),
+                Outcome::Refused(refusal) => refusal,
+            };
+            if refusal.reason == RefusalReason::Overloaded {
+                self.call.context.metrics.overload_refusals.inc();
             }
+            content.refusals.push(convert_refusal(submission_index, refusal));
         }
     }
 
-    fn build_response(
-        &mut self,
-        Answers { certificate, appended, refusals }: Answers,
-    ) -> Result<AppendResponse, Status> {
+    fn build_response(&mut self, content: Content) -> Result<AppendResponse, Status> {
+        let Content { certificate, appended, refusals } = content;
         let mut response = AppendResponse { refusals, ..Default::default() };
         if let Some(certificate) = certificate {
             let sizes = self.proven_size..certificate.checkpoint().size;

@@ -3,21 +3,19 @@
 use nuvale_types::Position;
 
 use super::{InFlight, Lookup, Machine, QueuedEntry, get_queue_cost};
-use crate::committed::SaltSource;
-use crate::{CommittedEntry, Rejection};
+use crate::writer::entry::{EntryError, ProvedEntry, SaltSource};
 
-impl<Recipient> Machine<Recipient> {
+impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// Reports every outcome that the proofs so far determine.
     pub(super) fn resolve_entries(&mut self) {
         while self.resolve_first_submission() || self.match_first_entry() {}
-        if let Some(rejection) = &self.rejection {
+        if let Some(rejection) = self.rejection {
             let recipients = self.entries.drain(..).filter_map(|entry| entry.recipient);
-            self.outcomes
-                .extend(recipients.map(|recipient| (recipient, Err(rejection.clone().into()))));
+            self.outcomes.extend(recipients.map(|recipient| (recipient, Err(rejection))));
             self.discard_submissions();
             (self.queued_bytes, self.expired_count) = (0, 0);
         } else if !self.has_fixed_sequences && self.expired_count >= self.get_signed_count() {
-            // Nobody waits for what is in flight. If it still commits, it counts as a rival's.
+            // Nobody waits for what is in flight. If it still commits, it counts as another writer's.
             self.discard_submissions();
             self.remove_entries(self.expired_count);
         }
@@ -44,7 +42,7 @@ impl<Recipient> Machine<Recipient> {
         for sequence in self.head.next_sequence..next_head.next_sequence {
             let offset = sequence - submission.first_sequence();
             let QueuedEntry { payload, recipient, .. } = self.pop_entry();
-            let committed = CommittedEntry {
+            let committed = ProvedEntry {
                 position: Position(first_position.0 + offset),
                 sequence,
                 leaf_hash: submission.leaf_hashes()[offset as usize],
@@ -74,39 +72,40 @@ impl<Recipient> Machine<Recipient> {
             let recipient = self.pop_entry().recipient;
             self.commit_entry(recipient, committed);
         } else {
-            self.handle_rival_entry(committed);
+            self.handle_conflicting_entry(committed);
         }
         true
     }
 
     /// Another leaf has the head's sequence number, so no submission in flight can ever commit,
-    /// however few of its numbers the rival has taken.
-    fn handle_rival_entry(&mut self, rival: CommittedEntry) {
+    /// however few of its numbers that leaf's writer has taken.
+    fn handle_conflicting_entry(&mut self, conflicting: ProvedEntry<Proof>) {
         self.discard_submissions();
         if !self.has_fixed_sequences {
-            self.head = self.unmatched.back().unwrap_or(&rival).get_next_head();
+            self.head = self.unmatched.back().unwrap_or(&conflicting).get_next_head();
             self.unmatched.clear();
             self.lookup = Some(Lookup::NewestHead);
             return;
         }
         let QueuedEntry { payload, recipient, .. } = self.pop_entry();
-        if payload == rival.payload {
-            self.commit_entry(recipient, rival);
+        if payload == conflicting.payload {
+            self.commit_entry(recipient, conflicting);
             self.lookup = Some(Lookup::EntriesFromHead);
         } else {
-            let conflict =
-                Rejection::SequenceConflict { sequence: rival.sequence, position: rival.position };
-            self.outcomes.extend(recipient.map(|recipient| (recipient, Err(conflict.into()))));
-            self.rejection = Some(Rejection::EarlierEntryRejected);
+            let conflict = EntryError::SequenceConflict {
+                sequence: conflicting.sequence,
+                position: conflicting.position,
+            };
+            self.outcomes.extend(recipient.map(|recipient| (recipient, Err(conflict))));
+            self.rejection = Some(EntryError::EarlierEntryRejected);
         }
     }
 
     /// Rejects the first entry that has a recipient. No submission in flight may hold it.
-    pub(super) fn reject_unsent_entry(&mut self, rejection: Rejection) {
+    pub(super) fn reject_unsent_entry(&mut self, rejection: EntryError) {
         let entry = self.entries.remove(self.expired_count).expect("an entry has a deadline");
         self.queued_bytes -= get_queue_cost(&entry.payload);
-        self.outcomes
-            .extend(entry.recipient.map(|recipient| (recipient, Err(rejection.clone().into()))));
+        self.outcomes.extend(entry.recipient.map(|recipient| (recipient, Err(rejection))));
         if self.has_fixed_sequences {
             // The successors fail for the same cause, since they cannot follow a gap.
             self.rejection = Some(rejection);
@@ -114,7 +113,7 @@ impl<Recipient> Machine<Recipient> {
         }
     }
 
-    fn commit_entry(&mut self, recipient: Option<Recipient>, committed: CommittedEntry) {
+    fn commit_entry(&mut self, recipient: Option<Recipient>, committed: ProvedEntry<Proof>) {
         self.head = committed.get_next_head();
         self.pacing.record_commit(committed.payload.len());
         self.remove_passed_submission();

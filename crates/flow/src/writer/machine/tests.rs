@@ -1,55 +1,53 @@
-//! Two writers share a stream with a rival, and nodes reorder, replay, refuse and withhold at will.
+//! Two writers share a stream with a third, and nodes reorder, replay, refuse and withhold at will.
 
-use std::sync::LazyLock;
-
-use nuvale_execution::fixtures::ChainBuilder;
-use nuvale_types::fixtures::{build_committee, derive_member_key};
-use nuvale_types::merkle::PartialTree;
-use nuvale_types::{MemberId, StreamId};
+use bytes::Bytes;
+use nuvale_types::fixtures::derive_member_key;
+use nuvale_types::{LedgerId, MemberId, Salt, StreamId, StreamKey, SubmissionHeader};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use super::*;
-use crate::committed::SaltSource;
+use crate::SaltSource;
 
 const STREAM: StreamKey = StreamKey { member_id: MemberId(0), stream_id: StreamId(0) };
 const TIMEOUT: Duration = Duration::from_secs(10);
 const GROUP_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The machine passes proofs on without reading them.
-static PROOF: LazyLock<Arc<StreamProof>> = LazyLock::new(|| {
-    let commit = ChainBuilder::new(build_committee(4, 1)).commit_entries(STREAM, &["entry"]);
-    let (tree, certificate) = (PartialTree::default(), commit.certificate);
-    Arc::new(StreamProof { stream: STREAM, tree, certificate })
-});
+/// Derives each submission's salt from the previous one.
+struct TestSealer(Salt);
+
+impl Sealer for TestSealer {
+    fn seal_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> Submission {
+        self.0 = self.0.derive_entry_salt(0);
+        let header = SubmissionHeader { stream: STREAM, previous, salt: self.0 };
+        Submission::sign(LedgerId::ZERO, header, payloads, &derive_member_key(STREAM.member_id))
+            .unwrap()
+    }
+}
 
 struct Writer {
     /// An entry's recipient is its index in `payloads`.
-    machine: Machine<usize>,
+    machine: Machine<usize, ()>,
+    sealer: TestSealer,
     payloads: Vec<Bytes>,
     transmissions: Vec<Transmission>,
 }
 
 struct World {
     has_fixed_sequences: bool,
-    now: Instant,
+    now: Timestamp,
     writers: [Writer; 2],
     /// The stream's committed entries.
-    ledger: Vec<CommittedEntry>,
-}
-
-fn build_signer(seed: u8) -> Signer {
-    let key = derive_member_key(STREAM.member_id);
-    Signer { ledger_id: LedgerId::ZERO, stream: STREAM, key, salt_seed: Salt([seed; 16]) }
+    ledger: Vec<ProvedEntry<()>>,
 }
 
 impl World {
     fn new(has_fixed_sequences: bool) -> Self {
-        let now = Instant::now();
+        let now = Timestamp::ZERO;
         let writers = [0, 1].map(|seed| {
-            let (signer, pacing) = (build_signer(seed), Pacing::new(GROUP_INTERVAL, now));
-            let machine = Machine::new(signer, StreamHead::EMPTY, has_fixed_sequences, pacing);
-            Writer { machine, payloads: Vec::new(), transmissions: Vec::new() }
+            let (sealer, pacing) = (TestSealer(Salt([seed; 16])), Pacing::new(GROUP_INTERVAL, now));
+            let machine = Machine::new(StreamHead::EMPTY, has_fixed_sequences, pacing);
+            Writer { machine, sealer, payloads: Vec::new(), transmissions: Vec::new() }
         });
         Self { has_fixed_sequences, now, writers, ledger: Vec::new() }
     }
@@ -70,36 +68,35 @@ impl World {
     fn poll_transmissions(&mut self, writer_index: usize) -> Vec<Transmission> {
         let writer = &mut self.writers[writer_index];
         let sent: Vec<_> =
-            std::iter::from_fn(|| writer.machine.poll_transmission(self.now)).collect();
+            std::iter::from_fn(|| writer.machine.poll_transmission(self.now, &mut writer.sealer))
+                .collect();
         writer.transmissions.extend(sent.clone());
         sent
     }
 
     fn get_head(&self) -> StreamHead {
-        self.ledger.last().map_or(StreamHead::EMPTY, CommittedEntry::get_next_head)
+        self.ledger.last().map_or(StreamHead::EMPTY, ProvedEntry::get_next_head)
     }
 
     /// Returns whether the submission continued the stream. Positions are sequences plus 100.
     fn execute_submission(&mut self, submission: &Submission) -> bool {
         let is_appended = submission.header().previous == self.get_head();
         let entries = submission.iter_entries().filter(|_| is_appended);
-        self.ledger.extend(entries.map(|entry| CommittedEntry {
+        self.ledger.extend(entries.map(|entry| ProvedEntry {
             position: Position(entry.sequence + 100),
             sequence: entry.sequence,
             leaf_hash: entry.compute_leaf_hash(),
             payload: entry.payload,
             salt: SaltSource::Entry(entry.salt),
-            proof: PROOF.clone(),
+            proof: (),
         }));
         is_appended
     }
 
-    fn commit_rival_entry(&mut self) {
-        let header =
-            SubmissionHeader { stream: STREAM, previous: self.get_head(), salt: Salt::ZERO };
-        let key = build_signer(0).key;
+    fn commit_conflicting_entry(&mut self) {
+        let payload = Bytes::from("third writer");
         self.execute_submission(
-            &Submission::sign(LedgerId::ZERO, header, &["rival"], &key).unwrap(),
+            &TestSealer(Salt([9; 16])).seal_submission(self.get_head(), &[&payload]),
         );
     }
 
@@ -108,7 +105,7 @@ impl World {
             && first.leaf_hash == submission.leaf_hashes()[0]
         {
             let machine = &mut self.writers[writer_index].machine;
-            machine.handle_appended(submission, first.position, PROOF.clone());
+            machine.handle_appended(submission, first.position, ());
         }
     }
 
@@ -145,10 +142,10 @@ impl World {
                 self.answer_query(writer_index, length.index(self.ledger.len() + 1));
             }
             Step::FailOver => self.writers[writer_index].machine.handle_new_call(self.now),
-            Step::CommitRivalEntry => self.commit_rival_entry(),
+            Step::CommitConflictingEntry => self.commit_conflicting_entry(),
             Step::Wait(duration) => {
                 self.now += duration;
-                self.writers[writer_index].machine.handle_timeout(self.now, &Error::Shutdown);
+                self.writers[writer_index].machine.handle_timeout(self.now);
             }
         }
     }
@@ -185,11 +182,11 @@ impl World {
     fn check_outcomes(&self, writer: &Writer) {
         let outcomes = &writer.machine.outcomes;
         assert!(outcomes.iter().map(|(index, _)| *index).eq(0..writer.payloads.len()));
-        let is_own = |entry: &&CommittedEntry| {
+        let is_own = |entry: &&ProvedEntry<()>| {
             let mut submissions = writer.transmissions.iter().map(|sent| &sent.submission);
             submissions.any(|submission| submission.leaf_hashes().contains(&entry.leaf_hash))
         };
-        let get_index = |entry: &CommittedEntry| {
+        let get_index = |entry: &ProvedEntry<()>| {
             writer.payloads.iter().position(|payload| *payload == entry.payload).unwrap()
         };
         let appended: Vec<_> = self.ledger.iter().filter(is_own).map(get_index).collect();
@@ -206,13 +203,13 @@ impl World {
                     assert_eq!(stored.payload, writer.payloads[*index]);
                     assert!(!self.has_fixed_sequences || entry.sequence == *index as u64);
                 }
-                Err(AppendError::Rejected(rejection)) => {
+                Err(EntryError::Unknown) => {}
+                Err(rejection) => {
                     assert!(!appended.contains(index), "entry {index} is rejected and appended");
-                    if matches!(rejection, Rejection::SequenceConflict { .. }) {
+                    if matches!(rejection, EntryError::SequenceConflict { .. }) {
                         assert_ne!(self.ledger[*index].payload, writer.payloads[*index]);
                     }
                 }
-                Err(AppendError::Unknown(_)) => {}
             }
         }
     }
@@ -228,7 +225,7 @@ enum Step {
     Refuse(usize, RefusalReason),
     AnswerQuery(Index),
     FailOver,
-    CommitRivalEntry,
+    CommitConflictingEntry,
     Wait(Duration),
 }
 
@@ -244,7 +241,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         6 => (0..3usize, reasons).prop_map(|(age, reason)| Step::Refuse(age, reason)),
         10 => any::<Index>().prop_map(Step::AnswerQuery),
         2 => Just(Step::FailOver),
-        1 => Just(Step::CommitRivalEntry),
+        1 => Just(Step::CommitConflictingEntry),
         8 => (1..300u64).prop_map(|ms| Step::Wait(Duration::from_millis(ms))),
         2 => (3..8u64).prop_map(|seconds| Step::Wait(Duration::from_secs(seconds))),
     ]
@@ -300,8 +297,7 @@ fn caller_that_awaits_each_receipt_never_waits() {
     world.writers[0].machine.pacing.record_latency(Duration::from_millis(12));
     for _ in 0..3 {
         world.append_entries(0, 1);
-        let [sent] =
-            world.poll_transmissions(0).try_into().ok().expect("the entry is sent at once");
+        let [sent] = world.poll_transmissions(0).try_into().expect("the entry is sent at once");
         assert!(world.execute_submission(&sent.submission));
         world.acknowledge_if_committed(0, &sent.submission);
     }

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use nuvale_consensus::Timestamp;
 use nuvale_types::MemberId;
+
+use crate::Timestamp;
 
 const MIN_LIMIT_BYTES: usize = 768 << 10;
 /// The highest limit for each `MAX_LIMIT_LATENCY` of the lowest recent latency, or part of it.
@@ -41,6 +42,7 @@ impl Minimum {
     }
 }
 
+#[derive(Clone)]
 pub struct Admission {
     limit_bytes: usize,
     total_bytes: usize,

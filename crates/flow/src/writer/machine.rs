@@ -1,4 +1,4 @@
-//! The append protocol of one writer, as a state machine without I/O or a clock.
+//! The append protocol of one writer.
 //!
 //! Exactly-once rests on two facts. A submission commits only directly after the leaf that it
 //! names, so of all submissions for one sequence number at most one commits. And an entry is signed
@@ -10,73 +10,30 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::Bytes;
-use nuvale_api::proto::RefusalReason;
 use nuvale_types::limits::MAX_SUBMISSION_ENTRIES;
-use nuvale_types::{
-    LedgerId, Position, Salt, SigningKey, StreamHead, StreamKey, Submission, SubmissionHeader,
-};
+use nuvale_types::{Position, StreamHead, Submission};
 
+use super::entry::{EntryError, Outcome, ProvedEntry, QueuedEntry, StreamQuery, get_queue_cost};
 use super::pacing::Pacing;
-use crate::committed::StreamProof;
-use crate::read_stream::StreamQuery;
-use crate::{AppendError, CommittedEntry, Error, Rejection};
+use super::{Sealer, Transmission};
+use crate::{RefusalReason, Timestamp};
 
 /// A submission ends before this length, unless it has one entry.
 const MAX_GROUP_BYTES: usize = 256 << 10;
 const MAX_IN_FLIGHT_SUBMISSIONS: usize = 64;
 /// The most entries that one stream query asks for.
 const MAX_QUERY_ENTRIES: u64 = 16_384;
-/// Roughly the memory of a queued entry besides its payload.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
 
-pub(super) fn get_queue_cost(payload: &Bytes) -> usize {
-    payload.len() + ENTRY_OVERHEAD_BYTES
-}
-
-pub(super) type Outcome<Recipient> = (Recipient, Result<CommittedEntry, AppendError>);
-
-pub(super) struct QueuedEntry<Recipient> {
-    payload: Bytes,
-    deadline: Instant,
-    /// Absent once the outcome has been reported as unknown.
-    recipient: Option<Recipient>,
-}
-
-impl<Recipient> QueuedEntry<Recipient> {
-    pub fn new(payload: Bytes, deadline: Instant, recipient: Recipient) -> Self {
-        Self { payload, deadline, recipient: Some(recipient) }
-    }
-}
-
-/// Signs the submissions of one stream.
-pub(super) struct Signer {
-    pub ledger_id: LedgerId,
-    pub stream: StreamKey,
-    pub key: SigningKey,
-    /// Secret and random. Each submission's salt is derived from it.
-    pub salt_seed: Salt,
-}
-
-/// One sending of a submission, which a node answers with a position or a refusal.
-#[derive(Clone)]
-pub(super) struct Transmission {
-    pub submission: Arc<Submission>,
-    pub is_resend: bool,
-    id: u64,
-}
-
-struct InFlight {
+struct InFlight<Proof> {
     submission: Arc<Submission>,
     last_transmission_id: u64,
     /// The first position. It is kept until every earlier entry has its outcome.
-    inclusion: Option<(Position, Arc<StreamProof>)>,
+    inclusion: Option<(Position, Proof)>,
 }
 
-pub(super) struct Machine<Recipient> {
-    signer: Signer,
+pub(super) struct Machine<Recipient, Proof> {
     /// Whether the first of `entries` must get `head.next_sequence` and no later number.
     has_fixed_sequences: bool,
     /// Proved to be committed.
@@ -87,19 +44,19 @@ pub(super) struct Machine<Recipient> {
     /// How many of the first `entries` have no recipient.
     expired_count: usize,
     /// A chain that holds the first `entries` and starts at or before `head`. All have been sent.
-    in_flight: VecDeque<InFlight>,
+    in_flight: VecDeque<InFlight<Proof>>,
     /// How many of the first `in_flight` the current node is presumed to hold.
     sent_count: usize,
     transmission_count: u64,
     /// Committed entries from `head` on that are not yet compared with `entries`.
-    unmatched: VecDeque<CommittedEntry>,
+    unmatched: VecDeque<ProvedEntry<Proof>>,
     /// What must be read before anything more is sent.
     lookup: Option<Lookup>,
     /// Once set, the reason for which every entry is rejected.
-    rejection: Option<Rejection>,
+    rejection: Option<EntryError>,
     pub pacing: Pacing,
     /// For the caller to drain, in the order of the appends.
-    pub outcomes: Vec<Outcome<Recipient>>,
+    pub outcomes: Vec<Outcome<Recipient, Proof>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,15 +65,9 @@ enum Lookup {
     NewestHead,
 }
 
-impl<Recipient> Machine<Recipient> {
-    pub fn new(
-        signer: Signer,
-        head: StreamHead,
-        has_fixed_sequences: bool,
-        pacing: Pacing,
-    ) -> Self {
+impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
+    pub fn new(head: StreamHead, has_fixed_sequences: bool, pacing: Pacing) -> Self {
         Self {
-            signer,
             has_fixed_sequences,
             head,
             entries: VecDeque::new(),
@@ -138,7 +89,7 @@ impl<Recipient> Machine<Recipient> {
     }
 
     /// The earliest deadline, or `None` if every entry has its outcome.
-    pub fn get_deadline(&self) -> Option<Instant> {
+    pub fn get_deadline(&self) -> Option<Timestamp> {
         self.entries.get(self.expired_count).map(|entry| entry.deadline)
     }
 
@@ -146,7 +97,7 @@ impl<Recipient> Machine<Recipient> {
     pub fn push_entries(
         &mut self,
         entries: impl IntoIterator<Item = QueuedEntry<Recipient>>,
-        now: Instant,
+        now: Timestamp,
     ) {
         for entry in entries {
             if !self.has_unsigned_entries() {
@@ -159,7 +110,7 @@ impl<Recipient> Machine<Recipient> {
     }
 
     /// A new call has started, perhaps on another node, which holds nothing.
-    pub fn handle_new_call(&mut self, now: Instant) {
+    pub fn handle_new_call(&mut self, now: Timestamp) {
         self.sent_count = 0;
         self.pacing.clear_refusals(now);
     }
@@ -169,7 +120,7 @@ impl<Recipient> Machine<Recipient> {
         &mut self,
         submission: &Submission,
         first_position: Position,
-        proof: Arc<StreamProof>,
+        proof: Proof,
     ) {
         let mut in_flight = self.in_flight.iter_mut();
         if let Some(own) = in_flight.find(|own| own.submission.digest() == submission.digest()) {
@@ -184,11 +135,12 @@ impl<Recipient> Machine<Recipient> {
         transmission: &Transmission,
         reason: RefusalReason,
         retry_after: Duration,
-        now: Instant,
+        now: Timestamp,
     ) {
         // One cause refuses a whole run of submissions. The first refusal rewinds past the others.
-        let is_refused =
-            |own: &InFlight| own.last_transmission_id == transmission.id && own.inclusion.is_none();
+        let is_refused = |own: &InFlight<Proof>| {
+            own.last_transmission_id == transmission.id && own.inclusion.is_none()
+        };
         let Some(index) = self.in_flight.range(..self.sent_count).position(is_refused) else {
             return;
         };
@@ -202,7 +154,7 @@ impl<Recipient> Machine<Recipient> {
     }
 
     /// `page` is the verified result of `query`, and may be incomplete.
-    pub fn handle_page(&mut self, query: StreamQuery, page: Vec<CommittedEntry>) {
+    pub fn handle_page(&mut self, query: StreamQuery, page: Vec<ProvedEntry<Proof>>) {
         self.lookup = None;
         match (query, page.last()) {
             (_, None) => {}
@@ -219,30 +171,30 @@ impl<Recipient> Machine<Recipient> {
     }
 
     /// Ends the entries whose deadline has passed.
-    pub fn handle_timeout(&mut self, now: Instant, cause: &Error) {
+    pub fn handle_timeout(&mut self, now: Timestamp) {
         while self.get_deadline().is_some_and(|deadline| deadline <= now) {
             if self.expired_count < self.get_signed_count() {
                 let recipient = self.entries[self.expired_count].recipient.take();
-                let error = AppendError::Unknown(cause.clone());
-                self.outcomes.extend(recipient.map(|recipient| (recipient, Err(error))));
+                self.outcomes
+                    .extend(recipient.map(|recipient| (recipient, Err(EntryError::Unknown))));
                 self.expired_count += 1;
                 self.resolve_entries();
             } else {
-                self.reject_unsent_entry(Rejection::NotSent(cause.clone()));
+                self.reject_unsent_entry(EntryError::NotSent);
             }
         }
     }
 
     /// Ends every entry, present and future.
-    pub fn handle_permanent_error(&mut self, cause: &Error) {
+    pub fn handle_permanent_error(&mut self) {
         if let Some(last) = self.entries.back() {
-            self.handle_timeout(last.deadline, cause);
+            self.handle_timeout(last.deadline);
         }
-        self.rejection = Some(Rejection::NotSent(cause.clone()));
+        self.rejection = Some(EntryError::NotSent);
     }
 
     /// The query that the writer needs answered now.
-    pub fn get_query(&self, now: Instant) -> Option<StreamQuery> {
+    pub fn get_query(&self, now: Timestamp) -> Option<StreamQuery> {
         let lookup = self.lookup.filter(|_| self.is_ready(now))?;
         Some(match lookup {
             Lookup::EntriesFromHead => StreamQuery::Range {
@@ -255,7 +207,11 @@ impl<Recipient> Machine<Recipient> {
 
     /// The next submission to send. The caller must have a call open, since from now on the
     /// entries count as having left the client.
-    pub fn poll_transmission(&mut self, now: Instant) -> Option<Transmission> {
+    pub fn poll_transmission(
+        &mut self,
+        now: Timestamp,
+        sealer: &mut impl Sealer,
+    ) -> Option<Transmission> {
         while self.in_flight.get(self.sent_count).is_some_and(|own| own.inclusion.is_some()) {
             self.sent_count += 1;
         }
@@ -264,7 +220,7 @@ impl<Recipient> Machine<Recipient> {
         }
         let is_resend = self.sent_count < self.in_flight.len();
         if !is_resend {
-            self.sign_group();
+            self.sign_group(sealer);
             // If the group was full, the rest follows at once.
             if !self.has_unsigned_entries() {
                 self.pacing.record_group(now);
@@ -275,11 +231,11 @@ impl<Recipient> Machine<Recipient> {
         own.last_transmission_id = self.transmission_count;
         self.sent_count += 1;
         let submission = own.submission.clone();
-        Some(Transmission { submission, is_resend, id: self.transmission_count })
+        Some(Transmission { submission, is_resend, id: self.transmission_count, sent_at: now })
     }
 
     /// When the machine next has a query or a submission, if no input arrives.
-    pub fn get_wake_time(&self) -> Option<Instant> {
+    pub fn get_wake_time(&self) -> Option<Timestamp> {
         match self.lookup {
             Some(_) => self.get_deadline().map(|_| self.pacing.resume_time()),
             None => self.get_send_time(),
@@ -290,11 +246,11 @@ impl<Recipient> Machine<Recipient> {
         self.entries.len() > self.get_signed_count().max(self.expired_count)
     }
 
-    fn is_ready(&self, now: Instant) -> bool {
+    fn is_ready(&self, now: Timestamp) -> bool {
         self.get_deadline().is_some() && now >= self.pacing.resume_time()
     }
 
-    fn get_send_time(&self) -> Option<Instant> {
+    fn get_send_time(&self) -> Option<Timestamp> {
         self.get_deadline()?;
         if self.lookup.is_some() || self.get_sent_bytes() >= self.pacing.window_bytes() {
             return None;
@@ -327,7 +283,7 @@ impl<Recipient> Machine<Recipient> {
         (self.get_signed_head().next_sequence - self.head.next_sequence) as usize
     }
 
-    fn sign_group(&mut self) {
+    fn sign_group(&mut self, sealer: &mut impl Sealer) {
         let limit = MAX_GROUP_BYTES.min(self.pacing.window_bytes());
         let mut length = 0;
         let payloads: Vec<_> = (self.entries.range(self.get_signed_count()..))
@@ -339,12 +295,7 @@ impl<Recipient> Machine<Recipient> {
                 is_first || length <= limit
             })
             .collect();
-        let Signer { ledger_id, stream, key, salt_seed } = &self.signer;
-        let salt = salt_seed.derive_entry_salt(self.transmission_count);
-        let header = SubmissionHeader { stream: *stream, previous: self.get_signed_head(), salt };
-        let submission = Submission::sign(*ledger_id, header, &payloads, key)
-            .expect("the group is within the limits");
-        let submission = Arc::new(submission);
+        let submission = Arc::new(sealer.seal_submission(self.get_signed_head(), &payloads));
         self.in_flight.push_back(InFlight { submission, last_transmission_id: 0, inclusion: None });
     }
 }

@@ -1,9 +1,9 @@
-//! When a writer signs and sends, and how much it keeps in flight. Reads no clock.
+//! When a writer signs and sends, and how much it keeps in flight.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::health::update_average;
-use crate::retry::compute_backoff;
+use crate::health::LatencyAverage;
+use crate::{Backoff, Timestamp};
 
 /// A busy writer's group interval is this share of the commit latency above `UNLOADED_LATENCY`.
 /// Nodes that are short of CPU thereby get fewer signatures: see `journal/latency.md`.
@@ -29,23 +29,23 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 pub(super) struct Pacing {
     min_group_interval: Duration,
     /// The moving average of the time from a submission to its receipt.
-    latency: Option<Duration>,
-    next_group_time: Instant,
-    busy_end: Instant,
+    latency: LatencyAverage,
+    next_group_time: Timestamp,
+    busy_end: Timestamp,
     /// Nothing is sent before this time.
-    resume_time: Instant,
+    resume_time: Timestamp,
     /// The refusals since the last committed entry.
     refusal_count: u32,
     /// The limit for sent bytes without a receipt.
     window_bytes: usize,
-    overload_end: Instant,
+    overload_end: Timestamp,
 }
 
 impl Pacing {
-    pub fn new(min_group_interval: Duration, now: Instant) -> Self {
+    pub fn new(min_group_interval: Duration, now: Timestamp) -> Self {
         Self {
             min_group_interval,
-            latency: None,
+            latency: LatencyAverage::default(),
             next_group_time: now,
             busy_end: now,
             resume_time: now,
@@ -56,14 +56,14 @@ impl Pacing {
     }
 
     pub fn latency(&self) -> Duration {
-        self.latency.unwrap_or_default()
+        self.latency.get_duration()
     }
 
-    pub fn next_group_time(&self) -> Instant {
+    pub fn next_group_time(&self) -> Timestamp {
         self.next_group_time
     }
 
-    pub fn resume_time(&self) -> Instant {
+    pub fn resume_time(&self) -> Timestamp {
         self.resume_time
     }
 
@@ -71,7 +71,7 @@ impl Pacing {
         self.window_bytes
     }
 
-    pub fn get_overload_limit(&self, now: Instant) -> Option<usize> {
+    pub fn get_overload_limit(&self, now: Timestamp) -> Option<usize> {
         (now < self.overload_end).then_some(OVERLOAD_QUEUE_WINDOWS * self.window_bytes)
     }
 
@@ -83,7 +83,7 @@ impl Pacing {
 
     /// Counts the interval from a group's first entry: the longest wait stays, and groups grow. A
     /// caller that awaits each receipt before its next entry never waits.
-    pub fn record_first_entry(&mut self, has_submission_in_flight: bool, now: Instant) {
+    pub fn record_first_entry(&mut self, has_submission_in_flight: bool, now: Timestamp) {
         if has_submission_in_flight {
             self.busy_end = now + BUSY_DURATION;
         } else {
@@ -95,12 +95,12 @@ impl Pacing {
         }
     }
 
-    pub fn record_group(&mut self, now: Instant) {
+    pub fn record_group(&mut self, now: Timestamp) {
         self.next_group_time = now + self.get_group_interval();
     }
 
     pub fn record_latency(&mut self, sample: Duration) {
-        self.latency = Some(self.latency.map_or(sample, |average| update_average(average, sample)));
+        self.latency.record_duration(sample);
     }
 
     pub fn record_commit(&mut self, entry_bytes: usize) {
@@ -110,21 +110,21 @@ impl Pacing {
     }
 
     /// The first refusal after a commit, which is normal after a failover, adds no delay of its own.
-    pub fn record_refusal(&mut self, retry_after: Duration, now: Instant) {
+    pub fn record_refusal(&mut self, retry_after: Duration, now: Timestamp) {
         let backoff = self.refusal_count.checked_sub(1).map_or(Duration::ZERO, |exponent| {
-            compute_backoff(MIN_REFUSAL_DELAY, exponent, MAX_REFUSAL_DELAY)
+            Backoff::new(MIN_REFUSAL_DELAY, MAX_REFUSAL_DELAY).get_delay(exponent)
         });
         self.refusal_count = self.refusal_count.saturating_add(1);
         self.resume_time = now + backoff.max(retry_after.min(MAX_REFUSAL_DELAY));
     }
 
-    pub fn record_overload(&mut self, sent_bytes: usize, now: Instant) {
+    pub fn record_overload(&mut self, sent_bytes: usize, now: Timestamp) {
         self.window_bytes = (self.window_bytes.min(sent_bytes) / 2).max(MIN_WINDOW_BYTES);
         self.overload_end = now + OVERLOAD_DURATION;
     }
 
     /// One node's refusals delay nothing on the next.
-    pub fn clear_refusals(&mut self, now: Instant) {
+    pub fn clear_refusals(&mut self, now: Timestamp) {
         (self.refusal_count, self.resume_time) = (0, now);
     }
 }

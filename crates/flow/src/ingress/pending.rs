@@ -3,19 +3,26 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use nuvale_api::proto::RefusalReason;
-use nuvale_consensus::Timestamp;
 use nuvale_execution::{ExecutedBlock, StreamTable};
 use nuvale_types::{Digest, NodeId, Position, StreamHead, StreamKey, Submission};
 
+use super::Outcome;
 use super::admission::Admission;
-use super::{Outcome, Refusal, Waiter};
+use crate::{CallId, Refusal, RefusalReason, Timestamp};
 
 /// How many copies of one submission wait for its outcome. A further copy replaces the oldest.
 const MAX_WAITERS: usize = 4;
 /// What a submission counts for besides its length, because its signature costs every node time.
 const SUBMISSION_COST_BYTES: usize = 1024;
 
+/// One submission of one call.
+#[derive(Clone, Copy)]
+pub struct Waiter {
+    pub call_id: CallId,
+    pub submission_index: u64,
+}
+
+#[derive(Clone)]
 struct Pending {
     digest: Digest,
     first_sequence: u64,
@@ -28,6 +35,7 @@ struct Pending {
 /// Outcomes that are ready to be delivered.
 pub type Resolved = Vec<(Waiter, Outcome)>;
 
+#[derive(Clone)]
 pub struct PendingSubmissions {
     committed: StreamTable,
     by_stream: HashMap<StreamKey, VecDeque<Pending>>,
@@ -37,6 +45,10 @@ pub struct PendingSubmissions {
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
         Self { committed, by_stream: HashMap::default(), admission: Admission::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_stream.is_empty()
     }
 
     /// Returns whether the submission is new and must be batched.
@@ -129,7 +141,9 @@ impl PendingSubmissions {
 
     /// Asks for a retry of everything that was accepted before `time`.
     pub fn expire_before(&mut self, time: Timestamp, resolved: &mut Resolved) {
-        for stream in self.by_stream.keys().copied().collect::<Vec<_>>() {
+        let mut streams: Vec<_> = self.by_stream.keys().copied().collect();
+        streams.sort_unstable();
+        for stream in streams {
             self.resolve_matching(stream, resolved, |pending| {
                 (pending.accepted_at < time).then(|| Outcome::Refused(RefusalReason::Retry.into()))
             });

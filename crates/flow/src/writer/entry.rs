@@ -1,0 +1,112 @@
+//! An entry on its way through a writer.
+
+use bytes::Bytes;
+use nuvale_types::{Digest, Position, Salt, StreamHead};
+
+use crate::Timestamp;
+
+/// Roughly the memory of a queued entry besides its payload.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+/// What an entry counts for in [`Backlog::queued_bytes`].
+pub fn get_queue_cost(payload: &Bytes) -> usize {
+    payload.len() + ENTRY_OVERHEAD_BYTES
+}
+
+/// `Recipient` says where the entry's outcome goes.
+pub struct QueuedEntry<Recipient> {
+    pub(super) payload: Bytes,
+    pub(super) deadline: Timestamp,
+    /// Absent once the outcome has been reported as unknown.
+    pub(super) recipient: Option<Recipient>,
+}
+
+impl<Recipient> QueuedEntry<Recipient> {
+    /// `payload` must have 1 to `MAX_ENTRY_BYTES` bytes, and `deadline` must not precede that of an
+    /// earlier entry.
+    pub fn new(payload: Bytes, deadline: Timestamp, recipient: Recipient) -> Self {
+        Self { payload, deadline, recipient: Some(recipient) }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum SaltSource {
+    Entry(Salt),
+    /// The entry's salt costs a hash, so it is derived only for a receipt.
+    Submission(Salt),
+}
+
+/// An entry whose position the driver has verified. The writer passes `proof` on unread.
+#[derive(Clone, Debug)]
+pub struct ProvedEntry<Proof> {
+    pub position: Position,
+    pub sequence: u64,
+    pub leaf_hash: Digest,
+    pub payload: Bytes,
+    pub salt: SaltSource,
+    pub proof: Proof,
+}
+
+impl<Proof> ProvedEntry<Proof> {
+    /// The head of the stream directly after this entry.
+    pub fn get_next_head(&self) -> StreamHead {
+        StreamHead {
+            next_sequence: self.sequence.saturating_add(1),
+            last_leaf_hash: self.leaf_hash,
+        }
+    }
+}
+
+/// Why an entry has no receipt. Except after `Unknown`, the writer will never append it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryError {
+    /// The entry has left the client, and may be committed at most once.
+    Unknown,
+    /// No node holds a submission with the entry that can still commit.
+    NotSent,
+    SequenceConflict {
+        sequence: u64,
+        position: Position,
+    },
+    EarlierEntryRejected,
+}
+
+pub type Outcome<Recipient, Proof> = (Recipient, Result<ProvedEntry<Proof>, EntryError>);
+
+/// Which entries of a stream to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamQuery {
+    Range { from_sequence: u64, max_count: u64 },
+    LastEntry,
+}
+
+/// What a writer's callers need to know before they queue an entry.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    /// The cost of the entries that have no outcome.
+    pub queued_bytes: usize,
+    /// A lower limit that applies while the node reports overload.
+    pub overload_limit: Option<usize>,
+    /// From when a new entry needs [`crate::Writer::advance`] at once. `None` if it could not be
+    /// sent anyway.
+    pub wake_time: Option<Timestamp>,
+}
+
+/// The limit that leaves no space for another entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum QueueLimit {
+    Overload,
+    MaxQueuedBytes,
+}
+
+impl Backlog {
+    pub fn check_space(&self, max_queued_bytes: usize) -> Result<(), QueueLimit> {
+        if self.overload_limit.is_some_and(|limit| self.queued_bytes >= limit) {
+            Err(QueueLimit::Overload)
+        } else if self.queued_bytes >= max_queued_bytes {
+            Err(QueueLimit::MaxQueuedBytes)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Drives `nuvale_flow::Ingress` from the `Append` calls, the committer and the batcher thread.
+
+use foldhash::HashMap;
+use nuvale_consensus::{Input, Timestamp, stretch_interval};
+use nuvale_execution::{Commit, CommittedState};
+use nuvale_flow::{Answers, BatchTiming, CallId, get_batch_time};
+use nuvale_types::{MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::mpsc;
+
+use crate::context::Context;
+use crate::metrics::Stage;
+
+struct State {
+    flow: nuvale_flow::Ingress,
+    senders: HashMap<CallId, mpsc::UnboundedSender<Answers>>,
+    /// Until when the batcher thread sleeps, or zero while it runs.
+    batcher_wake_time: Timestamp,
+}
+
+impl State {
+    fn get_wake_time(&self) -> Timestamp {
+        self.flow.get_wake_time().unwrap_or(Timestamp::MAX)
+    }
+}
+
+pub struct Ingress {
+    state: Mutex<State>,
+    batcher_signal: Condvar,
+}
+
+impl Ingress {
+    pub fn new(node_id: NodeId, committed: &CommittedState) -> Self {
+        let (committee, streams) = (committed.committee().clone(), committed.streams().clone());
+        let state = State {
+            flow: nuvale_flow::Ingress::new(node_id, committee, streams),
+            senders: HashMap::default(),
+            batcher_wake_time: Timestamp::ZERO,
+        };
+        Self { state: Mutex::new(state), batcher_signal: Condvar::new() }
+    }
+
+    /// The caller must later call [`Ingress::close_call`].
+    pub fn open_call(&self, member_id: MemberId) -> (CallId, mpsc::UnboundedReceiver<Answers>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut state = self.state.lock();
+        let call_id = state.flow.open_call(member_id);
+        state.senders.insert(call_id, sender);
+        (call_id, receiver)
+    }
+
+    pub fn close_call(&self, call_id: CallId) {
+        let mut state = self.state.lock();
+        state.flow.close_call(call_id);
+        state.senders.remove(&call_id);
+    }
+
+    /// See [`nuvale_flow::Ingress::handle_request`].
+    pub fn handle_request(
+        &self,
+        call_id: CallId,
+        submissions: Vec<Result<Submission, VerifyError>>,
+        now: Timestamp,
+    ) -> bool {
+        let mut state = self.state.lock();
+        let may_read = state.flow.handle_request(call_id, submissions, now);
+        self.flush_outputs(state);
+        may_read
+    }
+
+    pub fn resolve_submissions(&self, context: &Context, commit: &Commit) {
+        let now = context.clock.read_time();
+        let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
+        for batch in batches.filter(|batch| batch.header().origin == context.node_id) {
+            context.metrics.record_stage(Stage::Commit, now.saturating_sub(get_batch_time(batch)));
+        }
+        let mut state = self.state.lock();
+        if commit.ends_epoch() {
+            state.flow.set_committee(context.get_committee());
+        }
+        state.flow.handle_commit(commit, now);
+        self.flush_outputs(state);
+    }
+
+    /// Releases the lock, and then wakes the batcher and the calls that have something to do.
+    fn flush_outputs(&self, mut state: MutexGuard<'_, State>) {
+        let mut deliveries = Vec::new();
+        while let Some((call_id, answers)) = state.flow.poll_answers() {
+            deliveries.push((state.senders[&call_id].clone(), answers));
+        }
+        let must_wake = state.get_wake_time() < state.batcher_wake_time;
+        if must_wake {
+            state.batcher_wake_time = Timestamp::ZERO;
+        }
+        drop(state);
+        if must_wake {
+            self.batcher_signal.notify_one();
+        }
+        for (sender, answers) in deliveries {
+            // The call may have ended.
+            let _ = sender.send(answers);
+        }
+    }
+
+    /// Returns at the wake time, or when an input has made it earlier.
+    fn wait_for_wake_time(&self, context: &Context) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let (wake_time, now) = (state.get_wake_time(), context.clock.read_time());
+        if wake_time > now {
+            state.batcher_wake_time = wake_time;
+            self.batcher_signal.wait_for(&mut state, wake_time - now);
+            state.batcher_wake_time = Timestamp::ZERO;
+        }
+        state
+    }
+}
+
+/// The batcher thread: runs the timers, verifies admitted submissions and hands them to consensus.
+pub fn run_batcher(context: &Context) -> ! {
+    let ingress = &context.ingress;
+    loop {
+        let mut state = ingress.wait_for_wake_time(context);
+        let now = context.clock.read_time();
+        state.flow.advance(now);
+        let batch = state.flow.poll_batch(now);
+        ingress.flush_outputs(state);
+        if let Some((submissions, oldest_at)) = batch {
+            send_batch(context, submissions);
+            let duration = context.clock.read_time().saturating_sub(oldest_at);
+            context.metrics.record_stage(Stage::Batch, duration);
+        }
+    }
+}
+
+fn send_batch(context: &Context, submissions: Vec<Submission>) {
+    let committee = context.get_committee();
+    let results = Submission::verify_each(submissions, &committee);
+    let commit_latency = context.status.lock().commit_latency;
+    let interval = context.derive_consensus_settings(&committee).batch_interval;
+    let batch_interval = stretch_interval(interval, commit_latency);
+
+    let mut state = context.ingress.state.lock();
+    state.flow.set_timing(BatchTiming { batch_interval, commit_latency });
+    let content = state.flow.handle_verified(results, context.clock.read_time());
+    context.ingress.flush_outputs(state);
+    if let Some((nonce, verified)) = content {
+        let batch = VerifiedBatch::from_submissions(&committee, context.node_id, nonce, verified);
+        context.send_input(Input::Batch { sender: context.node_id, batch });
+    }
+}
