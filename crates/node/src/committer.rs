@@ -1,32 +1,43 @@
 //! The committer thread: makes commits readable, then acknowledges them.
 
+use std::sync::Arc;
+
 use crossbeam_channel::Receiver;
 use nuvale_execution::Commit;
-use nuvale_storage::LedgerWriter;
-use nuvale_types::CommitPath;
+use nuvale_storage::{Ledger, LedgerWriter};
+use nuvale_types::{CommitPath, Committee};
+use tokio::sync::watch;
 
-use crate::context::Context;
+use crate::ingress::Ingress;
+use crate::metrics::Metrics;
+use crate::progress::CommittedSize;
 
-pub fn run_committer(
-    context: &Context,
-    mut ledger_writer: LedgerWriter,
-    commits: &Receiver<Commit>,
-) -> anyhow::Result<()> {
-    for commit in commits {
-        // Receipts take their proofs from the ledger, so it comes first.
-        ledger_writer.apply_commit(&commit)?;
-        if commit.ends_epoch() {
-            context.committee.send_replace(context.ledger.get_epochs().current().clone());
-        }
-        context.ingress.resolve_submissions(context, &commit);
-        context.committed_size.send_replace(commit.certificate.checkpoint().size);
-        count_commit(context, &commit);
-    }
-    Ok(())
+pub struct Committer {
+    pub ledger_writer: LedgerWriter,
+    pub ledger: Arc<Ledger>,
+    pub ingress: Arc<Ingress>,
+    pub committee: watch::Sender<Arc<Committee>>,
+    pub committed_size: CommittedSize,
+    pub metrics: Arc<Metrics>,
 }
 
-fn count_commit(context: &Context, commit: &Commit) {
-    let metrics = &context.metrics;
+impl Committer {
+    pub fn run(mut self, commits: &Receiver<Commit>) -> anyhow::Result<()> {
+        for commit in commits {
+            // Receipts take their proofs from the ledger, so it comes first.
+            self.ledger_writer.apply_commit(&commit)?;
+            if commit.ends_epoch() {
+                self.committee.send_replace(self.ledger.get_epochs().current().clone());
+            }
+            self.ingress.resolve_submissions(&commit, &self.committee.borrow());
+            self.committed_size.publish_size(commit.certificate.checkpoint().size);
+            count_commit(&self.metrics, &commit);
+        }
+        Ok(())
+    }
+}
+
+fn count_commit(metrics: &Metrics, commit: &Commit) {
     match commit.certificate.path() {
         CommitPath::OneRound => metrics.one_round_commits.inc(),
         CommitPath::TwoRounds => metrics.two_round_commits.inc(),

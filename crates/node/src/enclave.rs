@@ -10,12 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail};
-use crossbeam_channel::Sender;
 use nuvale_consensus::{EnclaveLane, TestSwitch};
 use nuvale_enclave::{Counter, Request, Response, read_frame, write_frame};
 use parking_lot::Mutex;
-
-use crate::driver::Event;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -124,33 +121,43 @@ fn call_enclave(stream: &UnixStream, request: &Request) -> io::Result<Response> 
     read_frame(stream)
 }
 
+pub enum EnclaveEvent {
+    /// `response` is `None` when the session has ended.
+    Response { session_index: u64, lane: EnclaveLane, response: Option<Response> },
+    /// The outcome of [`EnclaveClient::replace_session`].
+    Opened(anyhow::Result<Box<(EnclaveSession, Counter)>>),
+}
+
 /// Sends requests, delivers the responses as events, and replaces a session that ends.
 pub struct EnclaveClient {
     source: EnclaveSource,
-    events: Sender<Event>,
+    send_event: Arc<dyn Fn(EnclaveEvent) + Send + Sync>,
     session: Arc<Mutex<Option<EnclaveSession>>>,
     /// Tells the current session's events from those of earlier ones.
     session_index: u64,
 }
 
 impl EnclaveClient {
-    pub fn new(source: EnclaveSource, events: Sender<Event>) -> Self {
-        Self { source, events, session: Arc::default(), session_index: 0 }
+    pub fn new(
+        source: EnclaveSource,
+        send_event: impl Fn(EnclaveEvent) + Send + Sync + 'static,
+    ) -> Self {
+        Self { source, send_event: Arc::new(send_event), session: Arc::default(), session_index: 0 }
     }
 
     pub fn attach_session(&mut self, session: EnclaveSession) -> io::Result<()> {
         for lane in [EnclaveLane::Proposal, EnclaveLane::Counter] {
             let mut reader = BufReader::new(session.get_lane(lane).try_clone()?);
-            let (events, session_index) = (self.events.clone(), self.session_index);
+            let (send_event, session_index) = (self.send_event.clone(), self.session_index);
             std::thread::Builder::new().name("enclave-reader".into()).spawn(move || {
                 while let Ok(response) = read_frame(&mut reader) {
-                    let _ = events.send(Event::EnclaveResponse {
+                    send_event(EnclaveEvent::Response {
                         session_index,
                         lane,
                         response: Some(response),
                     });
                 }
-                let _ = events.send(Event::EnclaveResponse { session_index, lane, response: None });
+                send_event(EnclaveEvent::Response { session_index, lane, response: None });
             })?;
         }
         *self.session.lock() = Some(session);
@@ -172,15 +179,13 @@ impl EnclaveClient {
     pub fn replace_session(&mut self) {
         tracing::warn!("lost the connection to the enclave: reconnecting");
         self.session_index += 1;
-        let (source, events, session) =
-            (self.source.clone(), self.events.clone(), self.session.lock().take());
+        let (source, send_event, session) =
+            (self.source.clone(), self.send_event.clone(), self.session.lock().take());
         std::thread::spawn(move || {
             let opened = session
                 .map_or(Ok(()), EnclaveSession::close)
                 .and_then(|()| EnclaveSession::open(&source, false));
-            let _ = events.send(
-                opened.map_or_else(Event::Failure, |opened| Event::EnclaveOpened(Box::new(opened))),
-            );
+            send_event(EnclaveEvent::Opened(opened.map(Box::new)));
         });
     }
 

@@ -1,15 +1,21 @@
 //! Drives `nuvale_flow::Ingress` from the `Append` calls, the committer and the batcher thread.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use nuvale_consensus::{Input, Timestamp, stretch_interval};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_flow::{Answers, BatchTiming, CallId, get_batch_time};
-use nuvale_types::{MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
+use nuvale_types::{Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
-use crate::context::Context;
-use crate::metrics::Stage;
+use crate::clock::Clock;
+use crate::events::EventSender;
+use crate::membership::Membership;
+use crate::metrics::{Metrics, Stage};
+use crate::progress::SharedStatus;
+use crate::settings::NodeSettings;
 
 struct State {
     flow: nuvale_flow::Ingress,
@@ -25,19 +31,27 @@ impl State {
 }
 
 pub struct Ingress {
+    node_id: NodeId,
+    clock: Clock,
+    metrics: Arc<Metrics>,
     state: Mutex<State>,
     batcher_signal: Condvar,
 }
 
 impl Ingress {
-    pub fn new(node_id: NodeId, committed: &CommittedState) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        committed: &CommittedState,
+        clock: Clock,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         let (committee, streams) = (committed.committee().clone(), committed.streams().clone());
         let state = State {
             flow: nuvale_flow::Ingress::new(node_id, committee, streams),
             senders: HashMap::default(),
             batcher_wake_time: Timestamp::ZERO,
         };
-        Self { state: Mutex::new(state), batcher_signal: Condvar::new() }
+        Self { node_id, clock, metrics, state: Mutex::new(state), batcher_signal: Condvar::new() }
     }
 
     /// The caller must later call [`Ingress::close_call`].
@@ -60,23 +74,28 @@ impl Ingress {
         &self,
         call_id: CallId,
         submissions: Vec<Result<Submission, VerifyError>>,
-        now: Timestamp,
     ) -> bool {
+        let now = self.clock.read_time();
         let mut state = self.state.lock();
         let may_read = state.flow.handle_request(call_id, submissions, now);
         self.flush_outputs(state);
         may_read
     }
 
-    pub fn resolve_submissions(&self, context: &Context, commit: &Commit) {
-        let now = context.clock.read_time();
+    pub fn count_overload_refusal(&self) {
+        self.metrics.overload_refusals.inc();
+    }
+
+    /// `committee` is the one in force after `commit`.
+    pub fn resolve_submissions(&self, commit: &Commit, committee: &Arc<Committee>) {
+        let now = self.clock.read_time();
         let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
-        for batch in batches.filter(|batch| batch.header().origin == context.node_id) {
-            context.metrics.record_stage(Stage::Commit, now.saturating_sub(get_batch_time(batch)));
+        for batch in batches.filter(|batch| batch.header().origin == self.node_id) {
+            self.metrics.record_stage(Stage::Commit, now.saturating_sub(get_batch_time(batch)));
         }
         let mut state = self.state.lock();
         if commit.ends_epoch() {
-            state.flow.set_committee(context.get_committee());
+            state.flow.set_committee(committee.clone());
         }
         state.flow.handle_commit(commit, now);
         self.flush_outputs(state);
@@ -103,9 +122,9 @@ impl Ingress {
     }
 
     /// Returns at the wake time, or when an input has made it earlier.
-    fn wait_for_wake_time(&self, context: &Context) -> MutexGuard<'_, State> {
+    fn wait_for_wake_time(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        let (wake_time, now) = (state.get_wake_time(), context.clock.read_time());
+        let (wake_time, now) = (state.get_wake_time(), self.clock.read_time());
         if wake_time > now {
             state.batcher_wake_time = wake_time;
             self.batcher_signal.wait_for(&mut state, wake_time - now);
@@ -115,36 +134,44 @@ impl Ingress {
     }
 }
 
+pub struct Batcher {
+    pub ingress: Arc<Ingress>,
+    pub membership: Membership,
+    pub status: SharedStatus,
+    pub settings: Arc<NodeSettings>,
+    pub events: EventSender,
+}
+
 /// The batcher thread: runs the timers, verifies admitted submissions and hands them to consensus.
-pub fn run_batcher(context: &Context) -> ! {
-    let ingress = &context.ingress;
+pub fn run_batcher(batcher: &Batcher) -> ! {
+    let ingress = &batcher.ingress;
     loop {
-        let mut state = ingress.wait_for_wake_time(context);
-        let now = context.clock.read_time();
+        let mut state = ingress.wait_for_wake_time();
+        let now = ingress.clock.read_time();
         state.flow.advance(now);
         let batch = state.flow.poll_batch(now);
         ingress.flush_outputs(state);
         if let Some((submissions, oldest_at)) = batch {
-            send_batch(context, submissions);
-            let duration = context.clock.read_time().saturating_sub(oldest_at);
-            context.metrics.record_stage(Stage::Batch, duration);
+            send_batch(batcher, submissions);
+            let duration = ingress.clock.read_time().saturating_sub(oldest_at);
+            ingress.metrics.record_stage(Stage::Batch, duration);
         }
     }
 }
 
-fn send_batch(context: &Context, submissions: Vec<Submission>) {
-    let committee = context.get_committee();
+fn send_batch(batcher: &Batcher, submissions: Vec<Submission>) {
+    let (ingress, committee) = (&batcher.ingress, batcher.membership.get_committee());
     let results = Submission::verify_each(submissions, &committee);
-    let commit_latency = context.status.lock().commit_latency;
-    let interval = context.derive_consensus_settings(&committee).batch_interval;
+    let commit_latency = batcher.status.get_status().commit_latency;
+    let interval = batcher.settings.derive_consensus_settings(&committee).batch_interval;
     let batch_interval = stretch_interval(interval, commit_latency);
 
-    let mut state = context.ingress.state.lock();
+    let mut state = ingress.state.lock();
     state.flow.set_timing(BatchTiming { batch_interval, commit_latency });
-    let content = state.flow.handle_verified(results, context.clock.read_time());
-    context.ingress.flush_outputs(state);
+    let content = state.flow.handle_verified(results, ingress.clock.read_time());
+    ingress.flush_outputs(state);
     if let Some((nonce, verified)) = content {
-        let batch = VerifiedBatch::from_submissions(&committee, context.node_id, nonce, verified);
-        context.send_input(Input::Batch { sender: context.node_id, batch });
+        let batch = VerifiedBatch::from_submissions(&committee, ingress.node_id, nonce, verified);
+        batcher.events.send_input(Input::Batch { sender: ingress.node_id, batch });
     }
 }

@@ -7,24 +7,27 @@
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //!
-//! Storage and the enclave connections have threads of their own.
+//! Storage and the enclave connections have threads of their own. `startup` gives each thread and task
+//! the handles that it uses, and no two modules import each other.
 
 mod api;
 mod clock;
 mod committer;
-mod context;
 mod driver;
 mod enclave;
+mod events;
 mod ingress;
 mod listener;
+mod membership;
 mod metrics;
 mod monitor;
 mod peer;
+mod progress;
 mod settings;
 mod startup;
 mod stored_blocks;
 mod timings;
 
-pub use enclave::EnclaveSource;
-pub use settings::NodeSettings;
-pub use startup::{FaultInjector, NodeOptions, run_node};
+pub use self::enclave::EnclaveSource;
+pub use self::settings::NodeSettings;
+pub use self::startup::{FaultInjector, NodeOptions, run_node};

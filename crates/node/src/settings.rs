@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
-use nuvale_consensus::{SettingsOverrides, VoteRouting};
+use nuvale_consensus::{Settings, SettingsOverrides, VoteRouting};
 use nuvale_storage::StorageOptions;
+use nuvale_types::Committee;
 use serde::Deserialize;
 
 /// More network threads cost more in wake-ups than they gain.
@@ -55,6 +56,10 @@ impl NodeSettings {
     pub fn get_worker_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         self.worker_threads.map_or(core_count.min(MAX_DEFAULT_WORKER_THREADS), usize::from)
+    }
+
+    pub(crate) fn derive_consensus_settings(&self, committee: &Committee) -> Settings {
+        Settings::derive(committee.quorums().node_count, &self.get_consensus_overrides())
     }
 
     pub(crate) fn get_consensus_overrides(&self) -> SettingsOverrides {

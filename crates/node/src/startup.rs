@@ -13,15 +13,22 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::api::{Admin, ServedLedger, Service, serve_clients};
 use crate::clock::Clock;
-use crate::context::Context;
-use crate::driver::{Driver, Event};
-use crate::enclave::{EnclaveClient, EnclaveSession};
-use crate::ingress::{Ingress, run_batcher};
+use crate::committer::Committer;
+use crate::driver::Driver;
+use crate::enclave::{EnclaveClient, EnclaveSession, EnclaveSource};
+use crate::events::{Event, create_event_queue};
+use crate::ingress::{Batcher, Ingress, run_batcher};
 use crate::listener::{bind_listener, derive_listen_address};
+use crate::membership::Membership;
 use crate::metrics::Metrics;
-use crate::peer::{Peers, run_peers};
-use crate::{EnclaveSource, NodeSettings, api, committer, monitor, stored_blocks};
+use crate::monitor::{Monitor, SnapshotSources, serve_monitor};
+use crate::peer::{Connector, Inbound, Peers, run_peers};
+use crate::progress::{CommittedSize, SharedStatus};
+use crate::settings::NodeSettings;
+use crate::stored_blocks::StoredBlocks;
+use crate::timings::Timings;
 
 /// How many commits may wait for the committer before consensus waits too.
 const MAX_QUEUED_COMMITS: usize = 64;
@@ -52,7 +59,7 @@ pub async fn run_node(
     let NodeOptions { node_id, host_key, settings, known_epochs, .. } = options;
     let genesis = known_epochs.get_committee(Epoch(0))?;
     let fault_injector = options.fault_injector.filter(|_| genesis.configuration().test_ledger);
-    let (events, event_receiver) = crossbeam_channel::unbounded();
+    let (events, event_receiver) = create_event_queue();
     let log_events = events.clone();
     let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence } =
         nuvale_storage::open(
@@ -62,7 +69,7 @@ pub async fn run_node(
             move |durable| {
                 let event =
                     durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
-                let _ = log_events.send(event.unwrap_or_else(|error| Event::Failure(error.into())));
+                log_events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
             },
         )?;
     let committee = recovered.state.committee().clone();
@@ -79,13 +86,17 @@ pub async fn run_node(
     )?;
 
     let (session, counter) = EnclaveSession::open(&options.enclave, options.is_restored)?;
-    let mut enclave = EnclaveClient::new(options.enclave, events.clone());
+    let enclave_events = events.clone();
+    let mut enclave = EnclaveClient::new(options.enclave, move |event| {
+        enclave_events.send_event(Event::Enclave(event))
+    });
     enclave.attach_session(session)?;
     let committed_size = recovered.state.tip().checkpoint.size;
     tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state = counter.has_lost_state, "starting");
 
     let clock = Clock::start();
-    let ingress = Ingress::new(node_id, &recovered.state);
+    let metrics = Arc::new(Metrics::new());
+    let ingress = Arc::new(Ingress::new(node_id, &recovered.state, clock, metrics.clone()));
     let replica_options = ReplicaOptions {
         node_id,
         host_key: host_key.clone(),
@@ -95,41 +106,92 @@ pub async fn run_node(
     let mut replica =
         Replica::new(replica_options, recovered, counter, evidence.list(), clock.read_time());
     replica.add_recovery_proofs(&known_epochs);
-    let context = Arc::new(Context {
-        node_id,
-        host_key,
-        settings,
-        clock,
-        metrics: Metrics::new(),
-        ledger,
-        evidence: Mutex::new(evidence),
-        ingress,
-        peers: Peers::default(),
-        status: Mutex::new(replica.get_status()),
-        committed_size: watch::Sender::new(committed_size),
-        committee: watch::Sender::new(committee),
-        initial_committee,
-        events,
-    });
+    let status = SharedStatus::new(replica.get_status());
     let replica = match fault_injector {
         Some(inject_faults) => inject_faults(replica, enclave.build_test_switch()),
         None => Box::new(replica),
     };
 
+    let (settings, evidence) = (Arc::new(settings), Arc::new(Mutex::new(evidence)));
+    let (committee, committees) = watch::channel(committee);
+    let membership = Membership::new(node_id, host_key.public_key(), committees, initial_committee);
+    let committed_size = CommittedSize::new(committed_size);
+    let peers = Arc::new(Peers::default());
+    let stored_blocks =
+        StoredBlocks { ledger: ledger.clone(), peers: peers.clone(), events: events.clone() };
     let (commits, commit_receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
-    let driver = Driver::new(context.clone(), replica, log, enclave, commits);
-    let consensus = spawn_thread("consensus", &context, move |_| driver.run(&event_receiver));
-    let committer = spawn_thread("committer", &context, move |context| {
-        committer::run_committer(context, ledger_writer, &commit_receiver)
+
+    let driver = Driver {
+        replica,
+        clock,
+        log,
+        enclave,
+        peers: peers.clone(),
+        commits,
+        evidence: evidence.clone(),
+        stored_blocks: stored_blocks.clone(),
+        status: status.clone(),
+        committed_size: committed_size.clone(),
+        metrics: metrics.clone(),
+        timings: Timings::new(node_id, metrics.clone()),
+    };
+    let consensus = spawn_thread("consensus", move || driver.run(&event_receiver));
+
+    let committer = Committer {
+        ledger_writer,
+        ledger: ledger.clone(),
+        ingress: ingress.clone(),
+        committee,
+        committed_size: committed_size.clone(),
+        metrics: metrics.clone(),
+    };
+    let committer = spawn_thread("committer", move || committer.run(&commit_receiver));
+
+    let batcher = Batcher {
+        ingress: ingress.clone(),
+        membership: membership.clone(),
+        status: status.clone(),
+        settings: settings.clone(),
+        events: events.clone(),
+    };
+    let batcher = spawn_thread("batcher", move || run_batcher(&batcher));
+
+    let inbound = Arc::new(Inbound {
+        membership: membership.clone(),
+        peers: peers.clone(),
+        repairs: Box::new(stored_blocks.clone()),
+        events: events.clone(),
     });
-    let batcher = spawn_thread("batcher", &context, |context| run_batcher(context));
-    tokio::spawn(run_peers(context.clone(), peer_listener));
-    tokio::spawn(stored_blocks::request_repairs(context.clone()));
-    tokio::spawn(monitor::serve_monitor(context.clone(), options.data_directory, monitor_listener));
-    let api = tokio::spawn(api::serve_clients(context.clone(), client_listener));
+    let connector = Connector {
+        host_key: host_key.clone(),
+        settings: settings.clone(),
+        inbound,
+        metrics: metrics.clone(),
+    };
+    tokio::spawn(run_peers(connector, peer_listener));
+    tokio::spawn(stored_blocks.request_repairs());
+
+    let sources = SnapshotSources {
+        clock,
+        membership: membership.clone(),
+        status: status.clone(),
+        committed_size: committed_size.clone(),
+        ledger: ledger.clone(),
+        evidence: evidence.clone(),
+        peers: peers.clone(),
+        metrics,
+    };
+    let segment_bytes = settings.get_storage_options().segment_bytes;
+    let monitor = Monitor { sources, data_directory: options.data_directory, segment_bytes };
+    tokio::spawn(serve_monitor(monitor, monitor_listener));
+
+    let served = Arc::new(ServedLedger { ledger, membership, status, committed_size });
+    let admin = Admin { clock, evidence, peers, events: events.clone() };
+    let api =
+        tokio::spawn(serve_clients(Service { served, ingress, admin }, host_key, client_listener));
     tokio::spawn(async move {
         shutdown.await;
-        context.send_input(Input::Shutdown);
+        events.send_input(Input::Shutdown);
     });
     tokio::select! {
         outcome = consensus => outcome,
@@ -164,19 +226,15 @@ fn bind_node_listener(
 }
 
 /// Runs `body` on a new thread that may use the Tokio runtime. The future completes when it ends.
-fn spawn_thread<F>(
-    name: &'static str,
-    context: &Arc<Context>,
-    body: F,
-) -> impl Future<Output = anyhow::Result<()>> + use<F>
+fn spawn_thread<F>(name: &'static str, body: F) -> impl Future<Output = anyhow::Result<()>> + use<F>
 where
-    F: FnOnce(&Context) -> anyhow::Result<()> + Send + 'static,
+    F: FnOnce() -> anyhow::Result<()> + Send + 'static,
 {
-    let (context, runtime) = (context.clone(), tokio::runtime::Handle::current());
+    let runtime = tokio::runtime::Handle::current();
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let spawned = std::thread::Builder::new().name(name.into()).spawn(move || {
         let _runtime = runtime.enter();
-        let _ = sender.send(body(&context));
+        let _ = sender.send(body());
     });
     async move {
         spawned?;

@@ -1,18 +1,19 @@
 //! Times the stages of an append by watching the replica's inputs and outputs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use nuvale_consensus::{EnclaveLane, Input, Output, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_flow::get_batch_time;
-use nuvale_types::Height;
+use nuvale_types::{Height, NodeId};
 
-use crate::context::Context;
-use crate::metrics::Stage;
+use crate::metrics::{Metrics, Stage};
 
 /// When the operations in progress began.
-#[derive(Default)]
 pub struct Timings {
+    node_id: NodeId,
+    metrics: Arc<Metrics>,
     durable_count: u64,
     appends: VecDeque<Timestamp>,
     blocks: VecDeque<(Height, Timestamp)>,
@@ -21,10 +22,21 @@ pub struct Timings {
 }
 
 impl Timings {
-    pub fn record_input(&mut self, context: &Context, input: &Input, now: Timestamp) {
-        let record = |stage, since: Timestamp| {
-            context.metrics.record_stage(stage, now.saturating_sub(since))
-        };
+    pub fn new(node_id: NodeId, metrics: Arc<Metrics>) -> Self {
+        Self {
+            node_id,
+            metrics,
+            durable_count: 0,
+            appends: VecDeque::new(),
+            blocks: VecDeque::new(),
+            proposal_request: Timestamp::ZERO,
+            counter_request: Timestamp::ZERO,
+        }
+    }
+
+    pub fn record_input(&mut self, input: &Input, now: Timestamp) {
+        let record =
+            |stage, since: Timestamp| self.metrics.record_stage(stage, now.saturating_sub(since));
         match *input {
             Input::LogDurable { record_count } => {
                 let count = record_count - std::mem::replace(&mut self.durable_count, record_count);
@@ -42,18 +54,16 @@ impl Timings {
         }
     }
 
-    pub fn record_output(&mut self, context: &Context, output: &Output) {
-        let now = context.clock.read_time();
-        let record = |stage, since: Timestamp| {
-            context.metrics.record_stage(stage, now.saturating_sub(since))
-        };
+    pub fn record_output(&mut self, output: &Output, now: Timestamp) {
+        let record =
+            |stage, since: Timestamp| self.metrics.record_stage(stage, now.saturating_sub(since));
         match output {
             Output::Append(log_record) => {
                 self.appends.push_back(now);
                 let LogRecord::Block(block) = log_record else { return };
                 self.blocks.push_back((block.id.height, now));
                 let own =
-                    block.batches.iter().filter(|batch| batch.header().origin == context.node_id);
+                    block.batches.iter().filter(|batch| batch.header().origin == self.node_id);
                 own.for_each(|batch| record(Stage::Order, get_batch_time(batch)));
             }
             Output::Commit(commit) => {

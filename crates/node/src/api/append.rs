@@ -4,6 +4,7 @@
 //! therefore stops being read, which bounds the memory of its call.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -18,6 +19,7 @@ use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::call::{Call, convert_storage_error};
+use crate::ingress::Ingress;
 
 /// How long a new call waits for the node to reach the client's size.
 const START_WAIT_MS: u32 = 200;
@@ -27,6 +29,7 @@ type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 struct AppendCall {
     call: Call,
+    ingress: Arc<Ingress>,
     call_id: CallId,
     /// `None` once the client has finished sending.
     requests: Option<Requests>,
@@ -40,7 +43,7 @@ struct AppendCall {
 
 impl Drop for AppendCall {
     fn drop(&mut self) {
-        self.call.context.ingress.close_call(self.call_id);
+        self.ingress.close_call(self.call_id);
     }
 }
 
@@ -72,6 +75,7 @@ fn convert_refusal(submission_index: u64, refusal: Refusal) -> proto::Refusal {
 
 pub async fn start_append(
     call: Call,
+    ingress: Arc<Ingress>,
     mut requests: Requests,
 ) -> Result<BoxStream<'static, Result<AppendResponse, Status>>, Status> {
     let ClientRole::Member(member_id) = call.role else {
@@ -80,7 +84,7 @@ pub async fn start_append(
     let first = requests.try_next().await?.unwrap_or_default();
     let start =
         first.start.ok_or_else(|| Status::invalid_argument("the first request lacks start"))?;
-    let ledger_id = call.context.get_committee().ledger_id();
+    let ledger_id = call.served.membership.get_committee().ledger_id();
     if start.ledger_id != ledger_id.0[..] {
         return Err(Status::invalid_argument(format!(
             "this node serves ledger {ledger_id}, and the request is for another"
@@ -95,9 +99,10 @@ pub async fn start_append(
         })
         .await?;
 
-    let (call_id, answers) = call.context.ingress.open_call(member_id);
+    let (call_id, answers) = ingress.open_call(member_id);
     let mut append_call = AppendCall {
         call,
+        ingress,
         call_id,
         requests: Some(requests),
         may_read: true,
@@ -147,9 +152,7 @@ impl AppendCall {
         self.call.check_role()?;
         self.unanswered_count += submissions.len();
         let submissions = submissions.into_iter().map(Submission::decode).collect();
-        let context = &self.call.context;
-        self.may_read =
-            context.ingress.handle_request(self.call_id, submissions, context.clock.read_time());
+        self.may_read = self.ingress.handle_request(self.call_id, submissions);
         Ok(())
     }
 
@@ -170,7 +173,7 @@ impl AppendCall {
                 Outcome::Refused(refusal) => refusal,
             };
             if refusal.reason == RefusalReason::Overloaded {
-                self.call.context.metrics.overload_refusals.inc();
+                self.ingress.count_overload_refusal();
             }
             content.refusals.push(convert_refusal(submission_index, refusal));
         }
@@ -184,7 +187,7 @@ impl AppendCall {
             self.proven_size = sizes.end;
             let runs = appended.iter().map(|(_, positions)| positions.clone());
             let proof =
-                self.call.context.ledger.prove_range(sizes, runs).map_err(convert_storage_error)?;
+                self.call.served.ledger.prove_range(sizes, runs).map_err(convert_storage_error)?;
             response.hashes = encode_hashes(&proof.hashes);
             response.certificate = encode(&*certificate).into();
             let to_message = |(submission_index, positions): (u64, Range<u64>)| Appended {

@@ -10,13 +10,22 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Status};
 
 use super::connection::Caller;
-use crate::context::Context;
+use crate::membership::Membership;
+use crate::progress::{CommittedSize, SharedStatus};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
 
+/// The ledger that calls read, and what decides whether a call may read it.
+pub struct ServedLedger {
+    pub ledger: Arc<Ledger>,
+    pub membership: Membership,
+    pub status: SharedStatus,
+    pub committed_size: CommittedSize,
+}
+
 /// One authorized request in progress.
 pub struct Call {
-    pub context: Arc<Context>,
+    pub served: Arc<ServedLedger>,
     pub role: ClientRole,
     caller: Arc<Caller>,
     _permit: OwnedSemaphorePermit,
@@ -25,40 +34,43 @@ pub struct Call {
 impl Call {
     /// Authorizes a request that even a recovering node answers.
     pub fn start_in_any_state<T>(
-        context: &Arc<Context>,
+        served: &Arc<ServedLedger>,
         request: &Request<T>,
     ) -> Result<Self, Status> {
-        Self::authorize_caller(context, get_caller(request))
+        Self::authorize_caller(served, get_caller(request))
     }
 
-    fn authorize_caller(context: &Arc<Context>, caller: Arc<Caller>) -> Result<Self, Status> {
-        let role = find_role(context, &caller)?;
+    fn authorize_caller(served: &Arc<ServedLedger>, caller: Arc<Caller>) -> Result<Self, Status> {
+        let role = find_role(served, &caller)?;
         let permit = caller.calls.clone().try_acquire_owned();
         let _permit = permit
             .map_err(|_| Status::resource_exhausted("this key has too many calls in progress"))?;
-        Ok(Self { context: context.clone(), role, caller, _permit })
+        Ok(Self { served: served.clone(), role, caller, _permit })
     }
 
-    pub fn start<T>(context: &Arc<Context>, request: &Request<T>) -> Result<Self, Status> {
-        Self::start_for_caller(context, get_caller(request))
+    pub fn start<T>(served: &Arc<ServedLedger>, request: &Request<T>) -> Result<Self, Status> {
+        Self::start_for_caller(served, get_caller(request))
     }
 
-    pub fn start_for_caller(context: &Arc<Context>, caller: Arc<Caller>) -> Result<Self, Status> {
+    pub fn start_for_caller(
+        served: &Arc<ServedLedger>,
+        caller: Arc<Caller>,
+    ) -> Result<Self, Status> {
         // R1. It comes first, because a recovering node may not know the caller's key yet.
-        if !context.is_serving() {
+        if !served.status.is_serving() {
             return Err(Status::unavailable("the node is recovering"));
         }
-        let call = Self::authorize_caller(context, caller)?;
+        let call = Self::authorize_caller(served, caller)?;
         call.check_role().map(|()| call)
     }
 
     /// Fails if a configuration change has retired this node, or revoked or reassigned the caller's key.
     pub fn check_role(&self) -> Result<(), Status> {
-        if self.context.is_retired() {
+        if self.served.membership.is_retired() {
             return Err(Status::unavailable("the configuration no longer lists this node's key"));
         }
         self.require(
-            find_role(&self.context, &self.caller)? == self.role,
+            find_role(&self.served, &self.caller)? == self.role,
             "the key's role has changed",
         )
     }
@@ -75,7 +87,7 @@ impl Call {
     /// P3: waits until the ledger has at least the size that the client asks for.
     pub async fn wait_for_size(&self, freshness: Freshness) -> Result<(), Status> {
         let size = freshness.known_size.max(freshness.min_size);
-        let mut committed_size = self.context.committed_size.subscribe();
+        let mut committed_size = self.served.committed_size.subscribe();
         let wait = Duration::from_millis(freshness.wait_ms.into()).min(MAX_WAIT);
         if tokio::time::timeout(wait, committed_size.wait_for(|committed| *committed >= size))
             .await
@@ -92,7 +104,7 @@ impl Call {
         read: impl FnOnce(&Ledger) -> Result<T, Status> + Send + 'static,
     ) -> Result<T, Status> {
         let _permit = self.caller.reads.acquire().await.expect("the semaphore stays open");
-        let ledger = self.context.ledger.clone();
+        let ledger = self.served.ledger.clone();
         tokio::task::spawn_blocking(move || read(&ledger))
             .await
             .map_err(|error| Status::internal(error.to_string()))?
@@ -103,10 +115,10 @@ fn get_caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("every connection has a caller").clone()
 }
 
-fn find_role(context: &Context, caller: &Caller) -> Result<ClientRole, Status> {
-    context
-        .committee
-        .borrow()
+fn find_role(served: &ServedLedger, caller: &Caller) -> Result<ClientRole, Status> {
+    served
+        .membership
+        .get_committee()
         .find_role(&caller.key)
         .ok_or_else(|| Status::permission_denied("the key is not registered"))
 }

@@ -15,6 +15,7 @@ use tonic::transport::server::Connected;
 
 use crate::listener::BufferedSocket;
 
+pub const MAX_REQUEST_BYTES: usize = 5 << 20;
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_KEY: usize = 1024;
 /// Every stream that a member may have, twice, because a failed call can linger.

@@ -18,16 +18,17 @@ use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::proto::ledger_server::{Ledger, LedgerServer};
 use nuvale_api::proto::*;
 use nuvale_api::tls::build_server_config;
-use nuvale_types::PublicKey;
+use nuvale_types::{PublicKey, SigningKey};
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
 
+pub use self::admin::Admin;
 use self::call::Call;
-use self::connection::ConnectionTable;
-use crate::context::Context;
+pub use self::call::ServedLedger;
+use self::connection::{ConnectionTable, MAX_REQUEST_BYTES};
+use crate::ingress::Ingress;
 use crate::listener::accept_connections;
 
-const MAX_REQUEST_BYTES: usize = 5 << 20;
 /// What a client may have sent that the node has not read, per call and per connection.
 const WINDOW_BYTES: u32 = 2 << 20;
 const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
@@ -35,21 +36,22 @@ const MAX_CALLS_PER_CONNECTION: u32 = 2048;
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 
-pub async fn serve_clients(context: Arc<Context>, listener: TcpListener) -> anyhow::Result<()> {
-    let committee = context.committee.subscribe();
-    let is_allowed = Arc::new(move |key: &PublicKey| committee.borrow().find_role(key).is_some());
-    let tls = build_server_config(
-        &context.host_key,
-        is_allowed,
-        &[FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL],
-    );
+pub async fn serve_clients(
+    service: Service,
+    host_key: SigningKey,
+    listener: TcpListener,
+) -> anyhow::Result<()> {
+    let (served, ingress) = (service.served.clone(), service.ingress.clone());
+    let membership = served.membership.clone();
+    let is_allowed =
+        Arc::new(move |key: &PublicKey| membership.get_committee().find_role(key).is_some());
+    let tls = build_server_config(&host_key, is_allowed, &[FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL]);
     let mut table = ConnectionTable::new();
-    let service =
-        LedgerServer::new(Service(context.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let service = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
     let select_grpc = move |(key, stream)| {
         let connection = table.admit(key, stream)?;
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
-            tokio::spawn(framed::serve_framed_append(context.clone(), connection));
+            tokio::spawn(framed::serve_framed_append(served.clone(), ingress.clone(), connection));
             return None;
         }
         Some(Ok::<_, Infallible>(connection))
@@ -67,7 +69,11 @@ pub async fn serve_clients(context: Arc<Context>, listener: TcpListener) -> anyh
     Ok(())
 }
 
-struct Service(Arc<Context>);
+pub struct Service {
+    pub served: Arc<ServedLedger>,
+    pub ingress: Arc<Ingress>,
+    pub admin: Admin,
+}
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -79,17 +85,19 @@ impl Ledger for Service {
         &self,
         request: Request<Streaming<AppendRequest>>,
     ) -> Reply<Self::AppendStream> {
-        let call = Call::start(&self.0, &request)?;
-        Ok(Response::new(append::start_append(call, request.into_inner().boxed()).await?))
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(
+            append::start_append(call, self.ingress.clone(), request.into_inner().boxed()).await?,
+        ))
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::read(call, request.into_inner()).await?))
     }
 
     async fn read_stream(&self, request: Request<ReadStreamRequest>) -> Reply<ReadStreamResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::read_stream(call, request.into_inner()).await?))
     }
 
@@ -97,7 +105,7 @@ impl Ledger for Service {
         &self,
         request: Request<ListStreamsRequest>,
     ) -> Reply<ListStreamsResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::list_streams(call, request.into_inner()).await?))
     }
 
@@ -105,7 +113,7 @@ impl Ledger for Service {
         &self,
         request: Request<GetConsistencyProofRequest>,
     ) -> Reply<GetProofResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::get_consistency_proof(call, request.into_inner()).await?))
     }
 
@@ -113,12 +121,12 @@ impl Ledger for Service {
         &self,
         request: Request<GetInclusionProofRequest>,
     ) -> Reply<GetProofResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::get_inclusion_proof(call, request.into_inner()).await?))
     }
 
     async fn read_blocks(&self, request: Request<ReadBlocksRequest>) -> Reply<ReadBlocksResponse> {
-        let call = Call::start(&self.0, &request)?;
+        let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::read_blocks(call, request.into_inner()).await?))
     }
 
@@ -127,7 +135,7 @@ impl Ledger for Service {
         request: Request<GetEpochProofsRequest>,
     ) -> Reply<GetEpochProofsResponse> {
         // The proofs verify by themselves, and lead a client away from a retired node.
-        let call = Call::start_in_any_state(&self.0, &request)?;
+        let call = Call::start_in_any_state(&self.served, &request)?;
         Ok(Response::new(admin::get_epoch_proofs(&call, request.into_inner())))
     }
 
@@ -135,33 +143,33 @@ impl Ledger for Service {
         &self,
         request: Request<GetEvidenceRequest>,
     ) -> Reply<GetEvidenceResponse> {
-        let call = Call::start(&self.0, &request)?;
-        Ok(Response::new(admin::get_evidence(&call)))
+        let _call = Call::start(&self.served, &request)?;
+        Ok(Response::new(self.admin.get_evidence()))
     }
 
     async fn submit_evidence(
         &self,
         request: Request<SubmitEvidenceRequest>,
     ) -> Reply<SubmitEvidenceResponse> {
-        let call = Call::start(&self.0, &request)?;
-        Ok(Response::new(admin::submit_evidence(&call, request.get_ref())?))
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(self.admin.submit_evidence(&call, request.get_ref())?))
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<GetStatusResponse> {
-        let call = Call::start_in_any_state(&self.0, &request)?;
-        Ok(Response::new(admin::get_status(&call)))
+        let call = Call::start_in_any_state(&self.served, &request)?;
+        Ok(Response::new(self.admin.get_status(&call)))
     }
 
     async fn change_configuration(
         &self,
         request: Request<ChangeConfigurationRequest>,
     ) -> Reply<ChangeConfigurationResponse> {
-        let call = Call::start(&self.0, &request)?;
-        Ok(Response::new(admin::change_configuration(&call, request.get_ref())?))
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(self.admin.change_configuration(&call, request.get_ref())?))
     }
 
     async fn set_fault(&self, request: Request<SetFaultRequest>) -> Reply<SetFaultResponse> {
-        let call = Call::start_in_any_state(&self.0, &request)?;
-        Ok(Response::new(admin::set_fault(call, request.into_inner()).await?))
+        let call = Call::start_in_any_state(&self.served, &request)?;
+        Ok(Response::new(self.admin.set_fault(call, request.into_inner()).await?))
     }
 }

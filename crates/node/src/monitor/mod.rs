@@ -19,23 +19,20 @@ use tokio::net::TcpListener;
 
 use self::resources::Resources;
 use self::snapshot::Snapshot;
-use crate::context::Context;
+pub use self::snapshot::SnapshotSources;
 
 /// Far above the heartbeat interval, at which an idle consensus thread still steps.
 const MAX_STEP_AGE: Duration = Duration::from_secs(10);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-struct Monitor {
-    context: Arc<Context>,
-    data_directory: PathBuf,
+pub struct Monitor {
+    pub sources: SnapshotSources,
+    pub data_directory: PathBuf,
+    pub segment_bytes: u32,
 }
 
-pub async fn serve_monitor(
-    context: Arc<Context>,
-    data_directory: PathBuf,
-    listener: TcpListener,
-) -> std::io::Result<()> {
+pub async fn serve_monitor(monitor: Monitor, listener: TcpListener) -> std::io::Result<()> {
     let router = Router::new()
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", serve_asset("text/css; charset=utf-8", include_str!("page.css")))
@@ -44,7 +41,7 @@ pub async fn serve_monitor(
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness));
-    axum::serve(listener, router.with_state(Arc::new(Monitor { context, data_directory }))).await
+    axum::serve(listener, router.with_state(Arc::new(monitor))).await
 }
 
 fn serve_asset(content_type: &'static str, content: &'static str) -> MethodRouter<Arc<Monitor>> {
@@ -57,18 +54,18 @@ fn serve_asset(content_type: &'static str, content: &'static str) -> MethodRoute
 }
 
 async fn get_status(State(monitor): State<Arc<Monitor>>) -> Json<Snapshot> {
-    Json(Snapshot::capture(&monitor.context))
+    Json(Snapshot::capture(&monitor.sources))
 }
 
 async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> Result<impl IntoResponse, StatusCode> {
     // A failing disk can block `statvfs`, and the network threads must not wait for it.
     let text = tokio::task::spawn_blocking(move || {
-        let Monitor { context, data_directory } = &*monitor;
-        let resources = Resources::measure(context, data_directory);
-        let gauges = gauges::build_registry(&Snapshot::capture(context), &resources);
+        let Monitor { sources, data_directory, segment_bytes } = &*monitor;
+        let resources = Resources::measure(&sources.ledger, *segment_bytes, data_directory);
+        let gauges = gauges::build_registry(&Snapshot::capture(sources), &resources);
         let mut text = String::new();
         encode_registry(&mut text, &gauges)
-            .and_then(|()| encode(&mut text, &context.metrics.registry))
+            .and_then(|()| encode(&mut text, &sources.metrics.registry))
             .expect("writing to a String cannot fail");
         text
     });
@@ -78,16 +75,16 @@ async fn get_metrics(State(monitor): State<Arc<Monitor>>) -> Result<impl IntoRes
 
 /// Fails only if a restart may help, so it does not depend on the other nodes.
 async fn check_health(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {
-    let context = &monitor.context;
+    let sources = &monitor.sources;
     let step_age =
-        context.clock.read_uptime().saturating_sub(context.metrics.get_last_step_uptime());
+        sources.clock.read_uptime().saturating_sub(sources.metrics.get_last_step_uptime());
     let problem = (step_age > MAX_STEP_AGE)
         .then(|| format!("the consensus thread has been blocked for {step_age:.0?}"));
     build_probe_response(problem)
 }
 
 async fn check_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {
-    build_probe_response(Snapshot::capture(&monitor.context).not_ready_reason)
+    build_probe_response(Snapshot::capture(&monitor.sources).not_ready_reason)
 }
 
 fn build_probe_response(problem: Option<String>) -> (StatusCode, String) {

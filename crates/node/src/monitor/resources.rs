@@ -3,10 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
+use nuvale_storage::Ledger;
 use rustix::fs::StatVfs;
 use rustix::time::{ClockId, clock_gettime};
-
-use crate::context::Context;
 
 /// A value is `None` if the operating system does not report it.
 pub struct Resources {
@@ -18,10 +17,10 @@ pub struct Resources {
 }
 
 impl Resources {
-    pub fn measure(context: &Context, data_directory: &Path) -> Self {
+    pub fn measure(ledger: &Ledger, segment_bytes: u32, data_directory: &Path) -> Self {
         // A sealed segment exceeds `segment_bytes` by less than one record.
-        let segment_bytes = u64::from(context.settings.get_storage_options().segment_bytes);
-        let log_end = context.ledger.get_log_end();
+        let segment_bytes = u64::from(segment_bytes);
+        let log_end = ledger.get_log_end();
         Self {
             log_bytes: u64::from(log_end.segment) * segment_bytes + u64::from(log_end.byte),
             file_system: rustix::fs::statvfs(data_directory).ok(),

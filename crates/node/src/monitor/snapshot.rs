@@ -1,10 +1,18 @@
 //! What a node knows about itself and its cluster at one instant. It is the body of `/status`.
 
+use std::sync::Arc;
+
 use nuvale_consensus::NodeState;
+use nuvale_storage::{EvidenceStore, Ledger};
 use nuvale_types::{Epoch, EvidenceKind, LedgerId, NodeId, View};
+use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::context::Context;
+use crate::clock::Clock;
+use crate::membership::Membership;
+use crate::metrics::Metrics;
+use crate::peer::Peers;
+use crate::progress::{CommittedSize, SharedStatus};
 
 pub const STATE_NAMES: [(NodeState, &str); 4] = [
     (NodeState::CatchingUp, "catching_up"),
@@ -12,6 +20,18 @@ pub const STATE_NAMES: [(NodeState, &str); 4] = [
     (NodeState::Active, "active"),
     (NodeState::Standby, "standby"),
 ];
+
+/// What a snapshot is read from.
+pub struct SnapshotSources {
+    pub clock: Clock,
+    pub membership: Membership,
+    pub status: SharedStatus,
+    pub committed_size: CommittedSize,
+    pub ledger: Arc<Ledger>,
+    pub evidence: Arc<Mutex<EvidenceStore>>,
+    pub peers: Arc<Peers>,
+    pub metrics: Arc<Metrics>,
+}
 
 #[derive(Serialize)]
 pub struct Snapshot {
@@ -58,24 +78,24 @@ pub struct EvidenceSummary {
 }
 
 impl Snapshot {
-    pub fn capture(context: &Context) -> Self {
-        let status = *context.status.lock();
-        let committee = context.get_committee();
-        let nodes = summarize_nodes(context);
+    pub fn capture(sources: &SnapshotSources) -> Self {
+        let status = sources.status.get_status();
+        let committee = sources.membership.get_committee();
+        let nodes = summarize_nodes(sources);
         let state = STATE_NAMES.iter().find(|(state, _)| *state == status.state);
         let mut snapshot = Self {
             version: env!("CARGO_PKG_VERSION"),
             ledger_id: committee.ledger_id(),
             is_test_ledger: committee.configuration().test_ledger,
-            node_id: context.node_id,
-            uptime_seconds: context.clock.read_uptime().as_secs_f64(),
+            node_id: sources.membership.node_id,
+            uptime_seconds: sources.clock.read_uptime().as_secs_f64(),
             state: state.expect("every state has a name").1,
             not_ready_reason: None,
-            is_enclave_connected: context.metrics.enclave_connected.get() == 1,
+            is_enclave_connected: sources.metrics.enclave_connected.get() == 1,
             epoch: status.epoch,
             view: status.view,
             leader_id: status.leader_id,
-            committed_size: *context.committed_size.borrow(),
+            committed_size: sources.committed_size.get_size(),
             uncommitted_entry_count: status.uncommitted_entry_count,
             lag_entry_count: status.lag_entry_count,
             quorum: committee.quorums().quorum,
@@ -84,7 +104,7 @@ impl Snapshot {
                 .filter(|node| node.is_voter && node.is_connected)
                 .count(),
             nodes,
-            evidence: summarize_evidence(context),
+            evidence: summarize_evidence(sources),
         };
         snapshot.not_ready_reason = snapshot.check_readiness(status.state).err();
         snapshot
@@ -106,26 +126,26 @@ impl Snapshot {
     }
 }
 
-fn summarize_nodes(context: &Context) -> Vec<NodeSummary> {
-    let committee = context.get_committee();
-    let connected_peers = context.peers.list_connected();
+fn summarize_nodes(sources: &SnapshotSources) -> Vec<NodeSummary> {
+    let committee = sources.membership.get_committee();
+    let connected_peers = sources.peers.list_connected();
     let summaries = committee.configuration().iter_all_nodes().map(|node| NodeSummary {
         node_id: node.id,
         peer_address: node.peer_address.clone(),
         client_address: node.client_address.clone(),
         is_voter: committee.get_voter(node.id).is_ok(),
-        is_connected: node.id == context.node_id || connected_peers.contains(&node.id),
+        is_connected: node.id == sources.membership.node_id || connected_peers.contains(&node.id),
     });
     summaries.collect()
 }
 
-fn summarize_evidence(context: &Context) -> Vec<EvidenceSummary> {
-    let epochs = context.ledger.get_epochs();
+fn summarize_evidence(sources: &SnapshotSources) -> Vec<EvidenceSummary> {
+    let epochs = sources.ledger.get_epochs();
     let find_key = |epoch, node_id| {
         let committee = epochs.get_committee(epoch).ok()?;
         committee.find_node(node_id).map(|node| &node.enclave_key)
     };
-    let store = context.evidence.lock();
+    let store = sources.evidence.lock();
     let summaries = store.list().iter().map(|evidence| EvidenceSummary {
         node_id: evidence.node_id,
         kind: evidence.kind,

@@ -9,6 +9,8 @@ use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
 use nuvale_types::{Block, Epoch, Height, VerifyError};
 use tokio_util::codec::LengthDelimitedCodec;
 
+/// Names the version of the peer protocol.
+pub const ALPN_PROTOCOL: &[u8] = b"nuvale-peer/1";
 /// The longest frame is a repair reply.
 const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 const RELAY_BATCH_KIND: u8 = 3;

@@ -8,17 +8,17 @@ use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
 use nuvale_consensus::{Envelope, Input};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Batch, Committee, VerifiedBatch, VerifyError};
+use nuvale_types::{Batch, Committee, Epoch, Height, NodeId, VerifiedBatch, VerifyError};
 use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio_util::codec::FramedRead;
 
-use super::frame::{Frame, build_codec};
+use super::frame::{Frame, RepairBlock, build_codec};
 use super::link::{Link, SOCKET_BUFFER_BYTES};
 use super::outbox::Urgency;
-use crate::context::Context;
-use crate::driver::Event;
-use crate::stored_blocks::{apply_repair, serve_repairs};
+use super::topology::Peers;
+use crate::events::{Event, EventSender};
+use crate::membership::Membership;
 
 /// Frames that have already arrived are processed together, which makes their signatures cheaper to
 /// verify. A chunk ends with the frame that reaches this size.
@@ -30,6 +30,23 @@ const MAX_PARALLEL_CHUNKS: usize = 4;
 /// What one peer may have waiting for the consensus thread.
 const MAX_QUEUED_BYTES: usize = 2 << 20;
 
+/// Answers and applies the frames that repair damaged blocks (R5).
+pub trait RepairHandler: Send + Sync {
+    /// Returns without waiting for the disk.
+    fn serve_repairs(&self, peer: NodeId, blocks: Vec<(Epoch, Height)>);
+
+    /// Blocks on the disk.
+    fn apply_repair(&self, block: RepairBlock) -> Result<(), VerifyError>;
+}
+
+/// Where the frames of all peers go.
+pub struct Inbound {
+    pub membership: Membership,
+    pub peers: Arc<Peers>,
+    pub repairs: Box<dyn RepairHandler>,
+    pub events: EventSender,
+}
+
 #[derive(Default)]
 struct Chunk {
     frames: Vec<Frame>,
@@ -37,7 +54,7 @@ struct Chunk {
 }
 
 pub async fn read_frames(
-    context: Arc<Context>,
+    inbound: Arc<Inbound>,
     link: Arc<Link>,
     reader: impl AsyncRead + Unpin,
 ) -> anyhow::Result<Infallible> {
@@ -46,11 +63,11 @@ pub async fn read_frames(
         let must_block = chunk.cost_bytes >= CHUNK_BYTES
             || chunk.frames.iter().any(|frame| matches!(frame, Frame::RepairReply(_)));
         let inputs = if must_block {
-            let (context, link) = (context.clone(), link.clone());
-            tokio::task::spawn_blocking(move || process_frames(&context, &link, chunk.frames))
+            let (inbound, link) = (inbound.clone(), link.clone());
+            tokio::task::spawn_blocking(move || process_frames(&inbound, &link, chunk.frames))
                 .await?
         } else {
-            process_frames(&context, &link, chunk.frames)
+            process_frames(&inbound, &link, chunk.frames)
         };
         anyhow::Ok((inputs?, chunk.cost_bytes))
     };
@@ -63,7 +80,7 @@ pub async fn read_frames(
                 .clone()
                 .acquire_many_owned(cost_bytes.min(MAX_QUEUED_BYTES) as u32)
                 .await?;
-            context.send_event(Event::PeerInputs(inputs, permit));
+            inbound.events.send_event(Event::PeerInputs(inputs, permit));
         }
     }
     bail!("the peer closed the connection")
@@ -98,23 +115,23 @@ enum Decoded {
 /// A malformed frame is an error, which closes the connection. An invalid batch is only dropped,
 /// because an honest relay may have forwarded it.
 fn process_frames(
-    context: &Arc<Context>,
+    inbound: &Inbound,
     link: &Link,
     frames: Vec<Frame>,
 ) -> Result<Vec<Input>, VerifyError> {
     if link.is_retired() {
         return Ok(Vec::new());
     }
-    let (sender, committee) = (link.peer_id, context.get_committee());
+    let (sender, committee) = (link.peer_id, inbound.membership.get_committee());
     for frame in &frames {
         match frame {
             Frame::RelayBatch(encoded) => {
-                context.peers.forward_frame(&Frame::Batch(encoded.clone()), Urgency::Coalesced)
+                inbound.peers.forward_frame(&Frame::Batch(encoded.clone()), Urgency::Coalesced)
             }
-            Frame::SpreadBatch(encoded) => context.peers.spread_batch(encoded),
+            Frame::SpreadBatch(encoded) => inbound.peers.spread_batch(encoded),
             // Recipients hold this node responsible for any other message.
             Frame::RelayMessage(body) if decode::<Envelope>(body)?.message.is_relayable() => {
-                context.peers.forward_frame(&Frame::Message(body.clone()), Urgency::Immediate);
+                inbound.peers.forward_frame(&Frame::Message(body.clone()), Urgency::Immediate);
             }
             _ => {}
         }
@@ -137,8 +154,8 @@ fn process_frames(
                     link.early_batches.lock().push(batch);
                 }
             }
-            Frame::RepairRequest(body) => serve_repairs(context, sender, decode(&body)?),
-            Frame::RepairReply(body) => apply_repair(context, decode(&body)?)?,
+            Frame::RepairRequest(body) => inbound.repairs.serve_repairs(sender, decode(&body)?),
+            Frame::RepairReply(body) => inbound.repairs.apply_repair(decode(&body)?)?,
         }
     }
     let mut verified = verify_batches(&decoded, &committee).into_iter();

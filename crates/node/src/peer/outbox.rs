@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::Frame;
+use super::frame::Frame;
 
 /// Frames beyond this are dropped. Consensus repeats or fetches whatever matters.
 const MAX_QUEUED_BYTES: usize = 32 << 20;

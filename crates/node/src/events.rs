@@ -1,0 +1,36 @@
+//! The queue of the consensus thread.
+
+use crossbeam_channel::{Receiver, Sender};
+use nuvale_consensus::Input;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::enclave::EnclaveEvent;
+
+pub enum Event {
+    Input(Input),
+    /// The permit bounds what one peer has queued.
+    PeerInputs(Vec<Input>, OwnedSemaphorePermit),
+    Enclave(EnclaveEvent),
+    SetBehavior(String, oneshot::Sender<Result<(), String>>),
+    /// R5: a failed write stops the node.
+    Failure(anyhow::Error),
+}
+
+/// Events are dropped once the consensus thread has stopped.
+#[derive(Clone)]
+pub struct EventSender(Sender<Event>);
+
+pub fn create_event_queue() -> (EventSender, Receiver<Event>) {
+    let (sender, receiver) = crossbeam_channel::unbounded();
+    (EventSender(sender), receiver)
+}
+
+impl EventSender {
+    pub fn send_event(&self, event: Event) {
+        let _ = self.0.send(event);
+    }
+
+    pub fn send_input(&self, input: Input) {
+        self.send_event(Event::Input(input));
+    }
+}
