@@ -22,7 +22,7 @@ use self::worker::{Job, RunContext, StartBarrier, run_job};
 use crate::BenchError;
 use crate::history::HistoryWriter;
 use crate::schedule::{ConnectionPlan, plan_connections, split_connections};
-use crate::statistics::{Measurements, Report};
+use crate::statistics::Measurements;
 use crate::workload::Workload;
 
 /// The CPU time of an entry and of a submission, which only size and balance the threads.
@@ -55,7 +55,7 @@ pub struct RunOptions {
 }
 
 pub struct RunResult {
-    pub report: Report,
+    pub measurements: Measurements,
     /// Whether the history, if one was requested, is complete.
     pub history: Result<(), BenchError>,
 }
@@ -78,10 +78,12 @@ impl RunOptions {
     }
 }
 
-/// Runs this instance's share of `workload`, and calls `show_progress` once per second.
+/// Runs this instance's share of `workload`. Calls `on_start` with the start of the first phase,
+/// and then `show_progress` once per second.
 pub fn run_workload(
     workload: &Workload,
     options: &RunOptions,
+    on_start: impl FnOnce(Instant),
     mut show_progress: impl FnMut(&str),
 ) -> Result<RunResult, BenchError> {
     let cluster = Cluster::open(options.directory.get_cluster_file())?;
@@ -98,11 +100,11 @@ pub fn run_workload(
     };
     let jobs = plan_jobs(workload, options, &connections);
     show_progress(&format!("opening {} streams on {} threads", connections.len(), jobs.len()));
-    run_jobs(&context, &jobs, &mut collector, show_progress)?;
+    run_jobs(&context, &jobs, &mut collector, on_start, show_progress)?;
 
     let Collector { mut measurements, history, .. } = collector;
     measurements.observed.verification_error_count = context.cluster.verification_error_count();
-    Ok(RunResult { report: measurements.into(), history: history.map(drop) })
+    Ok(RunResult { measurements, history: history.map(drop) })
 }
 
 fn validate_run(context: &RunContext<'_>) -> Result<(), BenchError> {
@@ -202,6 +204,7 @@ fn run_jobs(
     context: &RunContext<'_>,
     jobs: &[Job],
     collector: &mut Collector,
+    on_start: impl FnOnce(Instant),
     show_progress: impl FnMut(&str),
 ) -> Result<(), BenchError> {
     thread::scope(|scope| {
@@ -225,6 +228,7 @@ fn run_jobs(
             let (clock, start_cpu_time) =
                 (Clock { start: context.options.choose_start()? }, get_process_cpu_time());
             clock_sender.send_replace(Some(clock));
+            on_start(clock.start);
             collector.collect_batches(&batches, clock, show_progress);
             let cpu_time = get_process_cpu_time() - start_cpu_time;
             collector.measurements.observed.cpu_time_us = cpu_time.as_micros() as u64;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use nuvale_types::{Epoch, View};
 use serde::{Deserialize, Serialize};
 
+use super::fault_mark::FaultMark;
 use super::latencies::Latencies;
 use super::timeline::Timeline;
 use crate::history::Outcome;
@@ -109,6 +110,9 @@ pub struct Measurements {
     pub(super) refusals: Latencies,
     pub(super) timeline: Timeline,
     pub observed: Observed,
+    /// In time order.
+    #[serde(default)]
+    pub faults: Vec<FaultMark>,
 }
 
 impl Measurements {
@@ -140,6 +144,7 @@ impl Measurements {
             refusals: Latencies::default(),
             timeline: Timeline::default(),
             observed: Observed::default(),
+            faults: Vec::new(),
         }
     }
 
@@ -189,6 +194,8 @@ impl Measurements {
         self.refusals.merge(&other.refusals);
         self.timeline.merge(&other.timeline);
         self.observed.merge(&other.observed);
+        self.faults.extend_from_slice(&other.faults);
+        self.faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
         Ok(())
     }
 

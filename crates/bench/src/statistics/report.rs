@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use super::fault_mark::FaultMark;
 use super::latencies::{Latencies, Percentiles};
 use super::measurements::{Appends, Measurements, PhaseInterval};
 use crate::BenchError;
@@ -16,6 +17,7 @@ pub struct Report {
     pub total: AppendFigures,
     pub phases: Vec<PhaseFigures>,
     pub seconds: Vec<AppendFigures>,
+    pub faults: Vec<FaultMark>,
     pub busiest_member: AppendFigures,
     pub other_members: AppendFigures,
     pub refusals: LatencyFigures,
@@ -133,6 +135,7 @@ impl From<Measurements> for Report {
             total: AppendFigures::new(&total, measured_ns),
             phases: summarize_phases(&measurements),
             seconds: summarize_seconds(&measurements),
+            faults: measurements.faults.clone(),
             busiest_member: AppendFigures::new(busiest_member, measured_ns),
             other_members: AppendFigures::new(other_members, measured_ns),
             refusals: (&measurements.refusals).into(),

@@ -36,11 +36,27 @@ impl fmt::Display for Report {
                 writeln!(formatter)?;
             }
         }
+        if !self.faults.is_empty() {
+            self.write_timeline(formatter)?;
+        }
         self.write_counters(formatter)
     }
 }
 
 impl Report {
+    /// One row per second, each after the faults that ran within it.
+    fn write_timeline(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(formatter)?;
+        let mut faults = self.faults.iter().peekable();
+        for (index, appends) in self.seconds.iter().enumerate() {
+            while let Some(mark) = faults.next_if(|mark| mark.at_s < (index + 1) as f64) {
+                writeln!(formatter, "{mark}")?;
+            }
+            write_appends(formatter, &format!("{index} to {} s", index + 1), appends)?;
+        }
+        faults.try_for_each(|mark| writeln!(formatter, "{mark}"))
+    }
+
     fn write_counters(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use nuvale_api::files::read_cluster_file;
-use nuvale_testkit::local_cluster::{LocalCluster, StatePart, WaitError};
+use nuvale_testkit::local_cluster::{ControlServer, LocalCluster, StatePart, WaitError};
 
 use super::init;
 use crate::exit::ClassifyError;
@@ -74,9 +74,14 @@ async fn supervise_nodes(cluster: &mut LocalCluster) -> anyhow::Result<()> {
             WaitError::Exit(exit) => return Err(exit.into()),
         }
     }
+    let mut control = ControlServer::bind(cluster)
+        .inspect_err(|error| print_progress(format_args!("`bench --faults` is off: {error:#}")));
     print_line("ready")?;
     loop {
-        let exit = cluster.wait_for_exit().await;
+        let exit = match &mut control {
+            Ok(control) => control.serve_until_exit(cluster).await,
+            Err(_) => cluster.wait_for_exit().await,
+        };
         print_progress(format_args!(
             "{exit}\nto restart it: {:?}",
             cluster.build_node_command(exit.node_id)

@@ -65,7 +65,7 @@ impl Command {
             Self::Enclave(arguments) => enclave::run(&arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
-            Self::Bench(arguments) => bench::run(arguments),
+            Self::Bench(arguments) => block_on(bench::run(arguments)),
             Self::BenchMerge(arguments) => bench::run_merge(&arguments),
             Self::Check(arguments) => check::run(&arguments),
             Self::Evidence(arguments) => block_on(evidence::run(arguments)),

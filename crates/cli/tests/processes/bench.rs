@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
-use serde_json::Value;
+use nuvale_testkit::local_cluster::ControlServer;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::support::{Invocation, TestCluster};
+use crate::support::{Invocation, TIMEOUT, TestCluster};
 
 const WORKLOAD: &str = r#"
 name = "small"
@@ -109,4 +111,80 @@ async fn wrong_usage_and_a_stopped_cluster_have_their_exit_codes() {
     let check =
         cluster.invoke_in_directory("check").with_arguments([get_path(&cluster, "run.toml")]);
     check.expect_error(2, "not a history").await;
+}
+
+fn invoke_bench_with_faults(cluster: &TestCluster, workload: &str, steps: &str) -> Invocation {
+    let path = get_path(cluster, "faults.toml");
+    fs::write(&path, format!("steps = [{steps}]")).unwrap();
+    invoke_bench(cluster, "run", workload, "--timeout 60s").with_path("--faults", path)
+}
+
+/// Supervises the nodes as `nuvale dev` does, until `operation` ends.
+async fn supervise_during<T>(cluster: &mut TestCluster, operation: impl Future<Output = T>) -> T {
+    let mut server = ControlServer::bind(cluster).unwrap();
+    tokio::select! {
+        exit = server.serve_until_exit(cluster) => panic!("{exit}"),
+        output = operation => output,
+    }
+}
+
+#[tokio::test]
+async fn a_fault_schedule_runs_on_the_processes_and_is_marked_in_the_report() {
+    let mut cluster = TestCluster::start(4).await;
+    let list_pids = |cluster: &TestCluster| -> Vec<_> {
+        cluster.list_nodes().into_iter().map(|node_id| cluster.get_pid(node_id).unwrap()).collect()
+    };
+    let pids_before = list_pids(&cluster);
+    let steps = r#"
+        { at_s = 0.1, action = "behavior", behavior = "censor", nodes = [2], duration_s = 0.2 },
+        { at_s = 0.5, action = "kill", nodes = ["leader"], duration_s = 0.5 },
+        { at_s = 1.2, action = "pause", duration_s = 0.3 }"#;
+    let bench = invoke_bench_with_faults(&cluster, WORKLOAD, steps);
+    let outcome = supervise_during(&mut cluster, bench.run()).await.expect_exit_code(0);
+    assert!(outcome.stdout.contains("pause on nodes [0, 1, 2, 3]"), "{}", outcome.stdout);
+
+    let report = read_report(&cluster, "run");
+    let marks = report["faults"].as_array().unwrap();
+    let actions: Vec<_> = marks.iter().map(|mark| mark["action"].as_str().unwrap()).collect();
+    assert_eq!(actions, ["behavior censor", "behavior none", "kill", "restart", "pause", "resume"]);
+    let pids = pids_before.into_iter().zip(list_pids(&cluster)).enumerate();
+    let restarted: Vec<_> = pids.filter(|(_, (old, new))| old != new).map(|(id, _)| id).collect();
+    assert_eq!(marks[2]["node_ids"], json!(restarted));
+    assert_eq!(report["total"]["failed_count"], 0);
+    let check = cluster.invoke_in_directory("check");
+    check.with_arguments([get_path(&cluster, "run.history")]).run().await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn no_node_stays_paused_after_bench_is_killed() {
+    let mut cluster = TestCluster::start(4).await;
+    let workload = WORKLOAD.replace("duration_s = 1.5", "duration_s = 600");
+    let steps = r#"{ at_s = 0, action = "pause" }"#;
+    let mut first = invoke_bench_with_faults(&cluster, &workload, steps);
+    let second = invoke_bench_with_faults(&cluster, &workload, steps);
+    let append = cluster.invoke_as_member(0, "append --timeout 60s --lines -").with_input("entry");
+    supervise_during(&mut cluster, async {
+        let mut bench = first.spawn();
+        let mut lines = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+        let find_mark =
+            async { while !lines.next_line().await.unwrap().unwrap().contains("pause on") {} };
+        tokio::time::timeout(TIMEOUT, find_mark).await.unwrap();
+        second.expect_error(2, "another process controls the nodes").await;
+        bench.kill().await.unwrap();
+        assert_eq!(append.read_json().await.len(), 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_fault_schedule_that_cannot_run_is_refused_before_the_load() {
+    let cluster = TestCluster::create(4).await;
+    for (steps, message) in [
+        (r#"{ at_s = 1, action = "partition", nodes = [0] }"#, "only in the timed simulation"),
+        (r#"{ at_s = 1, action = "behavior", behavior = "lie" }"#, "unknown behavior"),
+        (r#"{ at_s = 3, action = "kill" }"#, "is 3, expected 0 to 2"),
+        (r#"{ at_s = 1, action = "kill" }"#, "`nuvale dev` must run this cluster"),
+    ] {
+        invoke_bench_with_faults(&cluster, WORKLOAD, steps).expect_error(2, message).await;
+    }
 }

@@ -1,6 +1,7 @@
 //! Clusters of real node processes on one machine, for `nuvale dev`, `nuvale demo` and tests.
 
 mod clients;
+mod control;
 mod ports;
 mod process;
 mod specification;
@@ -21,6 +22,7 @@ use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
 
 pub use self::clients::{WaitError, find_newest_status};
+pub use self::control::{ControlClient, ControlServer, ProcessAction};
 use self::ports::PortReservation;
 use self::process::NodeProcess;
 pub use self::process::exit_with_supervisor;

@@ -1,15 +1,18 @@
 //! `nuvale bench` and `nuvale bench-merge`.
 
+mod faults;
+
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use nuvale_bench::BenchError;
-use nuvale_bench::generator::{RunOptions, run_workload};
+use nuvale_bench::generator::{RunOptions, RunResult, run_workload};
 use nuvale_bench::statistics::{Report, merge_report_files};
 use nuvale_bench::workload::Workload;
 
+use self::faults::FaultRunner;
 use crate::exit::{ClassifyError, UnavailableError, UsageError};
 use crate::options::ClusterDirectoryOption;
 use crate::output::{print_line, print_progress};
@@ -22,13 +25,17 @@ timeout. The simulated members share a cache of verified certificates. Stream 0 
 
 Examples:
   nuvale bench --cluster-dir ledger --workload workloads/peak.toml --json peak.json
-  nuvale bench --cluster-dir ledger --workload workloads/peak.toml --rate-scale 0.1 --history run.history")]
+  nuvale bench --cluster-dir ledger --workload workloads/peak.toml --rate-scale 0.1 --history run.history
+  nuvale bench --cluster-dir ledger --workload workloads/peak.toml --faults workloads/faults/leader-killed.toml")]
 pub struct Arguments {
     #[command(flatten)]
     cluster_directory: ClusterDirectoryOption,
     /// The workload, as in workloads/
     #[arg(long, value_name = "FILE")]
     workload: PathBuf,
+    /// Kill, restart, pause or break nodes of a `nuvale dev` cluster on this schedule
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
     /// Multiply the append rate of every phase by X
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     rate_scale: f64,
@@ -70,7 +77,7 @@ fn parse_unix_time(text: &str) -> anyhow::Result<SystemTime> {
     UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse()?)?).context("out of range")
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workload = Workload::load(&arguments.workload, arguments.rate_scale).or_usage_error()?;
     if let Some(path) = &arguments.json {
         // An unusable path must not cost the result of a long run.
@@ -86,11 +93,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         instance_count: arguments.instance_count,
         start_at: arguments.start_at,
     };
-    let result = run_workload(&workload, &options, |line| print_progress(line));
-    let result = result.map_err(classify_error)?;
-    publish_report(&result.report, arguments.json.as_deref())?;
-    result.history.context("the history is incomplete")?;
-    check_report(&result.report)
+    let mut runner = None;
+    if let Some(path) = &arguments.faults {
+        let result = FaultRunner::prepare(path, &options.directory, workload.get_duration_s());
+        runner = Some(result.await.or_usage_error()?);
+    }
+    let (start_sender, start) = tokio::sync::oneshot::channel();
+    let load = tokio::task::spawn_blocking(move || {
+        let on_start = |start| _ = start_sender.send(start);
+        run_workload(&workload, &options, on_start, |line| print_progress(line))
+    });
+    let mut marks = Vec::new();
+    let fault_result = match (&mut runner, start.await) {
+        (Some(runner), Ok(start)) => runner.run_steps(start, &mut marks).await,
+        _ => Ok(()),
+    };
+    let RunResult { mut measurements, history } = load.await?.map_err(classify_error)?;
+    // Resumes the paused nodes.
+    drop(runner);
+    measurements.faults = marks;
+    let report = measurements.into();
+    publish_report(&report, arguments.json.as_deref())?;
+    history.context("the history is incomplete")?;
+    check_report(&report).and(fault_result)
 }
 
 pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
