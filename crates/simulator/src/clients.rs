@@ -1,20 +1,23 @@
-//! Members that pipeline chained submissions, and resend them until they are acknowledged.
+//! Members that append through the production writer, and never give up on an entry.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nuvale_consensus::Timestamp;
+use nuvale_flow::{
+    CallId, ClusterHealth, Failure, QueuedEntry, Router, Sealer, Writer, WriterAction,
+    WriterOptions,
+};
 use nuvale_types::fixtures::sign_submission;
 use nuvale_types::{
-    MemberId, Position, StreamHead, StreamId, StreamKey, Submission, VerifiedCertificate,
+    Committee, MemberId, NodeId, Position, StreamHead, StreamId, StreamKey, Submission,
+    VerifiedCertificate,
 };
 
-use crate::host::Event;
+use crate::host::{CallKey, ClientReply, ClientRequest, Event};
 use crate::scenario::MEMBER_COUNT;
-use crate::{HostIndex, Simulation};
-
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+use crate::{HostIndex, Simulation, Violation};
 
 /// What the receipts of a submission's entries state.
 #[derive(Clone, Debug)]
@@ -24,92 +27,230 @@ pub struct Acknowledgement {
     pub certificate: VerifiedCertificate,
 }
 
-struct Stream {
-    head: StreamHead,
-    /// Unacknowledged submissions, oldest first.
-    pending: VecDeque<Submission>,
-    host_index: HostIndex,
-    retry_at: Timestamp,
-    retry_interval: Duration,
+/// Each client is a process of its own with one stream.
+struct Client {
+    /// An entry's recipient is its sequence number. A host checks the proofs that it sends.
+    writer: Writer<u64, ()>,
+    health: ClusterHealth,
+    sealed: Vec<Submission>,
+    hosts_by_call: BTreeMap<CallId, HostIndex>,
+    /// The host of the next call, whichever node the writer chooses.
+    next_host: Option<HostIndex>,
+    /// By time, then order of sending.
+    replies: BTreeMap<(Timestamp, u64), (HostIndex, CallId, ClientReply)>,
+    submitted_count: u64,
+    committed_count: u64,
+    step_time: Option<Timestamp>,
+}
+
+struct RecordingSealer<'client> {
+    genesis: &'client Committee,
+    stream: StreamKey,
+    sealed: &'client mut Vec<Submission>,
+}
+
+impl Sealer for RecordingSealer<'_> {
+    fn seal_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> Submission {
+        let submission = sign_submission(self.genesis, self.stream, previous, payloads);
+        self.sealed.push(submission.clone());
+        submission
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Clients {
-    streams: BTreeMap<StreamKey, Stream>,
+    by_stream: BTreeMap<StreamKey, Client>,
+    reply_count: u64,
     pub acknowledgements: Vec<Acknowledgement>,
 }
 
 impl Clients {
-    pub fn count_pending(&self) -> usize {
-        self.streams.values().map(|stream| stream.pending.len()).sum()
+    /// The entries without a receipt.
+    pub fn count_pending(&self) -> u64 {
+        self.by_stream.values().map(|client| client.submitted_count - client.committed_count).sum()
     }
 
     pub fn count_submitted_entries(&self) -> u64 {
-        self.streams.values().map(|stream| stream.head.next_sequence).sum()
+        self.by_stream.values().map(|client| client.submitted_count).sum()
     }
 
-    pub fn find_next_retry(&self) -> Option<(Timestamp, StreamKey)> {
-        let waiting = self.streams.iter().filter(|(_, stream)| !stream.pending.is_empty());
-        waiting.map(|(key, stream)| (stream.retry_at, *key)).min()
+    pub fn find_next_step(&self) -> Option<(Timestamp, StreamKey)> {
+        self.by_stream.iter().filter_map(|(key, client)| Some((client.step_time?, *key))).min()
     }
 
-    pub fn keep_acknowledgement(&mut self, acknowledgement: Acknowledgement) {
-        let submission = &acknowledgement.submission;
-        let stream = self.streams.get_mut(&submission.stream()).expect("a client submitted it");
-        stream.pending.retain(|pending| pending.digest() != submission.digest());
-        self.acknowledgements.push(acknowledgement);
+    fn get_client(&mut self, stream: StreamKey) -> &mut Client {
+        self.by_stream.get_mut(&stream).expect("the client has submitted an entry")
+    }
+
+    pub fn schedule_reply(
+        &mut self,
+        time: Timestamp,
+        host_index: HostIndex,
+        (stream, call_id): CallKey,
+        reply: ClientReply,
+    ) {
+        self.reply_count += 1;
+        let key = (time, self.reply_count);
+        let client = self.get_client(stream);
+        client.replies.insert(key, (host_index, call_id, reply));
+        client.step_time = Some(client.step_time.map_or(time, |earlier| earlier.min(time)));
+    }
+}
+
+impl Client {
+    fn handle_replies(&mut self, now: Timestamp) {
+        while let Some(entry) = self.replies.first_entry().filter(|entry| entry.key().0 <= now) {
+            let (host_index, call_id, reply) = entry.remove();
+            // A twin copies the calls of its host, but not their connections.
+            if self.hosts_by_call.get(&call_id) != Some(&host_index) {
+                continue;
+            }
+            match reply {
+                ClientReply::Opened => self.writer.handle_opened(call_id, now),
+                ClientReply::Response(response) => {
+                    self.writer.handle_response(call_id, response, now)
+                }
+                ClientReply::Page(query, page) => self.writer.handle_page(call_id, query, page),
+                ClientReply::Failure(failure) => self.writer.handle_failure(call_id, failure, now),
+            }
+        }
+    }
+
+    fn check_outcomes(&mut self) -> Result<(), Violation> {
+        for (sequence, result) in self.writer.drain_outcomes() {
+            let entry =
+                result.expect("no entry has a deadline, and no other writer has the stream");
+            if entry.sequence != sequence || sequence != self.committed_count {
+                return Err(Violation::NotExactlyOnce(entry.position.0));
+            }
+            self.committed_count += 1;
+        }
+        Ok(())
     }
 }
 
 impl Simulation {
-    /// Sends the next submission of the client numbered `client_index` to a host.
+    /// Gives entries to the writer of the client numbered `client_index`. Unless it has a call to
+    /// `host_index` and no other, its connections break and the next one goes there.
     pub fn submit_entries(&mut self, client_index: u32, host_index: HostIndex, entry_count: usize) {
-        let environment = &mut self.environment;
-        let key = get_stream_key(client_index);
-        let stream = self.clients.streams.entry(key).or_insert(Stream {
-            head: StreamHead::EMPTY,
-            pending: VecDeque::new(),
-            host_index,
-            retry_at: environment.now,
-            retry_interval: MIN_RETRY_INTERVAL,
-        });
-        if stream.pending.is_empty() {
-            stream.retry_interval = MIN_RETRY_INTERVAL;
-            stream.retry_at = environment.now + MIN_RETRY_INTERVAL;
+        let (stream, now) = (get_stream_key(client_index), self.environment.now);
+        if !self.clients.by_stream.contains_key(&stream) {
+            let client = self.start_client(stream);
+            self.clients.by_stream.insert(stream, client);
         }
-        let payloads: Vec<[u8; 8]> =
-            (0..entry_count).map(|_| environment.random.draw_bytes()).collect();
-        let submission = sign_submission(&environment.genesis, key, stream.head, &payloads);
-        (stream.head, stream.host_index) = (submission.get_next_head(), host_index);
-        stream.pending.push_back(submission.clone());
-        self.send_request(host_index, Event::Submissions(vec![submission]));
+        let client = self.clients.get_client(stream);
+        if !client.hosts_by_call.values().eq([&host_index]) {
+            client.next_host = Some(host_index);
+            for &call_id in client.hosts_by_call.keys() {
+                client.writer.handle_failure(call_id, Failure::Unavailable, now);
+            }
+        }
+        let random = &mut self.environment.random;
+        let entries = (client.submitted_count..).take(entry_count).map(|sequence| {
+            let payload = Bytes::copy_from_slice(&random.draw_bytes::<8>());
+            QueuedEntry::new(payload, Timestamp::MAX, sequence)
+        });
+        client.writer.handle_entries(entries, now);
+        client.submitted_count += entry_count as u64;
+        self.advance_writer(stream);
     }
 
-    /// A client usually keeps its node. Otherwise its submissions may be ordered out of sequence.
+    fn start_client(&mut self, stream: StreamKey) -> Client {
+        let health = ClusterHealth::new(self.environment.checker.get_newest_committee().clone());
+        let options = WriterOptions {
+            has_fixed_sequences: false,
+            min_group_interval: Duration::from_millis(1),
+            duplicate_fraction: 0.0,
+            random_seed: u64::from_le_bytes(self.environment.random.draw_bytes()),
+        };
+        let router = Router::new(health.clone(), None, None);
+        Client {
+            writer: Writer::new(router, stream, StreamHead::EMPTY, options, self.environment.now),
+            health,
+            sealed: Vec::new(),
+            hosts_by_call: BTreeMap::new(),
+            next_host: None,
+            replies: BTreeMap::new(),
+            submitted_count: 0,
+            committed_count: 0,
+            step_time: None,
+        }
+    }
+
+    /// A client usually keeps its node. Otherwise it resends what is in flight to the next one.
     pub fn submit_random_entries(&mut self) {
         let random = &mut self.environment.random;
         let client_index = random.draw_index(0..MEMBER_COUNT as usize) as u32;
-        let stream = self.clients.streams.get(&get_stream_key(client_index));
-        let host_index = match stream.filter(|stream| !stream.pending.is_empty()) {
-            Some(stream) if random.draw_bool(0.9) => stream.host_index,
+        let client = self.clients.by_stream.get(&get_stream_key(client_index));
+        let busy_client = client.filter(|client| client.writer.is_waiting());
+        let host_index = match busy_client.and_then(|client| client.hosts_by_call.values().next()) {
+            Some(&host_index) if random.draw_bool(0.9) => host_index,
             _ => random.draw_index(0..self.hosts.len()),
         };
         let entry_count = random.draw_index(1..4);
         self.submit_entries(client_index, host_index, entry_count);
     }
 
-    /// Resends the stream's pending submissions, unchanged, to any node.
-    pub(crate) fn retry_stream(&mut self, key: StreamKey) {
-        let host_index = self.choose_serving_host();
-        let stream = self.clients.streams.get_mut(&key).expect("the stream is waiting");
-        stream.host_index = host_index;
-        stream.retry_interval = MAX_RETRY_INTERVAL.min(stream.retry_interval * 5 / 4);
-        stream.retry_at = self.environment.now + stream.retry_interval;
-        let submissions = stream.pending.clone().into();
-        self.send_request(host_index, Event::Submissions(submissions));
+    pub(crate) fn run_client(&mut self, stream: StreamKey) -> Result<(), Violation> {
+        self.clients.get_client(stream).handle_replies(self.environment.now);
+        self.advance_writer(stream);
+        self.clients.get_client(stream).check_outcomes()
     }
 
-    /// A client notices at once that a node is down, catching up or retired, and tries another.
+    fn advance_writer(&mut self, stream: StreamKey) {
+        let (now, client) = (self.environment.now, self.clients.get_client(stream));
+        client.health.set_committee(self.environment.checker.get_newest_committee().clone());
+        client.writer.advance(now);
+        let genesis = &self.environment.genesis;
+        let mut sealer = RecordingSealer { genesis, stream, sealed: &mut client.sealed };
+        let actions: Vec<_> =
+            std::iter::from_fn(|| client.writer.poll_action(now, &mut sealer)).collect();
+        let reply_time = client.replies.first_key_value().map(|((time, _), _)| *time);
+        client.step_time = reply_time.into_iter().chain(client.writer.get_wake_time()).min();
+        actions.into_iter().for_each(|action| self.perform_action(stream, action));
+    }
+
+    fn perform_action(&mut self, stream: StreamKey, action: WriterAction) {
+        let (call_id, request) = match action {
+            WriterAction::Open { call_id, node_id } => {
+                let next_host = self.clients.get_client(stream).next_host.take();
+                let host_index = next_host.unwrap_or_else(|| self.choose_host_of_node(node_id));
+                self.clients.get_client(stream).hosts_by_call.insert(call_id, host_index);
+                (call_id, ClientRequest::Open)
+            }
+            WriterAction::Send { call_id, transmission } => {
+                (call_id, ClientRequest::Send(transmission))
+            }
+            WriterAction::Query { call_id, query } => (
+                call_id,
+                ClientRequest::Query(query, self.clients.get_client(stream).sealed.clone()),
+            ),
+            WriterAction::Close { call_id } => (call_id, ClientRequest::Close),
+            WriterAction::DropConnection { .. } | WriterAction::Duplicate { .. } => return,
+        };
+        let hosts_by_call = &mut self.clients.get_client(stream).hosts_by_call;
+        let host_index = hosts_by_call[&call_id];
+        if matches!(request, ClientRequest::Close) {
+            hosts_by_call.remove(&call_id);
+        }
+        if self.hosts[host_index].find_committee().is_none() {
+            let time = self.environment.now + 2 * self.environment.scenario.network_delay;
+            let reply = ClientReply::Failure(Failure::Connection);
+            self.clients.schedule_reply(time, host_index, (stream, call_id), reply);
+        }
+        self.send_request(host_index, Event::Client((stream, call_id), request));
+    }
+
+    /// Any of the node's twins.
+    fn choose_host_of_node(&mut self, node_id: NodeId) -> HostIndex {
+        let committee = self.environment.checker.get_newest_committee();
+        let hosts = self.hosts.iter().enumerate().filter(|(_, host)| {
+            host.identity.node_id() == node_id && host.identity.is_listed(committee)
+        });
+        self.environment.random.choose_item(hosts).map_or(0, |(index, _)| index)
+    }
+
+    /// An operator notices at once that a node is down, catching up or retired, and tries another.
     pub(crate) fn choose_serving_host(&mut self) -> HostIndex {
         let committee = self.environment.checker.get_newest_committee();
         let serving = self

@@ -50,7 +50,7 @@ impl Simulation {
                 host.find_status()
             )
         });
-        format!("{} pending submissions{}", self.clients.count_pending(), hosts.collect::<String>())
+        format!("{} pending entries{}", self.clients.count_pending(), hosts.collect::<String>())
     }
 
     /// Runs until every honest node is active and current, and every submission is acknowledged.

@@ -21,7 +21,7 @@ enum Step {
     HealNetwork,
     Reconnect(HostIndex),
     RunHost(HostIndex),
-    RetryStream(StreamKey),
+    RunClient(StreamKey),
     ResendConfiguration,
 }
 
@@ -44,6 +44,7 @@ impl Simulation {
             coverage: Coverage::default(),
             verified_batches: BTreeMap::new(),
             outbox: Vec::new(),
+            client_replies: Vec::new(),
             acknowledgements: Vec::new(),
             has_topology_changed: false,
             scenario,
@@ -138,8 +139,8 @@ impl Simulation {
             consider(host.reconnect_at, Step::Reconnect(index));
             consider(host.find_next_step_time(), Step::RunHost(index));
         }
-        if let Some((time, key)) = self.clients.find_next_retry() {
-            consider(Some(time), Step::RetryStream(key));
+        if let Some((time, key)) = self.clients.find_next_step() {
+            consider(Some(time), Step::RunClient(key));
         }
         consider(self.operators.pending.as_ref().map(|(time, _)| *time), Step::ResendConfiguration);
         next
@@ -150,7 +151,7 @@ impl Simulation {
             Step::HealNetwork => self.heal_network(),
             Step::Reconnect(index) => self.reconnect_host(index),
             Step::RunHost(index) => self.run_host(index)?,
-            Step::RetryStream(key) => self.retry_stream(key),
+            Step::RunClient(key) => self.run_client(key)?,
             Step::ResendConfiguration => self.resend_configuration(),
         }
         Ok(())
@@ -162,9 +163,13 @@ impl Simulation {
         for (recipients, packet) in std::mem::take(&mut self.environment.outbox) {
             self.send_packet(index, recipients, &packet);
         }
+        let arrival = self.environment.now + self.environment.scenario.network_delay;
+        for (key, reply) in self.environment.client_replies.drain(..) {
+            self.clients.schedule_reply(arrival, index, key, reply);
+        }
         for acknowledgement in self.environment.acknowledgements.drain(..) {
             self.environment.checker.check_acknowledgement(&acknowledgement)?;
-            self.clients.keep_acknowledgement(acknowledgement);
+            self.clients.acknowledgements.push(acknowledgement);
         }
         Ok(())
     }

@@ -9,11 +9,11 @@ use nuvale_consensus::{
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::{
-    Batch, BatchHeader, ControlRecord, Epoch, Height, NodeId, Submission, VerifiedBatch,
+    Batch, BatchHeader, ConfigurationRecord, ControlRecord, Epoch, Height, NodeId, VerifiedBatch,
 };
 
 use super::{Environment, Event, Host, Process};
-use crate::{Acknowledgement, Defect, Packet, Violation};
+use crate::{Defect, Packet, Violation};
 
 /// The mean time from an input to `advance`. Inputs that arrive meanwhile share that call.
 const ADVANCE_DELAY: Duration = Duration::from_micros(30);
@@ -35,20 +35,23 @@ impl Environment {
 }
 
 impl Host {
-    fn get_process(&mut self) -> &mut Process {
+    pub(super) fn get_process(&mut self) -> &mut Process {
         self.process.as_mut().expect("the process is running")
     }
 
-    /// Starts the process, handles one event, or advances the replica.
+    /// Starts the process, handles one event, or advances the replica. Then advances the ingress.
     pub fn run_step(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         let Some(process) = &mut self.process else { return self.start_process(environment) };
-        match process.events.first_entry().filter(|entry| entry.key().0 <= environment.now) {
-            Some(entry) => {
-                let event = entry.remove();
-                self.handle_event(event, environment)
-            }
-            None => self.advance_replica(environment),
+        if let Some(entry) =
+            process.events.first_entry().filter(|entry| entry.key().0 <= environment.now)
+        {
+            let event = entry.remove();
+            self.handle_event(event, environment)?;
+        } else if process.advance_at <= environment.now {
+            self.advance_replica(environment)?;
         }
+        self.advance_ingress(environment);
+        Ok(())
     }
 
     fn handle_event(
@@ -64,12 +67,11 @@ impl Host {
             Event::Packet { sender, packet: Packet::Batch(batch) } => {
                 self.verify_batch(sender, batch, environment)
             }
-            Event::Submissions(submissions) => self.accept_submissions(submissions, environment),
-            Event::Configuration(record) => self.build_batch(
-                Vec::new(),
-                vec![ControlRecord::Configuration(record)],
-                environment,
-            ),
+            Event::Client(key, request) => {
+                self.handle_client_request(key, request, environment);
+                None
+            }
+            Event::Configuration(record) => self.build_configuration_batch(record, environment),
             Event::LogSynced { record_count } => {
                 Some(self.finish_log_sync(record_count, environment))
             }
@@ -253,11 +255,7 @@ impl Host {
         process.state.apply_commit(commit);
         process.index.apply_commit(commit);
         tracing::debug!(tip = ?process.state.tip(), view = %commit.certificate.header.view, "committed");
-        for (_, submission) in commit.blocks.iter().flat_map(|block| block.iter_appended()) {
-            if process.awaited.remove(&submission.digest()) {
-                environment.acknowledgements.extend(process.find_acknowledgement(submission));
-            }
-        }
+        process.server.handle_commit(commit, &process.state, environment.now + self.clock_offset);
         if environment.random.draw_bool(SNAPSHOT_PROBABILITY) {
             self.disk.write_snapshot(&process.state, &process.index);
         }
@@ -284,36 +282,15 @@ impl Host {
         send(Packet::Message(Envelope { epoch, message: page_end }));
     }
 
-    /// Answers the submissions that are committed, and batches the others.
-    fn accept_submissions(
+    fn build_configuration_batch(
         &mut self,
-        mut submissions: Vec<Submission>,
-        environment: &mut Environment,
-    ) -> Option<Input> {
-        if !self.is_serving() {
-            return None;
-        }
-        let process = self.get_process();
-        submissions.retain(|submission| {
-            let acknowledgement = process.find_acknowledgement(submission);
-            let is_pending = acknowledgement.is_none();
-            environment.acknowledgements.extend(acknowledgement);
-            is_pending
-        });
-        process.awaited.extend(submissions.iter().map(Submission::digest));
-        submissions.first()?;
-        self.build_batch(submissions, Vec::new(), environment)
-    }
-
-    fn build_batch(
-        &mut self,
-        submissions: Vec<Submission>,
-        control_records: Vec<ControlRecord>,
+        record: Arc<ConfigurationRecord>,
         environment: &mut Environment,
     ) -> Option<Input> {
         let (origin, epoch) = (self.identity.node_id(), self.find_committee()?.epoch());
         let nonce = u64::from_le_bytes(environment.random.draw_bytes());
-        let batch = Batch::new(BatchHeader { epoch, origin, nonce, control_records }, submissions);
+        let control_records = vec![ControlRecord::Configuration(record)];
+        let batch = Batch::new(BatchHeader { epoch, origin, nonce, control_records }, Vec::new());
         self.verify_batch(origin, Arc::new(batch), environment)
     }
 
@@ -331,15 +308,5 @@ impl Host {
         };
         environment.verified_batches.insert(batch.digest(), batch.clone());
         Some(Input::Batch { sender, batch })
-    }
-}
-
-impl Process {
-    fn find_acknowledgement(&self, submission: &Submission) -> Option<Acknowledgement> {
-        Some(Acknowledgement {
-            first_position: *self.index.positions.get(&submission.digest())?,
-            submission: submission.clone(),
-            certificate: self.state.certificate()?.clone(),
-        })
     }
 }

@@ -3,9 +3,10 @@
 mod disk;
 mod driver;
 mod enclave;
+mod ingress;
 mod machine;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,13 @@ use nuvale_consensus::{
 };
 use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::CommittedState;
-use nuvale_types::{Committee, ConfigurationRecord, Digest, NodeId, Submission, VerifiedBatch};
+use nuvale_types::{Committee, ConfigurationRecord, Digest, NodeId, VerifiedBatch};
 
 pub(crate) use self::disk::Disk;
 use self::disk::Index;
 use self::enclave::{Enclave, WriteIndex};
+use self::ingress::Server;
+pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
 use self::machine::Machine;
 use crate::checker::{Checker, Observations};
 use crate::forger::Forger;
@@ -43,6 +46,7 @@ pub(crate) struct Environment {
     pub verified_batches: BTreeMap<Digest, VerifiedBatch>,
     /// What the host that is running has sent.
     pub outbox: Vec<(Recipients, Packet)>,
+    pub client_replies: Vec<(CallKey, ClientReply)>,
     pub acknowledgements: Vec<Acknowledgement>,
     /// Set when connections may have to open or close.
     pub has_topology_changed: bool,
@@ -52,7 +56,7 @@ pub(crate) struct Environment {
 pub(crate) enum Event {
     Input(Input),
     Packet { sender: NodeId, packet: Packet },
-    Submissions(Vec<Submission>),
+    Client(CallKey, ClientRequest),
     Configuration(Arc<ConfigurationRecord>),
     LogSynced { record_count: usize },
     EnclaveRequest(EnclaveLane, Request),
@@ -77,8 +81,7 @@ struct Process {
     initial_record_count: usize,
     is_syncing_log: bool,
     connections: BTreeMap<NodeId, ConnectionId>,
-    /// The submissions for which clients wait here.
-    awaited: BTreeSet<Digest>,
+    server: Server,
     observations: Observations,
 }
 
@@ -141,6 +144,10 @@ impl Host {
         self.process.as_ref().map(|process| process.machine.replica().get_status())
     }
 
+    fn read_clock(&self, environment: &Environment) -> Timestamp {
+        environment.now + self.clock_offset
+    }
+
     /// R1.
     pub fn is_serving(&self) -> bool {
         self.find_status().is_some_and(|status| status.state != NodeState::CatchingUp)
@@ -161,7 +168,9 @@ impl Host {
     pub fn find_next_step_time(&self) -> Option<Timestamp> {
         let Some(process) = &self.process else { return self.start_at };
         let event_time = process.events.first_key_value().map(|((time, _), _)| *time);
-        let time = event_time.map_or(process.advance_at, |time| time.min(process.advance_at));
+        let ingress_time =
+            process.server.get_wake_time().map(|time| time.saturating_sub(self.clock_offset));
+        let time = event_time.into_iter().chain(ingress_time).fold(process.advance_at, Ord::min);
         Some(time.max(self.paused_until))
     }
 
@@ -214,12 +223,12 @@ impl Host {
             events: BTreeMap::new(),
             event_count: 0,
             advance_at: environment.now,
+            server: Server::new(self.identity.node_id(), &state),
             state,
             index,
             initial_record_count: self.disk.get_record_count(),
             is_syncing_log: false,
             connections: BTreeMap::new(),
-            awaited: BTreeSet::new(),
             observations: Observations::default(),
         });
         if let Some(names) = self.behaviors.take() {
