@@ -27,6 +27,8 @@ pub struct Status {
     pub uncommitted_entry_count: u64,
     /// How many entries the highest known certificate commits beyond `committed_size`.
     pub lag_entry_count: u64,
+    /// The memory of the batches that wait for a commit.
+    pub pool_bytes: usize,
     /// The time from a batch's arrival to its commit, averaged.
     pub commit_latency: Duration,
 }

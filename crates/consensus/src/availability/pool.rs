@@ -69,6 +69,10 @@ fn get_memory_bytes(batch: &Batch) -> usize {
 }
 
 impl Pool {
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.uncommitted_bytes
+    }
+
     pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
         self.find_uncommitted(digest)
             .map(|pooled| &pooled.batch)

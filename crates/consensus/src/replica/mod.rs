@@ -160,6 +160,7 @@ impl Replica {
             leader_id: self.core.get_leader_id(),
             committed_size,
             uncommitted_entry_count: validated_size.unwrap_or(0).saturating_sub(committed_size),
+            pool_bytes: self.availability.pool().uncommitted_bytes(),
             commit_latency: self.pacemaker.commit_latency(),
             lag_entry_count: certified_size.unwrap_or(0).saturating_sub(committed_size),
         }
