@@ -2,12 +2,12 @@
 //! files.
 
 mod convert;
-pub mod epoch_file;
-pub mod files;
 pub mod framing;
 pub mod tls;
 
 pub use convert::{decode_hashes, encode_hashes};
+pub use nuvale_files as files;
+pub use nuvale_files::epoch_file;
 
 /// The messages and services of `proto/nuvale/v1/ledger.proto`.
 pub mod proto {

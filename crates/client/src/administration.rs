@@ -30,6 +30,12 @@ pub struct NodeReport {
     pub status: Result<NodeStatus, NodeError>,
 }
 
+/// The status with the highest epoch and view, which names the current leader.
+pub fn find_newest_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    statuses.max_by_key(|status| (status.epoch, status.view))
+}
+
 /// A node's own claims, without proof.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeStatus {

@@ -34,7 +34,7 @@ mod read_stream;
 mod retry;
 mod writer;
 
-pub use administration::{BlockPage, NodeReport, NodeState, NodeStatus};
+pub use administration::{BlockPage, NodeReport, NodeState, NodeStatus, find_newest_status};
 pub use checkpoints::{Fork, TrustedCheckpoint};
 pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;

@@ -2,14 +2,18 @@
 //! `docs/protocol.md`.
 //!
 //! [`Signer`] holds the rules and performs no I/O. [`Enclave`] adds the counter file and serves
-//! requests over Unix sockets.
+//! requests over Unix sockets. [`run_command_line`] is the whole `nuvale-enclave` executable.
 
+mod command_line;
 mod counter_file;
+mod process;
 mod protocol;
 mod server;
 mod signer;
 
+pub use command_line::{format_version, run_command_line};
 pub use counter_file::{create_counter, reset_counter};
+pub use process::{Identity, PROTOCOL_VERSION, ProcessError, ProcessOptions, run_process};
 pub use protocol::{Counter, LastVote, Refusal, Request, Response, read_frame, write_frame};
 pub use server::Enclave;
 pub use signer::Signer;

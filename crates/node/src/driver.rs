@@ -10,7 +10,7 @@ use nuvale_storage::{EvidenceStore, LogWriter};
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
-use crate::enclave::{EnclaveClient, EnclaveEvent};
+use crate::enclave::{EnclaveClient, EnclaveEvent, OpenedSession};
 use crate::events::Event;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
@@ -100,7 +100,7 @@ impl Driver {
                 self.handle_input(now, Input::EnclaveResponse(lane, response));
             }
             EnclaveEvent::Opened(opened) => {
-                let (session, counter) = *opened?;
+                let OpenedSession { session, counter, .. } = *opened?;
                 self.enclave.attach_session(session)?;
                 self.metrics.enclave_connected.set(1);
                 self.handle_input(now, Input::EnclaveRestarted(Box::new(counter)));

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
 use nuvale_api::files::generate_key;
@@ -17,7 +18,7 @@ use crate::api::{Admin, ServedLedger, Service, serve_clients};
 use crate::clock::Clock;
 use crate::committer::Committer;
 use crate::driver::Driver;
-use crate::enclave::{EnclaveClient, EnclaveSession, EnclaveSource};
+use crate::enclave::{EnclaveClient, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions};
 use crate::events::{Event, create_event_queue};
 use crate::ingress::{Batcher, Ingress, run_batcher};
 use crate::listener::{bind_listener, derive_listen_address};
@@ -32,6 +33,7 @@ use crate::timings::Timings;
 
 /// How many commits may wait for the committer before consensus waits too.
 const MAX_QUEUED_COMMITS: usize = 64;
+const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Wraps the replica of a test ledger so that `nuvale fault` can make it misbehave.
 pub type FaultInjector = fn(Replica, TestSwitch) -> Box<dyn StateMachine>;
@@ -85,9 +87,15 @@ pub async fn run_node(
         settings.monitor_listen_address.unwrap_or((Ipv4Addr::LOCALHOST, monitor_port).into()),
     )?;
 
-    let (session, counter) = EnclaveSession::open(&options.enclave, options.is_restored)?;
+    let session_options = SessionOptions {
+        check_identity: &|_| Ok(()),
+        declare_lost_state: options.is_restored,
+        timeout: Some(ENCLAVE_START_TIMEOUT),
+    };
+    let OpenedSession { session, identity: enclave_identity, counter } =
+        EnclaveSession::open(&options.enclave, &session_options)?;
     let enclave_events = events.clone();
-    let mut enclave = EnclaveClient::new(options.enclave, move |event| {
+    let mut enclave = EnclaveClient::new(options.enclave, enclave_identity, move |event| {
         enclave_events.send_event(Event::Enclave(event))
     });
     enclave.attach_session(session)?;

@@ -16,6 +16,7 @@ import pytest
 from support import BINARY, REPOSITORY, run_command, wait_until
 
 DEPLOY_DIRECTORY = REPOSITORY / "deploy"
+BOTH_EXECUTABLES = ["nuvale", "nuvale-enclave"]
 # Processes can run under these without an account, and each is also a group ID.
 NODE_USER_ID = 61_001
 ENCLAVE_USER_ID = 61_002
@@ -57,16 +58,17 @@ def test_rolling_restart_fails_no_append(cluster):
 
 
 @pytest.fixture
-def root(stopped_cluster):
+def root(stopped_cluster, request):
     """A file system root in which node 0 is installed. Other users may enter it."""
     if os.geteuid() != 0:
         pytest.skip("only root can run processes as other users")
     with tempfile.TemporaryDirectory(prefix="nuvale-") as name:
         root = Path(name)
         root.chmod(0o755)
-        install_node(stopped_cluster, root)
         (root / "usr/local/bin").mkdir(parents=True)
-        shutil.copy(BINARY, root / "usr/local/bin/nuvale")
+        for executable_name in getattr(request, "param", BOTH_EXECUTABLES):
+            shutil.copy(Path(BINARY).with_name(executable_name), root / "usr/local/bin")
+        install_node(stopped_cluster, root)
         # What RuntimeDirectory and RuntimeDirectoryMode of the enclave's unit create.
         (root / "run/nuvale-enclave-0").mkdir(0o750, parents=True)
         os.chown(root / "run/nuvale-enclave-0", ENCLAVE_USER_ID, ENCLAVE_USER_ID)
@@ -101,11 +103,23 @@ def test_node_user_cannot_read_the_enclave_key_or_counter(root):
     assert (can_read(path, AS_ENCLAVE), can_read(path, AS_NODE)) == (False, True)
 
 
+def test_installation_syncs_the_keys(stopped_cluster, tmp_path, monkeypatch):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give files to other users")
+    # Stands in for sync(1), and lists the files in the directories that it is given.
+    (tmp_path / "sync").write_text(f'#!/bin/sh\nls -- "$@" >> {tmp_path}/synced\nexit 0\n')
+    (tmp_path / "sync").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    install_node(stopped_cluster, tmp_path / "root")
+    assert {"host.key", "enclave.key", "counter"} <= set((tmp_path / "synced").read_text().split())
+
+
 def test_installation_never_rolls_a_counter_back(stopped_cluster, root):
     assert not (stopped_cluster.directory / "nodes/0/enclave/counter").exists()
     install_node(stopped_cluster, root, expected_code=2)
 
 
+@pytest.mark.parametrize("root", [BOTH_EXECUTABLES, ["nuvale"]], indirect=True)
 def test_node_outlives_its_separate_enclave(stopped_cluster, root):
     cluster = stopped_cluster
     enclave_command = read_unit_command(root, "nuvale-enclave")

@@ -1,15 +1,11 @@
-//! `nuvale enclave`: the process that holds a node's signing key and counter.
+//! `nuvale enclave`: becomes the `nuvale-enclave` that is installed beside this executable.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::os::unix::net::UnixListener;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::{io, thread};
+use std::process::Command;
 
 use anyhow::Context;
-use nuvale_api::files::{read_cluster_file, read_key_file};
-use nuvale_enclave::Enclave;
+use nuvale_enclave::{ProcessError, ProcessOptions, format_version, run_process};
 
 use super::node::NodeLocation;
 use crate::exit::ClassifyError;
@@ -17,7 +13,8 @@ use crate::exit::ClassifyError;
 /// Run a node's enclave as a service of its own
 ///
 /// `nuvale node` starts its enclave by itself. Use this command to run the enclave under another
-/// user, and pass the same path to `nuvale node --enclave-socket`.
+/// user, and pass the same path to `nuvale node --enclave-socket`. It runs the `nuvale-enclave` of
+/// the same version in this executable's directory, or else its own copy of that code.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -30,44 +27,29 @@ pub struct Arguments {
     exit_with_parent: bool,
 }
 
-pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
-    let location = &arguments.location;
-    let directory = location.get_directory();
-    let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
-    let key = read_key_file(directory.get_enclave_key_file(location.node_id)).or_usage_error()?;
-    let counter_directory = location.get_counter_directory();
-    let enclave =
-        Enclave::open(key, genesis.compute_digest(), genesis.test_ledger, &counter_directory);
-    let enclave =
-        Arc::new(enclave.with_context(|| {
-            format!("cannot open the counter in {}", counter_directory.display())
-        })?);
-    let listener = bind_socket(&arguments.socket)
-        .with_context(|| format!("cannot listen on {}", arguments.socket.display()))?;
-
-    // The first thread that reports an outcome ends the process.
-    let (outcomes, first_outcome) = mpsc::channel();
-    if arguments.exit_with_parent {
-        let outcomes = outcomes.clone();
-        thread::spawn(move || outcomes.send(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)));
+pub fn run(Arguments { location, socket, exit_with_parent }: Arguments) -> anyhow::Result<()> {
+    let executable = std::env::current_exe()?.with_file_name("nuvale-enclave");
+    if has_same_version(&executable) {
+        let mut command = Command::new(&executable);
+        command.args(location.build_arguments()).arg("--socket").arg(socket);
+        let error = command.args(exit_with_parent.then_some("--exit-with-parent")).exec();
+        return Err(error).with_context(|| format!("cannot run {}", executable.display()));
     }
-    thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let (enclave, outcomes) = (enclave.clone(), outcomes.clone());
-            thread::spawn(move || {
-                enclave.serve_connection(&stream).map_err(|error| outcomes.send(Err(error)))
-            });
-        }
-    });
-    first_outcome.recv()?.context("cannot write the counter")
+    tracing::warn!(
+        "{} is missing or is not {}, so the enclave runs from the node's executable",
+        executable.display(),
+        format_version()
+    );
+    let (directory, node_id) = (location.get_directory(), location.node_id);
+    let state_directory = location.state_directory;
+    let options = ProcessOptions { directory, node_id, state_directory, socket, exit_with_parent };
+    match run_process(&options) {
+        Err(error @ ProcessError::Io { .. }) => Err(error.into()),
+        outcome => outcome.or_usage_error(),
+    }
 }
 
-/// The counter's lock shows that a socket at `path` is left over from an earlier run.
-fn bind_socket(path: &Path) -> io::Result<UnixListener> {
-    if fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
-        fs::remove_file(path)?;
-    }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o660))?;
-    Ok(listener)
+fn has_same_version(executable: &Path) -> bool {
+    let output = Command::new(executable).arg("--version").output();
+    output.is_ok_and(|output| output.stdout.trim_ascii_end() == format_version().as_bytes())
 }

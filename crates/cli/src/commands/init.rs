@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_setup::ClusterSpecification;
 use nuvale_types::CommitRule;
 
 use crate::exit::ClassifyError;

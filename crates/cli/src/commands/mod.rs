@@ -62,7 +62,7 @@ impl Command {
             Self::List(arguments) => block_on(list::run(arguments)),
             Self::Prove(arguments) => block_on(prove::run(arguments)),
             Self::Node(arguments) => node::run(arguments),
-            Self::Enclave(arguments) => enclave::run(&arguments),
+            Self::Enclave(arguments) => enclave::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Bench(arguments) => block_on(bench::run(arguments)),

@@ -41,12 +41,9 @@ impl NodeLocation {
         self.get_directory().get_counter_directory(self.node_id, self.state_directory.as_deref())
     }
 
-    /// The command line of this node's enclave, without its socket.
-    fn build_enclave_arguments(&self) -> Vec<OsString> {
-        let mut arguments: Vec<OsString> =
-            ["enclave", "--exit-with-parent", "--node", &self.node_id.to_string()]
-                .map(Into::into)
-                .into();
+    /// The options that name this location.
+    pub fn build_arguments(&self) -> Vec<OsString> {
+        let mut arguments = vec!["--node".into(), self.node_id.to_string().into()];
         arguments.extend(["--cluster-dir".into(), self.get_directory().path().into()]);
         arguments.extend(
             self.state_directory.iter().flat_map(|path| ["--state-dir".into(), path.into()]),
@@ -103,7 +100,11 @@ fn load_options(
         Some(path) => EnclaveSource::Socket(path),
         None => EnclaveSource::Child {
             program: std::env::current_exe()?,
-            arguments: location.build_enclave_arguments(),
+            arguments: [
+                vec!["enclave".into(), "--exit-with-parent".into()],
+                location.build_arguments(),
+            ]
+            .concat(),
         },
     };
     Ok(NodeOptions {

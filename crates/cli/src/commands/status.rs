@@ -3,8 +3,7 @@
 use std::fmt;
 
 use anyhow::anyhow;
-use nuvale_client::{NodeReport, NodeState};
-use nuvale_testkit::local_cluster::find_newest_status;
+use nuvale_client::{NodeReport, NodeState, find_newest_status};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 

@@ -10,6 +10,7 @@ mod bench;
 mod compatibility;
 mod crashes;
 mod dev;
+mod enclave;
 mod faults;
 mod init;
 mod read;

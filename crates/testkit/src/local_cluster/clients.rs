@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::files::read_key_file;
-use nuvale_client::{Client, ClientOptions, Cluster, NodeReport, NodeState, NodeStatus};
+use nuvale_client::{
+    Client, ClientOptions, Cluster, NodeReport, NodeState, NodeStatus, find_newest_status,
+};
 use nuvale_types::NodeId;
 
 use super::{LocalCluster, NodeExit, POLL_INTERVAL};
@@ -16,12 +18,6 @@ pub enum WaitError {
     Exit(NodeExit),
     #[error("some nodes are not active after {timeout:?}: {description}")]
     Timeout { timeout: Duration, description: String },
-}
-
-/// The status with the highest epoch and view, which names the current leader.
-pub fn find_newest_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
-    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
-    statuses.max_by_key(|status| (status.epoch, status.view))
 }
 
 impl LocalCluster {

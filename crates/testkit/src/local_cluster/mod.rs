@@ -4,7 +4,6 @@ mod clients;
 mod control;
 mod ports;
 mod process;
-mod specification;
 mod state;
 
 use std::collections::BTreeMap;
@@ -17,16 +16,16 @@ use anyhow::{Context, ensure};
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, read_cluster_file};
 use nuvale_client::{Client, ClientOptions, Cluster};
+pub use nuvale_setup::ClusterSpecification;
 use nuvale_types::{Configuration, NodeId};
 use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
 
-pub use self::clients::{WaitError, find_newest_status};
+pub use self::clients::WaitError;
 pub use self::control::{ControlClient, ControlServer, ProcessAction};
 use self::ports::PortReservation;
 use self::process::NodeProcess;
 pub use self::process::exit_with_supervisor;
-pub use self::specification::{ClusterSpecification, GeneratedCluster};
 pub use self::state::{StateBackup, StatePart, copy_directory};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -190,6 +189,10 @@ impl LocalCluster {
 
     pub fn resume_node(&self, node_id: NodeId) -> anyhow::Result<()> {
         Ok(self.get_process(node_id)?.send_signal(Signal::CONT)?)
+    }
+
+    pub fn find_enclave_pid(&self, node_id: NodeId) -> anyhow::Result<i32> {
+        Ok(self.get_process(node_id)?.find_enclave_pid()?.as_raw_pid())
     }
 
     /// Sends SIGKILL to the node's enclave process only.

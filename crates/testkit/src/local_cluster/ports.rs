@@ -4,8 +4,7 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::Context;
-
-use super::specification::PORTS_PER_NODE;
+use nuvale_setup::PORTS_PER_NODE;
 
 /// Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
 const CANDIDATE_PORTS: Range<u16> = 10_000..20_000;

@@ -8,9 +8,9 @@ use futures::future::try_join_all;
 use nuvale_api::files::ClusterDirectory;
 use nuvale_bench::faults::{FaultAction, FaultEvent, FaultQueue, FaultSchedule};
 use nuvale_bench::statistics::FaultMark;
-use nuvale_client::{Client, ClientOptions, Cluster};
+use nuvale_client::{Client, ClientOptions, Cluster, find_newest_status};
 use nuvale_testkit::faults::BehaviorSet;
-use nuvale_testkit::local_cluster::{ControlClient, ProcessAction, find_newest_status};
+use nuvale_testkit::local_cluster::{ControlClient, ProcessAction};
 use nuvale_types::{Committee, NodeId};
 
 use crate::output::print_progress;

@@ -8,8 +8,8 @@ use std::fs;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use nuvale_client::find_newest_status;
 use nuvale_client::{ClientOptions, CommittedEntry, StreamWriter};
-use nuvale_testkit::local_cluster::find_newest_status;
 use nuvale_types::{CommitRule, EvidenceKind, MemberId, NodeId, StreamId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};

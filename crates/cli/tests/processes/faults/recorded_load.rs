@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use nuvale_testkit::local_cluster::find_newest_status;
+use nuvale_client::find_newest_status;
 use serde_json::Value;
 use tokio::task::JoinHandle;
 

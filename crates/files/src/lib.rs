@@ -1,5 +1,7 @@
 //! Key files, `cluster.toml` and the layout of a cluster directory.
 
+pub mod epoch_file;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -52,7 +54,7 @@ impl FileError {
 #[serde(deny_unknown_fields)]
 struct KeyFile {
     format_version: u8,
-    #[serde(with = "hex")]
+    #[serde(with = "const_hex")]
     seed: [u8; 32],
 }
 
@@ -130,7 +132,7 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
 
 /// Creates the file, or replaces it, atomically and durably.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let suffix = hex::encode(generate_random_bytes::<4>());
+    let suffix = const_hex::encode(generate_random_bytes::<4>());
     let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
     write_new_file(&temporary_path, 0o644, content)?;
     fs::rename(&temporary_path, path)?;

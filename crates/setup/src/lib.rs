@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use nuvale_api::files::{ClusterDirectory, generate_key, write_cluster_file, write_key_file};
+use nuvale_files::{ClusterDirectory, generate_key, write_cluster_file, write_key_file};
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::{
     AuditorId, ClientIdentity, CommitRule, Configuration, FORMAT_VERSION, Limits, MemberId, NodeId,
@@ -16,7 +16,7 @@ use nuvale_types::{
 use rayon::prelude::*;
 
 /// Node I has the peer port `base_port + 4 * I`, then the client port and the metrics port.
-pub(super) const PORTS_PER_NODE: u16 = 4;
+pub const PORTS_PER_NODE: u16 = 4;
 
 const SETTINGS_TEMPLATE: &str = "\
 # Settings of this node. Each has a default, so this file may stay empty.

@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use nuvale_api::files::{
+use nuvale_files::{
     generate_key, read_cluster_file, read_key_file, write_cluster_file, write_key_file,
 };
 use nuvale_types::fixtures::build_configuration;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use nuvale_types::{EpochChain, EpochProof};
 
-use crate::files::{FileError, read_cluster_file, read_json_file, replace_json_file};
+use crate::{FileError, read_cluster_file, read_json_file, replace_json_file};
 
 /// `cluster.epochs.json` for `cluster.toml`.
 pub fn get_epoch_file(cluster_file: &Path) -> PathBuf {

@@ -1,0 +1,94 @@
+//! The enclave's process: loads the key and the counter, and serves each connection on a thread.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_files::{ClusterDirectory, FileError, read_cluster_file, read_key_file};
+use nuvale_types::{LedgerId, NodeId, PublicKey};
+
+use crate::{Enclave, write_frame};
+
+/// Changes with the encoding of [`Identity`], of a request or of a response.
+pub const PROTOCOL_VERSION: u32 = 2;
+
+/// The enclave starts each connection with a frame that holds [`PROTOCOL_VERSION`], and then this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    pub ledger_id: LedgerId,
+    pub key: PublicKey,
+}
+
+pub struct ProcessOptions {
+    pub directory: ClusterDirectory,
+    pub node_id: NodeId,
+    pub state_directory: Option<PathBuf>,
+    pub socket: PathBuf,
+    /// Exit when standard input closes.
+    pub exit_with_parent: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProcessError {
+    /// An unusable file, which a restart does not fix.
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("cannot {action} {}: {cause}", path.display())]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+}
+
+fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ProcessError {
+    move |cause| ProcessError::Io { action, path: path.to_owned(), cause }
+}
+
+/// Returns when the parent has exited, or when a write of the counter has failed (R5).
+pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
+    let ProcessOptions { directory, node_id, state_directory, socket, .. } = options;
+    let genesis = read_cluster_file(directory.get_cluster_file())?;
+    let key = read_key_file(directory.get_enclave_key_file(*node_id))?;
+    let identity = Identity { ledger_id: genesis.compute_digest(), key: key.public_key() };
+    let counter_directory = directory.get_counter_directory(*node_id, state_directory.as_deref());
+    let enclave = Enclave::open(key, identity.ledger_id, genesis.test_ledger, &counter_directory)
+        .map_err(describe_failure("open the counter in", &counter_directory))?;
+    let listener = bind_socket(socket).map_err(describe_failure("listen on", socket))?;
+
+    // The first thread that reports an outcome ends the process.
+    let (outcomes, first_outcome) = mpsc::channel();
+    if options.exit_with_parent {
+        let outcomes = outcomes.clone();
+        thread::spawn(move || outcomes.send(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)));
+    }
+    thread::spawn(move || accept_connections(&listener, &Arc::new(enclave), identity, &outcomes));
+    let outcome = first_outcome.recv().expect("the listener's thread holds a sender");
+    outcome.map_err(describe_failure("write the counter in", &counter_directory))
+}
+
+fn accept_connections(
+    listener: &UnixListener,
+    enclave: &Arc<Enclave>,
+    identity: Identity,
+    outcomes: &mpsc::Sender<io::Result<()>>,
+) {
+    for stream in listener.incoming().flatten() {
+        let (enclave, outcomes) = (enclave.clone(), outcomes.clone());
+        thread::spawn(move || {
+            write_frame(&stream, &PROTOCOL_VERSION).ok()?;
+            write_frame(&stream, &identity).ok()?;
+            outcomes.send(Err(enclave.serve_connection(&stream).err()?)).ok()
+        });
+    }
+}
+
+/// The counter's lock shows that a socket at `path` is left over from an earlier run.
+fn bind_socket(path: &Path) -> io::Result<UnixListener> {
+    if fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o660))?;
+    Ok(listener)
+}
