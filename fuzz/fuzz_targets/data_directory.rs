@@ -32,7 +32,7 @@ fn open_storage(
 
 fn read_leaves(storage: &Storage) -> Result<Vec<Leaf>, StorageError> {
     let size = storage.ledger.get_certificate().map_or(0, |known| known.checkpoint().size);
-    storage.ledger.read_leaves(0..size, usize::MAX, |_| true)
+    storage.ledger.get_reader().read_leaves(0..size, usize::MAX, |_, _| true)
 }
 
 static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {

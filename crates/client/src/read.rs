@@ -145,7 +145,12 @@ impl Node {
     ) -> Result<Page, NodeError> {
         let known = self.client.get_trusted_checkpoint();
         let freshness = Some(build_freshness(&known, min_size));
-        let request = proto::ReadRequest { freshness, from_position: from.0, max_count };
+        let request = proto::ReadRequest {
+            freshness,
+            from_position: from.0,
+            max_count,
+            use_known_size: false,
+        };
         let response = self.rpc.read(request).await?.into_inner();
         let certificate = self.verify_prefix(response.prefix, &known, min_size).await?;
 

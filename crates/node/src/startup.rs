@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use crate::api::{Admin, ServedLedger, Service, serve_clients};
+use crate::api::{Admin, ReadPool, ServedLedger, Service, serve_clients};
 use crate::clock::Clock;
 use crate::committer::Committer;
 use crate::driver::Driver;
@@ -193,7 +193,8 @@ pub async fn run_node(
     let monitor = Monitor { sources, data_directory: options.data_directory, segment_bytes };
     tokio::spawn(serve_monitor(monitor, monitor_listener));
 
-    let served = Arc::new(ServedLedger { ledger, membership, status, committed_size });
+    let read_pool = ReadPool::start()?;
+    let served = Arc::new(ServedLedger { ledger, membership, status, committed_size, read_pool });
     let admin = Admin { clock, evidence, peers, events: events.clone() };
     let api =
         tokio::spawn(serve_clients(Service { served, ingress, admin }, host_key, client_listener));

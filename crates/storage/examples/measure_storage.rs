@@ -168,8 +168,10 @@ fn time_random_read(ledger: &Ledger) -> Result<Duration> {
     let checkpoint = ledger.get_certificate().context("nothing is committed")?.checkpoint();
     let position = rand::random_range(0..checkpoint.size);
     let start = Instant::now();
-    let leaves = ledger.read_leaves(position..position + 1, 0, |_| true)?;
-    let proof = ledger.prove_range(0..checkpoint.size, std::iter::once(position..position + 1))?;
+    let leaves = ledger.get_reader().read_leaves(position..position + 1, 0, |_, _| true)?;
+    let proof = ledger
+        .get_reader()
+        .prove_range(0..checkpoint.size, std::iter::once(position..position + 1))?;
     let latency = start.elapsed();
     let [Leaf::Entry(entry)] = &leaves[..] else { anyhow::bail!("expected one entry") };
     ensure!(entry.payload == PAYLOAD[..]);

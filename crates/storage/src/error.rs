@@ -27,6 +27,8 @@ pub enum StorageError {
     OutOfRange { positions: Range<u64>, size: u64 },
     #[error("the log is not yet written up to {0}: retry, or read from another node")]
     NotDurable(LogOffset),
+    #[error("the read needs the disk, which its caller does not allow")]
+    Interrupted,
     #[error("block {height} of epoch {epoch} is damaged until repaired: read from another node")]
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]

@@ -24,7 +24,9 @@ use nuvale_types::Committee;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
-pub use ledger::{BlockPage, Leaf, Ledger, LedgerWriter, MAX_READ_BLOCKS, MAX_READ_LEAVES};
+pub use ledger::{
+    BlockPage, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MAX_READ_LEAVES,
+};
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,
     LogWriter, RawRecord, RecordKind, StoredBlock,

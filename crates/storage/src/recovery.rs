@@ -66,10 +66,13 @@ fn load_snapshot(
     segments: &SegmentDirectory,
     genesis: &Committee,
 ) -> Result<Snapshot, StorageError> {
-    if let Some(snapshot) = Snapshot::read(files, segments.log_id, genesis)?
-        && files.truncate_to(&snapshot.index)?
-    {
-        return Ok(snapshot);
+    if let Some(mut snapshot) = Snapshot::read(files, segments.log_id, genesis)? {
+        if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
+            files.clear_entry_ends(&snapshot.index)?;
+        }
+        if files.truncate_to(&snapshot.index)? {
+            return Ok(snapshot);
+        }
     }
     tracing::info!("there is no usable snapshot: building the indexes from the whole log");
     Snapshot::remove(files)?;

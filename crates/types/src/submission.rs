@@ -105,7 +105,7 @@ impl Submission {
         let mut leaf_hashes = Vec::with_capacity(entry_count as usize);
         let mut longest_payload_bytes = 0;
         for sequence in first_sequence..end_sequence {
-            let payload = split_payload(&mut remaining)?;
+            let payload = Self::split_payload(&mut remaining)?;
             longest_payload_bytes = longest_payload_bytes.max(payload.len());
             let salt = header.salt.derive_entry_salt(sequence);
             leaf_hashes.push(hash_entry_leaf(header.stream, sequence, &salt, payload));
@@ -121,6 +121,19 @@ impl Submission {
             Self { header, signature, digest, leaf_hashes, longest_payload_bytes, encoded },
             length,
         ))
+    }
+
+    /// Advances `remaining`, which starts at an encoded entry, past it. Returns its payload.
+    pub fn split_payload<'bytes>(
+        remaining: &mut &'bytes [u8],
+    ) -> Result<&'bytes [u8], VerifyError> {
+        let length: u32 = decode_prefix(remaining)?;
+        if length == 0 {
+            return Err(VerifyError::Empty);
+        }
+        remaining
+            .split_off(..length as usize)
+            .ok_or_else(|| VerifyError::Malformed("a payload is truncated".into()))
     }
 
     /// Points the submission at `encoded`, a copy of its bytes, which releases the original buffer.
@@ -179,7 +192,8 @@ impl Submission {
         let StreamKey { member_id, stream_id } = self.header.stream;
         let mut remaining = &self.encoded[Self::FIXED_BYTES..];
         (self.first_sequence()..self.first_sequence() + self.entry_count()).map(move |sequence| {
-            let payload = split_payload(&mut remaining).expect("decoding checked every length");
+            let payload =
+                Self::split_payload(&mut remaining).expect("decoding checked every length");
             let salt = self.header.salt.derive_entry_salt(sequence);
             Entry { member_id, stream_id, sequence, salt, payload: self.encoded.slice_ref(payload) }
         })
@@ -227,16 +241,6 @@ fn verify_together(submissions: &[Submission], committee: &Committee) -> Result<
         submission.queue_verification(committee, &mut signatures)?;
     }
     signatures.verify()
-}
-
-fn split_payload<'bytes>(remaining: &mut &'bytes [u8]) -> Result<&'bytes [u8], VerifyError> {
-    let length: u32 = decode_prefix(remaining)?;
-    if length == 0 {
-        return Err(VerifyError::Empty);
-    }
-    remaining
-        .split_off(..length as usize)
-        .ok_or_else(|| VerifyError::Malformed("a payload is truncated".into()))
 }
 
 /// A submission that a registered member signed and that is within the limits.

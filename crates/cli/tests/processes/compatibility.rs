@@ -67,7 +67,11 @@ fn a_version_1_data_directory_opens_and_serves_its_entries() {
     assert_eq!(storage.evidence.list().len(), read_json_lines("evidence.jsonl").len());
     for line in read_json_lines("receipts.jsonl") {
         let Receipt { position, entry, .. } = serde_json::from_value(line).unwrap();
-        let leaves = storage.ledger.read_leaves(position.0..position.0 + 1, 0, |_| true).unwrap();
+        let leaves = storage
+            .ledger
+            .get_reader()
+            .read_leaves(position.0..position.0 + 1, 0, |_, _| true)
+            .unwrap();
         assert_eq!(leaves, [Leaf::Entry(entry)]);
     }
 }

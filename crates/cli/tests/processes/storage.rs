@@ -75,7 +75,10 @@ fn damage_entry(cluster: &TestCluster, position: usize) {
 
 #[tokio::test]
 async fn a_read_finds_a_damaged_entry_and_gets_it_repaired() {
-    let (cluster, receipts) = start_filled_cluster(NO_SCRUBBER).await;
+    let (mut cluster, receipts) = start_filled_cluster(NO_SCRUBBER).await;
+    // Until it restarts, the node reads these few entries from memory.
+    cluster.kill_nodes(&[NODE]).unwrap();
+    cluster.start_and_wait().await;
     damage_entry(&cluster, 250);
     let audit = cluster.invoke_offline_audit(NODE).expect_error(1, "(damaged)").await;
     assert_eq!(audit.parse_lines()[0]["first_bad_position"], 250);

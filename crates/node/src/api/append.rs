@@ -18,7 +18,7 @@ use nuvale_types::{ClientRole, Submission, VerifiedCertificate};
 use tokio::sync::mpsc;
 use tonic::Status;
 
-use super::call::{Call, convert_storage_error};
+use super::call::Call;
 use crate::ingress::Ingress;
 
 /// How long a new call waits for the node to reach the client's size.
@@ -93,11 +93,8 @@ pub async fn start_append(
     let proven_size = start.known_size;
     call.wait_for_size(Freshness { known_size: proven_size, min_size: 0, wait_ms: START_WAIT_MS })
         .await?;
-    let frontier = call
-        .read_ledger(move |ledger| {
-            ledger.get_range_hashes(0..proven_size).map_err(convert_storage_error)
-        })
-        .await?;
+    let frontier =
+        call.read_for_append(move |reader| reader.get_range_hashes(0..proven_size)).await?;
 
     let (call_id, answers) = ingress.open_call(member_id);
     let mut append_call = AppendCall {
@@ -127,7 +124,7 @@ impl AppendCall {
                 self.collect_answers(answers, &mut content);
             }
             if !content.appended.is_empty() || !content.refusals.is_empty() {
-                return self.build_response(content).map(Some);
+                return self.build_response(content).await.map(Some);
             }
             if self.requests.is_none() && self.unanswered_count == 0 {
                 return Ok(None);
@@ -179,15 +176,19 @@ impl AppendCall {
         }
     }
 
-    fn build_response(&mut self, content: Content) -> Result<AppendResponse, Status> {
+    async fn build_response(&mut self, content: Content) -> Result<AppendResponse, Status> {
         let Content { certificate, appended, refusals } = content;
         let mut response = AppendResponse { refusals, ..Default::default() };
         if let Some(certificate) = certificate {
             let sizes = self.proven_size..certificate.checkpoint().size;
             self.proven_size = sizes.end;
-            let runs = appended.iter().map(|(_, positions)| positions.clone());
-            let proof =
-                self.call.served.ledger.prove_range(sizes, runs).map_err(convert_storage_error)?;
+            let runs: Vec<_> = appended.iter().map(|(_, positions)| positions.clone()).collect();
+            let proof = self
+                .call
+                .read_for_append(move |reader| {
+                    reader.prove_range(sizes.clone(), runs.iter().cloned())
+                })
+                .await?;
             response.hashes = encode_hashes(&proof.hashes);
             response.certificate = encode(&*certificate).into();
             let to_message = |(submission_index, positions): (u64, Range<u64>)| Appended {

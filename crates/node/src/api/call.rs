@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_api::proto::Freshness;
-use nuvale_storage::{Ledger, StorageError};
+use nuvale_storage::{Ledger, LedgerReader, StorageError};
 use nuvale_types::{ClientRole, MemberId};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Status};
 
 use super::connection::Caller;
+use super::read_pool::{ReadPool, ReadShare};
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
 
@@ -21,7 +22,13 @@ pub struct ServedLedger {
     pub membership: Membership,
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
+    pub read_pool: ReadPool,
 }
+
+/// A read of the ledger. It may be interrupted and run again.
+pub trait Read<T>: Fn(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static {}
+
+impl<T, F: Fn(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static> Read<T> for F {}
 
 /// One authorized request in progress.
 pub struct Call {
@@ -98,16 +105,49 @@ impl Call {
         self.check_role()
     }
 
-    /// Runs `read` on a blocking thread, within the caller's share of them.
-    pub async fn read_ledger<T: Send + 'static>(
+    /// Runs `read` in the read pool, within the caller's share of it.
+    pub async fn read_ledger<T: Send + 'static>(&self, read: impl Read<T>) -> Result<T, Status> {
+        self.read_in_pool(&self.caller.reads, read).await
+    }
+
+    /// Like [`Call::read_ledger`] for a `read` that takes microseconds if its data is in memory.
+    /// It then runs on this thread, which costs this thread less than a hand-over does.
+    pub async fn read_briefly<T: Send + 'static>(&self, read: impl Read<T>) -> Result<T, Status> {
+        self.read_from_memory_or_pool(&self.caller.reads, read).await
+    }
+
+    /// Like [`Call::read_briefly`], and never waits for the caller's reads.
+    pub async fn read_for_append<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Ledger) -> Result<T, Status> + Send + 'static,
+        read: impl Read<T>,
     ) -> Result<T, Status> {
-        let _permit = self.caller.reads.acquire().await.expect("the semaphore stays open");
+        self.read_from_memory_or_pool(&self.caller.reads_for_appends, read).await
+    }
+
+    async fn read_from_memory_or_pool<T: Send + 'static>(
+        &self,
+        share: &ReadShare,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
+        match read(self.served.ledger.get_interruptible_reader(&|| false)) {
+            Err(StorageError::Interrupted) => {}
+            result => return result.map_err(convert_storage_error),
+        }
+        self.read_in_pool(share, read).await
+    }
+
+    async fn read_in_pool<T: Send + 'static>(
+        &self,
+        share: &ReadShare,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
         let ledger = self.served.ledger.clone();
-        tokio::task::spawn_blocking(move || read(&ledger))
-            .await
-            .map_err(|error| Status::internal(error.to_string()))?
+        let result = self
+            .served
+            .read_pool
+            .run_read(share, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
+        let result = result.await.ok_or_else(|| Status::internal("the read panicked"))?;
+        result.map_err(convert_storage_error)
     }
 }
 
@@ -124,7 +164,7 @@ fn find_role(served: &ServedLedger, caller: &Caller) -> Result<ClientRole, Statu
 }
 
 /// The cause goes to the node's log. It names files, which are no concern of a client.
-pub fn convert_storage_error(error: StorageError) -> Status {
+fn convert_storage_error(error: StorageError) -> Status {
     tracing::warn!(%error, "cannot read the ledger");
     Status::unavailable("the node cannot read this part of the ledger: ask another node")
 }

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::server::TlsStream;
 use tonic::transport::server::Connected;
 
+use super::read_pool::ReadShare;
 use crate::listener::BufferedSocket;
 
 pub const MAX_REQUEST_BYTES: usize = 5 << 20;
@@ -28,7 +29,8 @@ pub struct Caller {
     pub key: PublicKey,
     connections: Arc<Semaphore>,
     pub calls: Arc<Semaphore>,
-    pub reads: Semaphore,
+    pub reads: ReadShare,
+    pub reads_for_appends: ReadShare,
 }
 
 pub struct ConnectionTable {
@@ -52,7 +54,8 @@ impl ConnectionTable {
                 key,
                 connections: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
                 calls: Arc::new(Semaphore::new(MAX_CALLS_PER_KEY)),
-                reads: Semaphore::new(MAX_READS_PER_KEY),
+                reads: ReadShare::new(MAX_READS_PER_KEY),
+                reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
             })
         });
         let acquire = |semaphore: &Arc<Semaphore>| semaphore.clone().try_acquire_owned().ok();

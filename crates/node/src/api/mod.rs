@@ -6,6 +6,7 @@ mod call;
 mod connection;
 mod framed;
 mod read;
+mod read_pool;
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -26,6 +27,7 @@ pub use self::admin::Admin;
 use self::call::Call;
 pub use self::call::ServedLedger;
 use self::connection::{ConnectionTable, MAX_REQUEST_BYTES};
+pub use self::read_pool::ReadPool;
 use crate::ingress::Ingress;
 use crate::listener::accept_connections;
 

@@ -5,43 +5,71 @@ use std::ops::Range;
 use bytes::Bytes;
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, leaf::Content};
-use nuvale_storage::{Leaf, Ledger};
+use nuvale_storage::{Leaf, LedgerReader, StorageError};
 use nuvale_types::encoding::encode;
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, prove_inclusion};
-use nuvale_types::{ClientRole, Epoch, Height, MemberId, StreamId, StreamKey};
+use nuvale_types::{
+    ClientRole, Entry, Epoch, Height, MemberId, Position, StreamId, StreamKey, VerifiedCertificate,
+};
 use tonic::Status;
 
-use super::call::{Call, convert_storage_error};
+use super::call::{Call, Read};
 
-const MAX_PAGE_LEAVES: u64 = 16_384;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_BLOCK_PAGE_BYTES: usize = 8 << 20;
+/// A page of more leaves is built in the read pool, even if it is in memory.
+const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
 const PROOF_WAIT_MS: u32 = 200;
 
-/// Returns the newest certified prefix and its size, which is at least `known_size`.
-fn certify_prefix(
-    ledger: &Ledger,
+/// The committed prefix against which a response is proved.
+struct Prefix {
+    size: u64,
     known_size: u64,
-) -> Result<(proto::CertifiedPrefix, u64), Status> {
-    let certificate = ledger
-        .get_certificate()
-        .ok_or_else(|| Status::unavailable("the node has no certificate yet"))?;
-    let size = certificate.checkpoint().size;
-    let proof = prove_consistency(ledger, known_size, size).map_err(convert_storage_error)?;
-    Ok((
-        proto::CertifiedPrefix {
-            certificate: encode(&*certificate).into(),
-            consistency_proof: encode_hashes(&proof),
-        },
-        size,
-    ))
+    /// Absent if the prefix is the client's own checkpoint.
+    certificate: Option<VerifiedCertificate>,
 }
 
-fn prove_runs(ledger: &Ledger, size: u64, runs: Vec<Range<u64>>) -> Result<Bytes, Status> {
-    if runs.iter().all(Range::is_empty) {
-        return Ok(Bytes::new());
+impl Prefix {
+    /// The ledger must have `known_size` leaves.
+    fn from_newest_certificate(call: &Call, known_size: u64) -> Result<Self, Status> {
+        let certificate = (call.served.ledger.get_certificate())
+            .ok_or_else(|| Status::unavailable("the node has no certificate yet"))?;
+        Ok(Self { size: certificate.checkpoint().size, known_size, certificate: Some(certificate) })
     }
-    Ok(encode_hashes(&ledger.prove_range(0..size, runs).map_err(convert_storage_error)?.hashes))
+
+    fn prove_prefix(
+        &self,
+        reader: LedgerReader<'_>,
+    ) -> Result<Option<proto::CertifiedPrefix>, StorageError> {
+        let Some(certificate) = &self.certificate else { return Ok(None) };
+        let proof = prove_consistency(&reader, self.known_size, self.size)?;
+        Ok(Some(proto::CertifiedPrefix {
+            certificate: encode(&**certificate).into(),
+            consistency_proof: encode_hashes(&proof),
+        }))
+    }
+
+    fn prove_runs(
+        &self,
+        reader: LedgerReader<'_>,
+        runs: impl Iterator<Item = Range<u64>> + Clone,
+    ) -> Result<Bytes, StorageError> {
+        if runs.clone().all(|run| run.is_empty()) {
+            return Ok(Bytes::new());
+        }
+        Ok(encode_hashes(&reader.prove_range(0..self.size, runs)?.hashes))
+    }
+}
+
+async fn read_page<T: Send + 'static>(
+    call: &Call,
+    leaf_count: u64,
+    read: impl Read<T>,
+) -> Result<T, Status> {
+    match leaf_count <= MAX_BRIEF_PAGE_LEAVES {
+        true => call.read_briefly(read).await,
+        false => call.read_ledger(read).await,
+    }
 }
 
 fn convert_leaf(leaf: Leaf) -> proto::Leaf {
@@ -54,24 +82,24 @@ fn convert_leaf(leaf: Leaf) -> proto::Leaf {
 }
 
 pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::ReadResponse, Status> {
-    let (freshness, role) = (request.freshness.unwrap_or_default(), call.role);
+    let proto::ReadRequest { freshness, from_position, max_count, use_known_size } = request;
+    let (freshness, role) = (freshness.unwrap_or_default(), call.role);
     call.wait_for_size(freshness).await?;
-    call.read_ledger(move |ledger| {
-        let (prefix, size) = certify_prefix(ledger, freshness.known_size)?;
-        let start = request.from_position.min(size);
-        let positions = start..size.min(start + request.max_count.min(MAX_PAGE_LEAVES));
-        let leaves = match positions.is_empty() {
-            true => Vec::new(),
-            false => ledger
-                .read_leaves(positions, MAX_PAGE_BYTES, |member_id| Call::may_read(role, member_id))
-                .map_err(convert_storage_error)?,
-        };
+    let known_size = freshness.known_size;
+    let prefix = match use_known_size {
+        true => Prefix { size: known_size, known_size, certificate: None },
+        false => Prefix::from_newest_certificate(&call, known_size)?,
+    };
+    let start = from_position.min(prefix.size);
+    let leaf_count = max_count.min(prefix.size - start);
+    read_page(&call, leaf_count, move |reader| {
+        let is_visible = |member_id, _| Call::may_read(role, member_id);
+        let leaves = reader.read_leaves(start..start + leaf_count, MAX_PAGE_BYTES, is_visible)?;
         let run = start..start + leaves.len() as u64;
-        let range_proof = prove_runs(ledger, size, vec![run])?;
         Ok(proto::ReadResponse {
-            prefix: Some(prefix),
+            prefix: prefix.prove_prefix(reader)?,
+            range_proof: prefix.prove_runs(reader, std::iter::once(run))?,
             leaves: leaves.into_iter().map(convert_leaf).collect(),
-            range_proof,
         })
     })
     .await
@@ -95,26 +123,28 @@ pub async fn read_stream(
     };
     let freshness = request.freshness.unwrap_or_default();
     call.wait_for_size(freshness).await?;
-    call.read_ledger(move |ledger| {
-        let (prefix, size) = certify_prefix(ledger, freshness.known_size)?;
-        let max_count = request.max_count.clamp(1, MAX_PAGE_LEAVES);
-        let entries = ledger
-            .read_stream(stream, request.from_sequence, max_count, MAX_PAGE_BYTES, size)
-            .map_err(convert_storage_error)?;
-        let runs: Vec<_> = entries
-            .chunk_by(|(left, _), (right, _)| left.next() == *right)
-            .map(|run| proto::EntryRun {
-                first_position: run[0].0.0,
-                entries: run.iter().map(|(_, entry)| entry.clone().into()).collect(),
-            })
-            .collect();
-        let positions = runs
-            .iter()
+    let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
+    let from_sequence = request.from_sequence;
+    let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
+    read_page(&call, max_count, move |reader| {
+        let entries =
+            reader.read_stream(stream, from_sequence, max_count, MAX_PAGE_BYTES, prefix.size)?;
+        let runs = group_runs(&entries);
+        let positions = (runs.iter())
             .map(|run| run.first_position..run.first_position + run.entries.len() as u64);
-        let range_proof = prove_runs(ledger, size, positions.collect())?;
-        Ok(proto::ReadStreamResponse { prefix: Some(prefix), runs, range_proof })
+        let range_proof = prefix.prove_runs(reader, positions)?;
+        Ok(proto::ReadStreamResponse { prefix: prefix.prove_prefix(reader)?, runs, range_proof })
     })
     .await
+}
+
+fn group_runs(entries: &[(Position, Entry)]) -> Vec<proto::EntryRun> {
+    let runs = entries.chunk_by(|(left, _), (right, _)| left.next() == *right);
+    let convert_run = |run: &[(Position, Entry)]| proto::EntryRun {
+        first_position: run[0].0.0,
+        entries: run.iter().map(|(_, entry)| entry.clone().into()).collect(),
+    };
+    runs.map(convert_run).collect()
 }
 
 pub async fn list_streams(
@@ -123,7 +153,7 @@ pub async fn list_streams(
 ) -> Result<proto::ListStreamsResponse, Status> {
     let member_id = authorize_member_read(&call, request.member_id)?;
     call.wait_for_size(request.freshness.unwrap_or_default()).await?;
-    let stream_ids = call.read_ledger(move |ledger| Ok(ledger.list_streams(member_id))).await?;
+    let stream_ids = call.served.ledger.list_streams(member_id);
     Ok(proto::ListStreamsResponse {
         stream_ids: stream_ids.into_iter().map(|stream_id| stream_id.0).collect(),
     })
@@ -144,11 +174,8 @@ pub async fn get_consistency_proof(
         )));
     }
     wait_for_proof_size(&call, new_size).await?;
-    let proof = call
-        .read_ledger(move |ledger| {
-            prove_consistency(ledger, old_size, new_size).map_err(convert_storage_error)
-        })
-        .await?;
+    let proof =
+        call.read_briefly(move |reader| prove_consistency(&reader, old_size, new_size)).await?;
     Ok(proto::GetProofResponse { hashes: encode_hashes(&proof), leaf_hash: Bytes::new() })
 }
 
@@ -163,11 +190,9 @@ pub async fn get_inclusion_proof(
         )));
     }
     wait_for_proof_size(&call, size).await?;
-    call.read_ledger(move |ledger| {
-        let proof = prove_inclusion(ledger, position, size).map_err(convert_storage_error)?;
-        let leaf_hash = ledger
-            .get_subtree_hash(Subtree { level: 0, index: position })
-            .map_err(convert_storage_error)?;
+    call.read_briefly(move |reader| {
+        let proof = prove_inclusion(&reader, position, size)?;
+        let leaf_hash = reader.get_subtree_hash(Subtree { level: 0, index: position })?;
         Ok(proto::GetProofResponse {
             hashes: encode_hashes(&proof),
             leaf_hash: encode_hashes(&[leaf_hash]),
@@ -182,16 +207,10 @@ pub async fn read_blocks(
 ) -> Result<proto::ReadBlocksResponse, Status> {
     call.require(matches!(call.role, ClientRole::Auditor(_)), "only an auditor may read blocks")?;
     let (epoch, from_height) = (Epoch(request.epoch), Height(request.from_height));
+    let max_count = request.max_block_count.into();
     let page = call
-        .read_ledger(move |ledger| {
-            ledger
-                .read_limited_blocks(
-                    epoch,
-                    from_height,
-                    request.max_block_count.into(),
-                    MAX_BLOCK_PAGE_BYTES,
-                )
-                .map_err(convert_storage_error)
+        .read_ledger(move |reader| {
+            reader.ledger().read_limited_blocks(epoch, from_height, max_count, MAX_BLOCK_PAGE_BYTES)
         })
         .await?;
     let blocks = page.blocks.into_iter().map(|stored| proto::FullBlock {

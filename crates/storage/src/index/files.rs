@@ -48,6 +48,13 @@ impl IndexFiles {
         Ok(true)
     }
 
+    /// Makes the file of entry ends a hole that is as long as `state` says.
+    pub fn clear_entry_ends(&self, state: &IndexState) -> Result<(), StorageError> {
+        let index = TableId::EntryEnds.get_index();
+        self.files[index].truncate(0)?;
+        self.files[index].truncate(state.tables[index].full_page_count * PAGE_BYTES as u64)
+    }
+
     /// The checksum covers the page's address too, so that a misplaced page is invalid.
     fn compute_trailer(&self, id: TableId, page: u64, content: &[u8]) -> [u8; 8] {
         let fields = (self.log_id, id.get_index() as u32, page, compute_checksum(content));
@@ -87,8 +94,11 @@ impl IndexFiles {
         let bytes = self.files[id.get_index()].read(pages.start * PAGE_BYTES as u64, length)?;
         let mut chunks = bytes.chunks_exact(PAGE_BYTES);
         let check_page = |page| {
-            let (content, trailer) = chunks.next()?.split_at(PAGE_CONTENT_BYTES);
-            (trailer == self.compute_trailer(id, page, content)).then(|| bytes.slice_ref(content))
+            let chunk = chunks.next()?;
+            let (content, trailer) = chunk.split_at(PAGE_CONTENT_BYTES);
+            let is_valid = trailer == self.compute_trailer(id, page, content)
+                || (id == TableId::EntryEnds && chunk == [0; PAGE_BYTES]);
+            is_valid.then(|| bytes.slice_ref(content))
         };
         Ok(pages.map(check_page).collect())
     }

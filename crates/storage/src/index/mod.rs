@@ -17,11 +17,14 @@ use nuvale_types::{Digest, Epoch, EpochChain, Height, StreamKey, Submission, Ver
 pub(crate) use files::IndexFiles;
 use recent_tree::RecentTree;
 use rows::StreamChain;
-pub(crate) use rows::{BlockRow, Count, LEVEL_STRIDE, POSITION_STRIDE, SubmissionRow, TableId};
+pub(crate) use rows::{
+    BlockRow, Count, EntryEnd, LEVEL_STRIDE, MIN_INDEXED_SUBMISSION_BYTES, POSITION_STRIDE,
+    SubmissionRow, TableId,
+};
 pub(crate) use table::PageRun;
 use table::{Table, TableState};
 
-use crate::log::locate_submissions;
+use crate::log::locate_batches;
 use crate::{Extent, LogOffset};
 
 /// Full pages are written once this many have accumulated.
@@ -44,6 +47,17 @@ impl Default for IndexState {
             first_block_rows: vec![0],
             committed_end: LogOffset::START,
         }
+    }
+}
+
+impl IndexState {
+    /// Adds the table of entry ends to a snapshot of `size` leaves that was written without it.
+    /// Returns false if it has that table.
+    pub fn add_entry_ends(&mut self, size: u64) -> bool {
+        let is_missing = self.tables.len() == TableId::EntryEnds.get_index();
+        self.tables
+            .extend(is_missing.then(|| TableState::from_zero_rows(TableId::EntryEnds, size)));
+        is_missing
     }
 }
 
@@ -119,6 +133,7 @@ impl Index {
         }
         if let Some(seal) = commit.blocks.last().and_then(|block| block.execution.seal.as_ref()) {
             self.push_leaves(&[seal.record.compute_leaf_hash()]);
+            self.tables[TableId::EntryEnds.get_index()].push(&EntryEnd::UNKNOWN);
             self.first_block_rows.push(self.get_table(TableId::Blocks).get_row_count());
             self.epochs = Arc::new(state.epochs().clone());
         }
@@ -130,7 +145,12 @@ impl Index {
         let row = BlockRow::new(extent, block.full_block.id.digest);
         self.tables[TableId::Blocks.get_index()].push(&row);
         self.committed_end = self.committed_end.max(extent.get_end());
-        let offsets = locate_submissions(&block.full_block, extent.offset);
+        let batch_offsets = locate_batches(&block.full_block, extent.offset);
+        let offsets: Vec<Vec<_>> = (block.full_block.batches.iter().zip(batch_offsets))
+            .map(|(batch, start)| {
+                batch.iter_submission_offsets().map(|at| start.advance(at)).collect()
+            })
+            .collect();
         for (appended, (_, submission)) in
             block.execution.appended.iter().zip(block.iter_appended())
         {
@@ -147,6 +167,8 @@ impl Index {
         let (previous_row, jump_row) = Arc::make_mut(chain).push(row);
         let first_position = Count(self.size());
         self.push_leaves(submission.leaf_hashes());
+        EntryEnd::iter_rows(submission)
+            .for_each(|end| self.tables[TableId::EntryEnds.get_index()].push(&end));
         self.tables[TableId::Submissions.get_index()].push(&SubmissionRow {
             extent: Extent { offset, length: submission.encoded().len() as u32 },
             member_id: submission.stream().member_id,

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{Digest, MemberId};
+use nuvale_types::{Digest, MemberId, Submission};
 
 use crate::Extent;
 
@@ -14,8 +14,10 @@ const COUNT_BITS: u32 = 48;
 const COUNT_BYTES: usize = COUNT_BITS as usize / 8;
 /// The position table has one row for this many leaves.
 pub(crate) const POSITION_STRIDE: u64 = 128;
+/// A shorter submission is read whole, which costs less than a second and a third read would.
+pub(crate) const MIN_INDEXED_SUBMISSION_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum TableId {
     /// One [`BlockRow`] per committed block.
     Blocks,
@@ -25,6 +27,8 @@ pub(crate) enum TableId {
     Positions,
     /// One [`Digest`] per complete subtree of this level.
     Tree { level: u32 },
+    /// One [`EntryEnd`] per leaf. A page of zeros is valid: it precedes the table's introduction.
+    EntryEnds,
 }
 
 impl TableId {
@@ -34,6 +38,7 @@ impl TableId {
         [Self::Blocks, Self::Submissions, Self::Positions]
             .into_iter()
             .chain(levels.map(|level| Self::Tree { level }))
+            .chain([Self::EntryEnds])
     }
 
     pub fn get_index(self) -> usize {
@@ -42,6 +47,7 @@ impl TableId {
             Self::Submissions => 1,
             Self::Positions => 2,
             Self::Tree { level } => 3 + (level / LEVEL_STRIDE) as usize,
+            Self::EntryEnds => 3 + (COUNT_BITS / LEVEL_STRIDE) as usize,
         }
     }
 
@@ -50,6 +56,7 @@ impl TableId {
             Self::Blocks | Self::Tree { .. } => 32,
             Self::Submissions => 42,
             Self::Positions => COUNT_BYTES,
+            Self::EntryEnds => size_of::<EntryEnd>(),
         }
     }
 
@@ -59,6 +66,7 @@ impl TableId {
             Self::Submissions => "submissions.table".into(),
             Self::Positions => "positions.table".into(),
             Self::Tree { level } => format!("tree-{level:02}.table"),
+            Self::EntryEnds => "entry-ends.table".into(),
         }
     }
 }
@@ -115,6 +123,28 @@ impl SubmissionRow {
 
     pub fn get_end_sequence(&self) -> u64 {
         self.first_sequence.0 + u64::from(self.entry_count)
+    }
+}
+
+/// Where a leaf's entry ends, in bytes from the start of its submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EntryEnd(pub u32);
+
+impl EntryEnd {
+    /// The reader finds the entry by reading its whole submission.
+    pub const UNKNOWN: Self = Self(0);
+
+    /// One row for each entry of `submission`.
+    pub fn iter_rows(submission: &Submission) -> impl Iterator<Item = Self> {
+        let encoded = submission.encoded();
+        let mut remaining = &encoded[Submission::FIXED_BYTES..];
+        (0..submission.entry_count()).map(move |_| {
+            if encoded.len() < MIN_INDEXED_SUBMISSION_BYTES {
+                return Self::UNKNOWN;
+            }
+            Submission::split_payload(&mut remaining).expect("decoding checked every length");
+            Self((encoded.len() - remaining.len()) as u32)
+        })
     }
 }
 

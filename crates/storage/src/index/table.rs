@@ -27,6 +27,16 @@ pub(crate) struct TableState {
     partial_page: Vec<u8>,
 }
 
+impl TableState {
+    pub fn from_zero_rows(id: TableId, row_count: u64) -> Self {
+        let partial_row_count = (row_count % id.get_rows_per_page()) as usize;
+        Self {
+            full_page_count: row_count / id.get_rows_per_page(),
+            partial_page: vec![0; partial_row_count * id.get_row_bytes()],
+        }
+    }
+}
+
 pub(crate) struct Table {
     id: TableId,
     pub state: TableState,

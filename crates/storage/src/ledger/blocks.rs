@@ -53,8 +53,9 @@ impl Ledger {
         drop(index);
         let start =
             epoch_rows.start.saturating_add(from_height.0.saturating_sub(1)).min(epoch_rows.end);
-        let rows: Vec<BlockRow> =
-            self.read_rows(TableId::Blocks, start..epoch_rows.end.min(start + max_count))?;
+        let rows: Vec<BlockRow> = self
+            .get_reader()
+            .read_rows(TableId::Blocks, start..epoch_rows.end.min(start + max_count))?;
         let mut extents: Vec<_> = rows.iter().map(|row| row.extent).collect();
         extents
             .truncate(count_within(extents.iter().map(|extent| extent.length as usize), max_bytes));
@@ -88,7 +89,9 @@ impl Ledger {
         let mut rows = 0..self.get_row_count(TableId::Blocks);
         while !rows.is_empty() {
             let middle = rows.start.midpoint(rows.end);
-            if self.read_row::<BlockRow>(TableId::Blocks, middle)?.extent.get_end() <= offset {
+            if self.get_reader().read_row::<BlockRow>(TableId::Blocks, middle)?.extent.get_end()
+                <= offset
+            {
                 rows.start = middle + 1;
             } else {
                 rows.end = middle;

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use nuvale_types::{
     ConfigurationRecord, Digest, Entry, MemberId, Position, StreamId, StreamKey, Submission,
 };
 
-use super::{Ledger, check_positions};
+use super::payloads::Selection;
+use super::{Ledger, LedgerReader, check_positions};
 use crate::StorageError;
 use crate::index::{Count, POSITION_STRIDE, SubmissionRow, TableId};
 
@@ -40,16 +40,45 @@ fn get_entry_cost_bytes(entry: &Entry) -> usize {
     LEAF_BYTES + entry.payload.len()
 }
 
+/// Counts what a read returns against its `max_bytes`.
+struct ByteBudget {
+    remaining_bytes: usize,
+    is_empty: bool,
+}
+
+impl ByteBudget {
+    fn new(max_bytes: usize) -> Self {
+        Self { remaining_bytes: max_bytes, is_empty: true }
+    }
+
+    /// Returns false if `cost_bytes` do not fit. The first item always fits.
+    fn try_spend(&mut self, cost_bytes: usize) -> bool {
+        let does_fit = std::mem::take(&mut self.is_empty) || cost_bytes <= self.remaining_bytes;
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(cost_bytes);
+        does_fit
+    }
+}
+
 impl Ledger {
+    /// The member's streams that have an entry, in ascending order.
+    pub fn list_streams(&self, member_id: MemberId) -> Vec<StreamId> {
+        let [first, last] =
+            [0, u32::MAX].map(|id| StreamKey { member_id, stream_id: StreamId(id) });
+        self.index.read().streams.range(first..=last).map(|(stream, _)| stream.stream_id).collect()
+    }
+}
+
+impl LedgerReader<'_> {
     /// Returns a prefix of `positions`: at least one leaf, and otherwise at most `max_bytes` and
-    /// [`MAX_READ_LEAVES`]. An entry of an invisible member costs no read of the log.
+    /// [`MAX_READ_LEAVES`]. `is_visible` takes a submission's member and first position. An
+    /// invisible entry costs no read of the log.
     pub fn read_leaves(
-        &self,
+        self,
         positions: Range<u64>,
         max_bytes: usize,
-        is_visible: impl Fn(MemberId) -> bool,
+        is_visible: impl Fn(MemberId, Position) -> bool,
     ) -> Result<Vec<Leaf>, StorageError> {
-        check_positions(positions.clone(), self.index.read().size())?;
+        check_positions(positions.clone(), self.ledger.index.read().size())?;
         if positions.is_empty() {
             return Ok(Vec::new());
         }
@@ -57,42 +86,40 @@ impl Ledger {
         let max_count = ((max_bytes / LEAF_BYTES) as u64).clamp(1, MAX_READ_LEAVES);
         let mut end = positions.end.min(start + max_count);
         let mut rows = self.find_submissions(start..end)?;
-        rows.retain(|row| is_visible(row.member_id));
+        rows.retain(|row| is_visible(row.member_id, Position(row.first_position.0)));
         if let Some(first_omitted) = rows.drain(count_rows_within(&rows, max_bytes)..).next() {
             end = first_omitted.first_position.0;
         }
+        let select = |row: SubmissionRow| Selection {
+            positions: row.first_position.0.max(start)..row.get_end_position().min(end),
+            row,
+        };
+        let selections: Vec<_> = rows.into_iter().map(select).collect();
 
-        // The first and the last submission may extend beyond the positions.
-        let hashes_start = rows.first().map_or(start, |row| row.first_position.0.min(start));
-        let hashes_end = rows.last().map_or(end, |row| row.get_end_position().max(end));
-        let hashes: Vec<Digest> = self.read_rows(LEAF_HASHES, hashes_start..hashes_end)?;
-        let get_hashes = |from: u64, to: u64| {
-            &hashes[(from - hashes_start) as usize..(to - hashes_start) as usize]
-        };
-        let mut leaves: Vec<_> = get_hashes(start, end).iter().copied().map(Leaf::Hash).collect();
-        let mut set_leaf = |position: u64, leaf| {
-            if (start..end).contains(&position) {
-                leaves[(position - start) as usize] = leaf;
+        let hashes: Vec<Digest> = self.read_rows(LEAF_HASHES, start..end)?;
+        let mut leaves: Vec<_> = hashes.iter().copied().map(Leaf::Hash).collect();
+        let mut budget = ByteBudget::new(max_bytes);
+        let get_leaf_hash = |position| Ok(hashes[(position - start) as usize]);
+        self.visit_entries(&selections, get_leaf_hash, |position, entry| {
+            let does_fit = budget.try_spend(get_entry_cost_bytes(&entry));
+            match does_fit {
+                true => leaves[(position - start) as usize] = Leaf::Entry(entry),
+                false => leaves.truncate((position - start) as usize),
             }
-        };
-        for (row, bytes) in rows.iter().zip(self.read_submission_bytes(&rows)?) {
-            let leaf_hashes = get_hashes(row.first_position.0, row.get_end_position());
-            let submission = self.decode_submission(row, bytes, leaf_hashes)?;
-            for (position, entry) in (row.first_position.0..).zip(submission.iter_entries()) {
-                set_leaf(position, Leaf::Entry(entry));
-            }
-        }
-        for (position, record) in self.list_configuration_leaves() {
-            set_leaf(position, Leaf::Configuration(record));
+            does_fit
+        })?;
+        for (position, record) in self.list_configuration_leaves(start..start + leaves.len() as u64)
+        {
+            leaves[(position - start) as usize] = Leaf::Configuration(record);
         }
         leaves.truncate(count_within(leaves.iter().map(Leaf::get_cost_bytes), max_bytes));
         Ok(leaves)
     }
 
     /// Returns consecutive entries of `stream` at positions below `size`, from `from_sequence`, or
-    /// only the last such entry if that is `None`. The limits are those of [`Ledger::read_leaves`].
+    /// only the last such entry if that is `None`. The limits are those of [`Self::read_leaves`].
     pub fn read_stream(
-        &self,
+        self,
         stream: StreamKey,
         from_sequence: Option<u64>,
         max_count: u64,
@@ -100,7 +127,7 @@ impl Ledger {
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
         let last_row =
-            self.index.read().streams.get(&stream).and_then(|chain| chain.get_last_row());
+            self.ledger.index.read().streams.get(&stream).and_then(|chain| chain.get_last_row());
         let Some(last_row) = last_row.filter(|_| max_count > 0) else { return Ok(Vec::new()) };
         let limit = from_sequence
             .map_or(u64::MAX, |start| start.saturating_add(max_count.min(MAX_READ_LEAVES)));
@@ -121,44 +148,65 @@ impl Ledger {
         }
         rows.reverse();
         rows.truncate(count_rows_within(&rows, max_bytes));
-        let mut entries = Vec::new();
-        for (row, bytes) in rows.iter().zip(self.read_submission_bytes(&rows)?) {
-            let positions = row.first_position.0..row.get_end_position();
-            let leaf_hashes = self.read_rows(LEAF_HASHES, positions.clone())?;
-            let submission = self.decode_submission(row, bytes, &leaf_hashes)?;
-            let all = positions.map(Position).zip(submission.iter_entries());
-            entries.extend(all.filter(|(_, entry)| sequences.contains(&entry.sequence)));
-        }
-        let costs = entries.iter().map(|(_, entry)| get_entry_cost_bytes(entry));
-        entries.truncate(count_within(costs, max_bytes));
+        let select = |row: SubmissionRow| {
+            let get_position = |sequence: u64| {
+                let sequence = sequence.clamp(row.first_sequence.0, row.get_end_sequence());
+                row.first_position.0 + (sequence - row.first_sequence.0)
+            };
+            Selection { positions: get_position(sequences.start)..get_position(sequences.end), row }
+        };
+        self.read_selections(&rows.into_iter().map(select).collect::<Vec<_>>(), max_bytes)
+    }
+
+    fn read_selections(
+        self,
+        selections: &[Selection],
+        max_bytes: usize,
+    ) -> Result<Vec<(Position, Entry)>, StorageError> {
+        let (mut entries, mut budget) = (Vec::new(), ByteBudget::new(max_bytes));
+        let (mut remaining, mut hashes) = (selections.iter(), Vec::new().into_iter());
+        let get_leaf_hash = |_| {
+            if hashes.len() == 0 {
+                let selection = remaining.next().expect("each position is in a selection");
+                hashes = self.read_rows(LEAF_HASHES, selection.positions.clone())?.into_iter();
+            }
+            Ok(hashes.next().expect("no selection is empty"))
+        };
+        self.visit_entries(selections, get_leaf_hash, |position, entry| {
+            let does_fit = budget.try_spend(get_entry_cost_bytes(&entry));
+            entries.extend(does_fit.then_some((Position(position), entry)));
+            does_fit
+        })?;
         Ok(entries)
     }
 
-    /// The member's streams that have an entry, in ascending order.
-    pub fn list_streams(&self, member_id: MemberId) -> Vec<StreamId> {
-        let [first, last] =
-            [0, u32::MAX].map(|id| StreamKey { member_id, stream_id: StreamId(id) });
-        self.index.read().streams.range(first..=last).map(|(stream, _)| stream.stream_id).collect()
-    }
-
     /// C2: each configuration record is the last leaf before the epoch that it starts.
-    fn list_configuration_leaves(&self) -> Vec<(u64, Arc<ConfigurationRecord>)> {
-        let epochs = self.get_epochs();
-        let records = epochs.proofs().iter().map(|proof| {
+    fn list_configuration_leaves(
+        self,
+        positions: Range<u64>,
+    ) -> Vec<(u64, Arc<ConfigurationRecord>)> {
+        let epochs = self.ledger.get_epochs();
+        let records = epochs.proofs().iter().filter_map(|proof| {
             let committee = epochs.get_committee(proof.record.change.epoch);
             let genesis_block = committee.expect("each proof starts an epoch").genesis_block();
-            (genesis_block.checkpoint.size - 1, proof.record.clone())
+            let position = genesis_block.checkpoint.size - 1;
+            positions.contains(&position).then(|| (position, proof.record.clone()))
         });
         records.collect()
     }
 
     /// The submissions that have an entry among `positions`, which are committed.
-    fn find_submissions(&self, positions: Range<u64>) -> Result<Vec<SubmissionRow>, StorageError> {
-        let row_count = self.get_row_count(TableId::Submissions);
-        let stride = positions.start / POSITION_STRIDE;
-        let Count(first_row) = self.read_row(TableId::Positions, stride)?;
-        // Each submission has an entry, so there are no more rows than leaves.
-        let end_row = row_count.min(first_row + positions.end - stride * POSITION_STRIDE);
+    fn find_submissions(self, positions: Range<u64>) -> Result<Vec<SubmissionRow>, StorageError> {
+        let row_count = self.ledger.get_row_count(TableId::Submissions);
+        // No submission after the one that holds a stride's first leaf starts below that leaf.
+        let count_rows_before =
+            |stride| match stride < self.ledger.get_row_count(TableId::Positions) {
+                true => self.read_row(TableId::Positions, stride).map(|Count(count)| count),
+                false => Ok(row_count),
+            };
+        let first_row = count_rows_before(positions.start / POSITION_STRIDE)?;
+        let end_row =
+            row_count.min(count_rows_before(positions.end.div_ceil(POSITION_STRIDE))? + 1);
         let mut rows: Vec<SubmissionRow> =
             self.read_rows(TableId::Submissions, first_row..end_row)?;
         rows.retain(|row| {
@@ -169,7 +217,7 @@ impl Ledger {
 
     /// The newest submission of a stream for which `is_beyond`, a monotonic predicate, is false.
     fn search_stream(
-        &self,
+        self,
         last_row: Count,
         is_beyond: impl Fn(&SubmissionRow) -> bool,
     ) -> Result<Option<SubmissionRow>, StorageError> {
@@ -185,33 +233,12 @@ impl Ledger {
         }
         Ok(Some(row))
     }
-
-    fn read_submission_bytes(&self, rows: &[SubmissionRow]) -> Result<Vec<Bytes>, StorageError> {
-        self.log.read_extents(&rows.iter().map(|row| row.extent).collect::<Vec<_>>())
-    }
-
-    /// The leaf hashes cover every field of an entry, so the record's checksum is not needed.
-    fn decode_submission(
-        &self,
-        row: &SubmissionRow,
-        bytes: Bytes,
-        leaf_hashes: &[Digest],
-    ) -> Result<Submission, StorageError> {
-        match Submission::decode(bytes) {
-            Ok(submission) if submission.leaf_hashes() == leaf_hashes => Ok(submission),
-            _ => Err(self.report_damaged_block(self.count_blocks_before(row.extent.offset)?)),
-        }
-    }
 }
 
 /// The length of the longest prefix whose costs total at most `max_bytes`, and at least 1.
 pub(super) fn count_within(costs: impl Iterator<Item = usize>, max_bytes: usize) -> usize {
-    let mut total_bytes: usize = 0;
-    let is_within = |cost: &usize| {
-        total_bytes = total_bytes.saturating_add(*cost);
-        total_bytes <= max_bytes
-    };
-    costs.take_while(is_within).count().max(1)
+    let mut budget = ByteBudget::new(max_bytes);
+    costs.take_while(|cost| budget.try_spend(*cost)).count().max(1)
 }
 
 /// How many of `rows` to read for `max_bytes` of entries. The first and last may count in part.

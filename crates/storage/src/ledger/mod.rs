@@ -2,7 +2,10 @@
 
 mod blocks;
 mod entries;
+mod payloads;
 mod proofs;
+mod reader;
+mod recent_batches;
 mod repair;
 mod scrubber;
 mod writer;
@@ -11,12 +14,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use nuvale_types::{Epoch, EpochChain, Height, VerifiedCertificate};
 use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
 
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use entries::{Leaf, MAX_READ_LEAVES};
+pub use reader::LedgerReader;
+use recent_batches::RecentBatches;
 pub use writer::LedgerWriter;
 
 use crate::StorageError;
@@ -27,20 +32,33 @@ use crate::log::{Log, LogOffset};
 /// finds the others again.
 const MAX_PENDING_REPAIRS: usize = 1 << 16;
 
+/// 64 MiB of table pages, which is every page of the newest million entries.
+const CACHED_PAGE_COUNT: usize = 16_384;
+
 /// The committed ledger. Reads may block on the disk, and never return damaged data.
 pub struct Ledger {
     log: Arc<Log>,
     /// Never held during I/O.
     index: RwLock<Index>,
     files: IndexFiles,
+    /// Pages that were read and checked. A page never changes.
+    page_cache: Cache<(TableId, u64), Arc<[u8]>>,
+    recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
 }
 
 impl Ledger {
     pub(crate) fn new(log: Arc<Log>, index: Index, files: IndexFiles) -> Self {
-        let (damaged_blocks, damaged_pages) = Default::default();
-        Self { log, index: RwLock::new(index), files, damaged_blocks, damaged_pages }
+        Self {
+            log,
+            index: RwLock::new(index),
+            files,
+            page_cache: Cache::new(CACHED_PAGE_COUNT),
+            recent_batches: RwLock::default(),
+            damaged_blocks: Mutex::default(),
+            damaged_pages: Mutex::default(),
+        }
     }
 
     /// The certificate that commits everything readable.
@@ -59,30 +77,6 @@ impl Ledger {
 
     fn get_row_count(&self, id: TableId) -> u64 {
         self.index.read().get_table(id).get_row_count()
-    }
-
-    fn read_row<Row: BorshDeserialize>(&self, id: TableId, row: u64) -> Result<Row, StorageError> {
-        Ok(self.read_rows(id, row..row + 1)?.remove(0))
-    }
-
-    fn read_rows<Row: BorshDeserialize>(
-        &self,
-        id: TableId,
-        rows: Range<u64>,
-    ) -> Result<Vec<Row>, StorageError> {
-        let recent_rows = self.index.read().get_table(id).get_recent_rows(&rows);
-        let rows = rows.start..rows.end - recent_rows.len() as u64;
-        if rows.is_empty() {
-            return Ok(recent_rows);
-        }
-        let pages = rows.start / id.get_rows_per_page()..rows.end.div_ceil(id.get_rows_per_page());
-        let mut decoded = Vec::new();
-        for (page, content) in pages.clone().zip(self.files.read_pages(id, pages)?) {
-            let content = content.ok_or_else(|| self.report_damaged_page(id, page))?;
-            decoded.extend(id.decode_rows(page, &content, &rows));
-        }
-        decoded.extend(recent_rows);
-        Ok(decoded)
     }
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {

@@ -7,18 +7,18 @@ use std::ops::Range;
 use nuvale_types::Digest;
 use nuvale_types::merkle::{Frontier, RangeProof, Subtree, SubtreeSource};
 
-use super::{Ledger, check_positions};
+use super::{LedgerReader, check_positions};
 use crate::StorageError;
 use crate::index::{Index, LEVEL_STRIDE, TableId};
 
-impl Ledger {
+impl LedgerReader<'_> {
     /// See [`RangeProof::prove`]. A proof over recent leaves takes one lock and no I/O.
     pub fn prove_range(
-        &self,
+        self,
         sizes: Range<u64>,
         runs: impl IntoIterator<Item = Range<u64>>,
     ) -> Result<RangeProof, StorageError> {
-        let index = self.index.read();
+        let index = self.ledger.index.read();
         check_positions(sizes.clone(), index.size())?;
         let source =
             MemorySource { index: &index, lookup_count: Cell::new(0), misses: RefCell::default() };
@@ -51,12 +51,12 @@ impl SubtreeSource for MemorySource<'_> {
     }
 }
 
-impl SubtreeSource for Ledger {
+impl SubtreeSource for LedgerReader<'_> {
     type Error = StorageError;
 
     fn get_subtree_hash(&self, subtree: Subtree) -> Result<Digest, StorageError> {
         let (recent_hash, size) = {
-            let index = self.index.read();
+            let index = self.ledger.index.read();
             (index.recent_tree.find_hash(subtree), index.size())
         };
         if let Some(hash) = recent_hash {

@@ -34,7 +34,8 @@ impl Ledger {
             .zip(header.height.0.checked_sub(1))
             .and_then(|(mut rows, skipped)| rows.nth(usize::try_from(skipped).ok()?));
         let Some(row) = row else { return Ok(false) };
-        let BlockRow { extent, digest_prefix } = self.read_row(TableId::Blocks, row)?;
+        let BlockRow { extent, digest_prefix } =
+            self.get_reader().read_row(TableId::Blocks, row)?;
         let content = RecordContent::Record(LogRecord::Block(Arc::new(block.clone())));
         let is_committed = header.compute_digest().0.starts_with(&digest_prefix)
             && content.get_length() == extent.length as usize
@@ -42,7 +43,7 @@ impl Ledger {
         if !is_committed {
             return Ok(false);
         }
-        if self.parse_block(extent, &self.log.read_extents(&[extent])?[0]).is_none() {
+        if self.parse_block(extent, &self.log.read_extent(extent)?).is_none() {
             self.log.overwrite_record(extent.offset, &content)?;
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
         }
@@ -77,7 +78,7 @@ impl Ledger {
         }
         let limit = LogOffset { byte: end.unwrap_or(u32::MAX), ..start };
         let rows = self.count_blocks_before(start)?..self.count_blocks_before(limit)?;
-        let blocks: Vec<BlockRow> = self.read_rows(TableId::Blocks, rows.clone())?;
+        let blocks: Vec<BlockRow> = self.get_reader().read_rows(TableId::Blocks, rows.clone())?;
         let mut gap_start = start;
         for (row, block) in rows.clone().zip(blocks) {
             self.replace_records(gap_start, Some(block.extent.offset.byte), row)?;

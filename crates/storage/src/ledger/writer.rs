@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, bounded};
 use nuvale_execution::{Commit, CommittedState};
 
 use super::Ledger;
 use super::scrubber::Scrubber;
 use crate::index::TableId;
+use crate::log::locate_batches;
 use crate::snapshot::{Snapshot, estimate_replay_cost};
 use crate::worker::Worker;
-use crate::{StorageError, StorageOptions};
+use crate::{Extent, StorageError, StorageOptions};
 
 /// A request to write the full index pages, and then the snapshot if there is one.
 type Flush = Option<Box<Snapshot>>;
@@ -65,6 +67,7 @@ impl LedgerWriter {
         }
         self.state.apply_commit(commit);
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
+        self.retain_batches(commit, &extents);
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);
         let is_flush_due = index.is_flush_due();
@@ -72,6 +75,17 @@ impl LedgerWriter {
         self.replay_cost += estimate_replay_cost(commit);
         self.request_flush(is_flush_due);
         Ok(())
+    }
+
+    /// Copies each batch, because it may be a slice of a much longer network buffer.
+    fn retain_batches(&self, commit: &Commit, extents: &[Extent]) {
+        for (block, extent) in commit.blocks.iter().zip(extents) {
+            let offsets = locate_batches(&block.full_block, extent.offset);
+            for (batch, offset) in block.full_block.batches.iter().zip(offsets) {
+                let encoded = Bytes::copy_from_slice(batch.encoded());
+                self.ledger.recent_batches.write().push(offset, encoded);
+            }
+        }
     }
 
     /// Does nothing while a request is queued: the next commit tries again.

@@ -20,7 +20,7 @@ pub(crate) use catalog::Catalog;
 pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};
 pub(crate) use record::{
-    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, check_batches, locate_submissions,
+    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, check_batches, locate_batches,
 };
 pub use salvage::DamagedBlock;
 pub(crate) use segment::{LogId, SegmentDirectory};
@@ -32,7 +32,7 @@ use crate::file::{DirectoryLock, PAGE_BYTES};
 /// How long a read waits for committed bytes to reach this node's disk.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Extents at most this far apart are fetched with one read.
-const MAX_READ_GAP_BYTES: usize = PAGE_BYTES;
+pub(crate) const MAX_READ_GAP_BYTES: usize = PAGE_BYTES;
 
 /// The state of the log that its writer and its readers share.
 pub(crate) struct Log {
@@ -82,21 +82,23 @@ impl Log {
         if *durable_end < end { Err(StorageError::NotDurable(end)) } else { Ok(()) }
     }
 
-    /// Returns the bytes of each extent, unchecked. They are short where the file is.
+    /// Returns the bytes of `extent`, unchecked. They are short where the file is.
+    pub fn read_extent(&self, extent: Extent) -> Result<Bytes, StorageError> {
+        self.wait_until_durable(extent.get_end())?;
+        self.segments.read(extent.offset, extent.length as usize)
+    }
+
+    /// Like [`Log::read_extent`] for each of `extents`, with one read for adjacent ones.
     pub fn read_extents(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StorageError> {
         let are_adjacent = |left: &Extent, right: &Extent| {
             (left.get_end()..=left.get_end().advance(MAX_READ_GAP_BYTES)).contains(&right.offset)
         };
         let mut contents = Vec::with_capacity(extents.len());
         for run in extents.chunk_by(are_adjacent) {
-            let (start, end) = (run[0].offset, run[run.len() - 1].get_end());
-            self.wait_until_durable(end)?;
-            let bytes = self.segments.read(start, (end.byte - start.byte) as usize)?;
-            let to_index = |offset: LogOffset| bytes.len().min((offset.byte - start.byte) as usize);
-            contents
-                .extend(run.iter().map(|extent| {
-                    bytes.slice(to_index(extent.offset)..to_index(extent.get_end()))
-                }));
+            let length = run[run.len() - 1].get_end().byte - run[0].offset.byte;
+            let window = Extent { length, ..run[0] };
+            let bytes = self.read_extent(window)?;
+            contents.extend(run.iter().map(|extent| window.slice_bytes(&bytes, *extent)));
         }
         Ok(contents)
     }

@@ -55,6 +55,13 @@ impl Extent {
     pub fn get_end(self) -> LogOffset {
         self.offset.advance(self.length as usize)
     }
+
+    /// The part of `bytes`, which were read from this extent and may be short, within `inner`.
+    pub(crate) fn slice_bytes(self, bytes: &Bytes, inner: Self) -> Bytes {
+        let get_index =
+            |offset: LogOffset| bytes.len().min((offset.byte - self.offset.byte) as usize);
+        bytes.slice(get_index(inner.offset)..get_index(inner.get_end()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,13 +150,13 @@ fn get_encoded_length(value: &impl BorshSerialize) -> usize {
     borsh::object_length(value).expect("the length of a record fits in usize")
 }
 
-/// The offset of each submission of each batch of `block`, whose record is at `offset`.
-pub(crate) fn locate_submissions(block: &FullBlock, offset: LogOffset) -> Vec<Vec<LogOffset>> {
+/// The offset of each batch of `block`, whose record is at `offset`.
+pub(crate) fn locate_batches(block: &FullBlock, offset: LogOffset) -> Vec<LogOffset> {
     let mut end = offset.advance(RECORD_HEADER_BYTES + get_encoded_length(&block.block));
     let locate_batch = |batch: &Arc<Batch>| {
         let start = end.advance(BATCH_LENGTH_BYTES);
         end = start.advance(batch.encoded().len());
-        batch.iter_submission_offsets().map(|offset| start.advance(offset)).collect()
+        start
     };
     block.batches.iter().map(locate_batch).collect()
 }

@@ -57,11 +57,17 @@ fn read_reports_a_damaged_block_and_only_the_committed_block_repairs_it() {
         |error| matches!(error, StorageError::DamagedBlock { height: Height(10), .. });
     assert!(is_reported(read_all_leaves(ledger).unwrap_err()));
     assert!(is_reported(
-        ledger.read_stream(build_stream(2, 0), Some(0), 99, 1 << 20, u64::MAX).unwrap_err()
+        ledger
+            .get_reader()
+            .read_stream(build_stream(2, 0), Some(0), 99, 1 << 20, u64::MAX)
+            .unwrap_err()
     ));
     assert!(is_reported(ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err()));
     assert_eq!(ledger.read_blocks(Epoch(0), Height(1), usize::MAX).unwrap().blocks.len(), 9);
-    assert_eq!(ledger.read_leaves(0..500, usize::MAX, |_| false).unwrap().len(), 500);
+    assert_eq!(
+        ledger.get_reader().read_leaves(0..500, usize::MAX, |_, _| false).unwrap().len(),
+        500
+    );
 
     let forgeries: [fn(&mut FullBlock); 5] = [
         |forged| forged.batches.reverse(),

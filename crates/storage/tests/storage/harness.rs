@@ -209,6 +209,7 @@ impl History {
         let step = self.leaves.len() / 20 + 1;
         for (position, leaf) in (0..).zip(&self.leaves).step_by(step) {
             let proof = ledger
+                .get_reader()
                 .prove_range(0..checkpoint.size, std::iter::once(position..position + 1))
                 .unwrap();
             proof
@@ -218,7 +219,10 @@ impl History {
         let stream = build_stream(1, 0);
         let expected = self.get_stream_entries(stream);
         assert_eq!(
-            ledger.read_stream(stream, Some(0), u64::MAX, usize::MAX, u64::MAX).unwrap(),
+            ledger
+                .get_reader()
+                .read_stream(stream, Some(0), u64::MAX, usize::MAX, u64::MAX)
+                .unwrap(),
             expected
         );
 
@@ -234,7 +238,11 @@ pub fn read_all_leaves(ledger: &Ledger) -> Result<Vec<Leaf>, StorageError> {
     let size = ledger.get_certificate().map_or(0, |certificate| certificate.checkpoint().size);
     let mut leaves = Vec::new();
     while (leaves.len() as u64) < size {
-        leaves.extend(ledger.read_leaves(leaves.len() as u64..size, 1 << 20, |_| true)?);
+        leaves.extend(ledger.get_reader().read_leaves(
+            leaves.len() as u64..size,
+            1 << 20,
+            |_, _| true,
+        )?);
     }
     Ok(leaves)
 }

@@ -1,8 +1,16 @@
 //! Reads of an intact ledger, from memory and from the table files.
 
-use nuvale_storage::{Leaf, LogItem, LogReader, MAX_READ_LEAVES, StorageError, StorageOptions};
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use nuvale_storage::{
+    Leaf, Ledger, LedgerReader, LogItem, LogOffset, LogReader, MAX_READ_LEAVES, StorageError,
+    StorageOptions,
+};
+use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, verify_consistency};
-use nuvale_types::{Epoch, Height, MemberId, StreamId};
+use nuvale_types::{Epoch, Height, MemberId, StreamId, VoteProof};
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::*;
@@ -50,7 +58,10 @@ fn read_leaves_applies_visibility_and_limits_from_any_position() {
         let end = size.min(start + 1 + start % 200);
         let expected: Vec<_> = history.leaves[start..end].iter().map(hide).collect();
         let read = |max_bytes| {
-            ledger.read_leaves(start as u64..end as u64, max_bytes, |id| id == MemberId(1)).unwrap()
+            ledger
+                .get_reader()
+                .read_leaves(start as u64..end as u64, max_bytes, |id, _| id == MemberId(1))
+                .unwrap()
         };
         assert_eq!(read(usize::MAX), expected);
         assert_eq!(read(0), expected[..1]);
@@ -58,9 +69,9 @@ fn read_leaves_applies_visibility_and_limits_from_any_position() {
         assert!(expected.starts_with(&limited) && (1..=1000 / 32).contains(&limited.len()));
     }
     let size = size as u64;
-    assert_eq!(ledger.read_leaves(size..size, 0, |_| true).unwrap(), []);
+    assert_eq!(ledger.get_reader().read_leaves(size..size, 0, |_, _| true).unwrap(), []);
     assert!(matches!(
-        ledger.read_leaves(0..size + 1, 0, |_| true),
+        ledger.get_reader().read_leaves(0..size + 1, 0, |_, _| true),
         Err(StorageError::OutOfRange { .. })
     ));
 }
@@ -70,12 +81,15 @@ fn read_stream_finds_any_sequence_number_below_any_size() {
     let (history, node, _directory) = open_ledger();
     let ledger = &node.storage.ledger;
     assert_eq!(ledger.list_streams(MemberId(2)), [0, 1, 2].map(StreamId));
-    assert_eq!(ledger.read_stream(build_stream(0, 9), None, 1, 0, u64::MAX).unwrap(), []);
+    assert_eq!(
+        ledger.get_reader().read_stream(build_stream(0, 9), None, 1, 0, u64::MAX).unwrap(),
+        []
+    );
     for stream in [build_stream(0, 0), build_stream(2, 1)] {
         let entries = history.get_stream_entries(stream);
         for (sequence, (position, _)) in entries.iter().enumerate().step_by(3) {
             let read = |from, max_bytes, size| {
-                ledger.read_stream(stream, from, 7, max_bytes, size).unwrap()
+                ledger.get_reader().read_stream(stream, from, 7, max_bytes, size).unwrap()
             };
             let from = Some(sequence as u64);
             assert_eq!(
@@ -87,7 +101,10 @@ fn read_stream_finds_any_sequence_number_below_any_size() {
             assert_eq!(read(None, 0, position.0), entries[sequence.saturating_sub(1)..sequence]);
         }
         for from in [entries.len() as u64, u64::MAX] {
-            assert_eq!(ledger.read_stream(stream, Some(from), 9, 0, u64::MAX).unwrap(), []);
+            assert_eq!(
+                ledger.get_reader().read_stream(stream, Some(from), 9, 0, u64::MAX).unwrap(),
+                []
+            );
         }
     }
 }
@@ -121,15 +138,20 @@ fn hashes_that_have_left_memory_are_read_from_the_table_files() {
     history.assert_matches(ledger);
     let new = ledger.get_certificate().unwrap().checkpoint();
     for old in history.commits.iter().map(|commit| commit.certificate.checkpoint()) {
-        verify_consistency(old, new, &prove_consistency(ledger, old.size, new.size).unwrap())
-            .unwrap();
+        verify_consistency(
+            old,
+            new,
+            &prove_consistency(&ledger.get_reader(), old.size, new.size).unwrap(),
+        )
+        .unwrap();
     }
     assert_eq!(
-        ledger.read_leaves(0..new.size, usize::MAX, |_| false).unwrap().len() as u64,
+        ledger.get_reader().read_leaves(0..new.size, usize::MAX, |_, _| false).unwrap().len()
+            as u64,
         MAX_READ_LEAVES
     );
     for (level, index) in [(0, new.size), (18, 0), (63, u64::MAX), (64, 0)] {
-        let result = ledger.get_subtree_hash(Subtree { level, index });
+        let result = ledger.get_reader().get_subtree_hash(Subtree { level, index });
         assert!(matches!(result, Err(StorageError::OutOfRange { .. })));
     }
 }
@@ -166,7 +188,11 @@ fn concurrent_readers_see_every_commit_and_no_damage() {
                 storage.log.append(build_records(commit));
                 storage.ledger_writer.apply_commit(commit).unwrap();
                 let size = commit.certificate.checkpoint().size;
-                let leaves = storage.ledger.read_leaves(size - 1..size, 0, |_| true).unwrap();
+                let leaves = storage
+                    .ledger
+                    .get_reader()
+                    .read_leaves(size - 1..size, 0, |_, _| true)
+                    .unwrap();
                 assert_eq!(leaves[0], history.leaves[size as usize - 1]);
             }
         });
@@ -179,4 +205,122 @@ fn concurrent_readers_see_every_commit_and_no_damage() {
     });
     assert_eq!(ledger.list_damaged_blocks(None, usize::MAX), []);
     assert!(!directory.path().join("damaged").exists());
+}
+
+/// One submission of 1,000 entries after some short ones. Returns its first position too.
+fn build_bulk_history() -> (History, u64) {
+    let mut history = History::with_blocks(3);
+    let first_position = history.leaves.len() as u64;
+    let payloads: Vec<_> = (0..1000).map(|index| vec![index as u8; 100 + index % 700]).collect();
+    history.add_entries(build_stream(0, 7), &payloads);
+    history.add_blocks(300);
+    (history, first_position)
+}
+
+fn assert_parts_of_the_bulk_submission_match(history: &History, ledger: &Ledger, first: u64) {
+    let (reader, entries) = (ledger.get_reader(), history.get_stream_entries(build_stream(0, 7)));
+    for range in [0..1, 0..40, 1..2, 500..501, 990..1000, 999..1000, 1..1000] {
+        let (start, count) = (range.start as u64, range.len() as u64);
+        let leaves = reader.read_leaves(first + start..first + start + count, 1 << 20, |_, _| true);
+        assert_eq!(leaves.unwrap(), history.leaves[first as usize..][range.clone()]);
+        let page = reader.read_stream(build_stream(0, 7), Some(start), count, 1 << 20, u64::MAX);
+        assert_eq!(page.unwrap(), entries[range]);
+    }
+}
+
+#[test]
+fn a_read_of_one_entry_touches_no_other_entry_of_a_long_submission() {
+    let ((history, first), directory) = (build_bulk_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let node = TestNode::open(directory.path(), build_options());
+    assert_parts_of_the_bulk_submission_match(&history, &node.storage.ledger, first);
+
+    // This destroys the lengths of entries on both sides of entry 500.
+    let records = read_records(directory.path());
+    let extent = records.iter().map(|record| record.extent).max_by_key(|at| at.length).unwrap();
+    for byte in [extent.offset.byte + 10_000, extent.get_end().byte - 10_000] {
+        overwrite_bytes(&get_segment_path(directory.path(), 0), byte.into(), &[0xff; 2000]);
+    }
+    let read =
+        |positions| node.storage.ledger.get_reader().read_leaves(positions, 1 << 20, |_, _| true);
+    assert_eq!(read(first + 500..first + 501).unwrap()[0], history.leaves[first as usize + 500]);
+    assert!(matches!(read(first + 1..first + 501), Err(StorageError::DamagedBlock { .. })));
+}
+
+#[test]
+fn a_reader_without_disk_access_serves_recent_entries_and_cached_pages_only() {
+    let ((mut history, _), directory) = (build_bulk_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    let mut node = TestNode::open(directory.path(), build_options());
+    history.add_blocks(1);
+    node.commit(node.get_missing(&history));
+    let (ledger, size) = (&node.storage.ledger, node.get_size());
+    let in_memory = ledger.get_interruptible_reader(&|| false);
+    let newest = in_memory.read_leaves(size - 1..size, 0, |_, _| true).unwrap();
+    assert_eq!(newest.last(), history.leaves.last());
+
+    let prove = |reader: LedgerReader| reader.prove_range(0..size, std::iter::once(5..6));
+    assert!(matches!(prove(in_memory), Err(StorageError::Interrupted)));
+    assert_eq!(prove(ledger.get_reader()).unwrap(), prove(in_memory).unwrap());
+    ledger.get_reader().read_leaves(5..6, 0, |_, _| true).unwrap();
+    assert!(in_memory.read_leaves(5..6, 0, |_, _| false).is_ok());
+    assert!(matches!(in_memory.read_leaves(5..6, 0, |_, _| true), Err(StorageError::Interrupted)));
+}
+
+#[test]
+fn an_interrupted_read_stops_at_its_next_disk_access() {
+    let (history, node, _directory) = open_ledger();
+    let access_count = AtomicUsize::new(0);
+    let allow_five = || access_count.fetch_add(1, Ordering::Relaxed) < 5;
+    let reader = node.storage.ledger.get_interruptible_reader(&allow_five);
+    let result = reader.read_leaves(0..history.leaves.len() as u64, usize::MAX, |_, _| true);
+    assert!(matches!(result, Err(StorageError::Interrupted)));
+    assert_eq!(access_count.into_inner(), 6);
+}
+
+/// Rewrites the index as a node without the table of entry ends left it.
+fn remove_entry_ends(directory: &Path) {
+    let path = directory.join("index/snapshot");
+    let bytes = fs::read(&path).unwrap();
+    let mut rest = &bytes[..bytes.len() - 4];
+    type Prefix = ([u8; 8], u32, u64, [LogOffset; 2], Option<VoteProof>, Vec<(u64, Vec<u8>)>);
+    let mut prefix: Prefix = decode_prefix(&mut rest).unwrap();
+    assert_eq!(prefix.5.drain(15..).len(), 1);
+    let content = [&encode(&prefix), rest].concat();
+    let checksum = crc_fast::crc32_iscsi(&content).to_le_bytes();
+    fs::write(&path, [&content[..], &checksum].concat()).unwrap();
+    fs::remove_file(directory.join("index/entry-ends.table")).unwrap();
+}
+
+#[test]
+fn an_index_without_entry_ends_opens_without_a_rebuild_and_gains_them_for_new_entries() {
+    let ((mut history, first), directory) = (build_bulk_history(), tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    remove_entry_ends(directory.path());
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    history.add_entries(build_stream(1, 7), &vec![[7; 100]; 3000]);
+    node.commit(node.get_missing(&history));
+    wait_until("the new rows are in the file", || {
+        history.add_blocks(1);
+        node.commit(node.get_missing(&history));
+        fs::read(directory.path().join("index/entry-ends.table"))
+            .unwrap()
+            .iter()
+            .any(|byte| *byte > 0)
+    });
+    drop(node);
+
+    let node = TestNode::open(directory.path(), build_options());
+    let table = fs::read(directory.path().join("index/entry-ends.table")).unwrap();
+    assert_eq!(table[..4096], [0; 4096], "the index was rebuilt");
+    assert!(!node.storage.has_lost_records);
+    history.assert_matches(&node.storage.ledger);
+    assert_parts_of_the_bulk_submission_match(&history, &node.storage.ledger, first);
+    for (position, entry) in history.get_stream_entries(build_stream(1, 7)).into_iter().step_by(97)
+    {
+        let reader = node.storage.ledger.get_reader();
+        let leaves = reader.read_leaves(position.0..position.0 + 1, 0, |_, _| true).unwrap();
+        assert_eq!(leaves, [Leaf::Entry(entry)]);
+    }
 }

@@ -1,0 +1,142 @@
+//! The threads on which clients' reads use the disk. They run nothing else, and at a lower priority
+//! than the node's other threads, so no vote, verification or catch-up waits behind a read.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread;
+
+use crossbeam_channel::Sender;
+use tokio::sync::{Semaphore, oneshot};
+
+/// Each has one read of the disk in progress, so this is also the queue depth of reads.
+const THREAD_COUNT: usize = 16;
+/// Against a thread of the default priority, a read gets a tenth of a contended core.
+const NICE_INCREMENT: i32 = 10;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Dropping it ends the threads.
+pub struct ReadPool {
+    /// Each job holds a permit of its key, which bounds the queue.
+    jobs: Sender<Job>,
+}
+
+/// How many jobs of one key are queued or running at a time. The others wait outside the pool's
+/// queue, so keys take turns, however many reads each has pending.
+pub struct ReadShare(Arc<Semaphore>);
+
+impl ReadShare {
+    pub fn new(job_count: usize) -> Self {
+        Self(Arc::new(Semaphore::new(job_count)))
+    }
+}
+
+impl ReadPool {
+    pub fn start() -> io::Result<Self> {
+        Self::start_threads(THREAD_COUNT)
+    }
+
+    fn start_threads(thread_count: usize) -> io::Result<Self> {
+        let (jobs, receiver) = crossbeam_channel::unbounded::<Job>();
+        for _ in 0..thread_count {
+            let receiver = receiver.clone();
+            thread::Builder::new().name("read".into()).spawn(move || {
+                lower_thread_priority();
+                // The panic hook reports a panic, and the call that waits for the job fails.
+                receiver.iter().for_each(|job| _ = catch_unwind(AssertUnwindSafe(job)));
+            })?;
+        }
+        Ok(Self { jobs })
+    }
+
+    /// Runs `read`, whose argument tells it whether this future is still waiting for the result.
+    /// If the future is dropped, a queued `read` never starts, and a running one keeps its part
+    /// of `share` until it returns. Returns `None` if `read` panics.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        share: &ReadShare,
+        read: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send + 'static,
+    ) -> Option<T> {
+        let permit = share.0.clone().acquire_owned().await.expect("the semaphore stays open");
+        let (sender, result) = oneshot::channel();
+        let job = move || {
+            if !sender.is_closed() {
+                let value = read(&|| !sender.is_closed());
+                sender.send(value).ok();
+            }
+            drop(permit);
+        };
+        self.jobs.send(Box::new(job)).ok()?;
+        result.await.ok()
+    }
+}
+
+/// Only Linux gives each thread a nice value of its own.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+    {
+        tracing::warn!(%error, "cannot lower the priority of a read thread");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::future::join_all;
+    use futures::{FutureExt, poll};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_cancelled_read_is_told_so_and_keeps_its_share_until_it_returns() {
+        let (pool, share) = (ReadPool::start_threads(1).unwrap(), ReadShare::new(2));
+        let ((started, has_started), (resume, is_resumed)) = (mpsc::channel(), mpsc::channel());
+        let read = move |is_awaited: &(dyn Fn() -> bool + Sync)| {
+            started.send(is_awaited()).unwrap();
+            is_resumed.recv().unwrap();
+            started.send(is_awaited()).unwrap();
+        };
+        let mut running = pool.run_read(&share, read).boxed_local();
+        assert!(poll!(&mut running).is_pending());
+        assert!(has_started.recv().unwrap());
+        let (queued_started, has_queued_started) = mpsc::channel();
+        assert!(pool.run_read(&share, move |_| queued_started.send(())).now_or_never().is_none());
+
+        drop(running);
+        assert_eq!(share.0.available_permits(), 0);
+        resume.send(()).unwrap();
+        assert!(!has_started.recv().unwrap());
+        assert!(has_queued_started.recv().is_err());
+        assert_eq!(pool.run_read(&share, |_| 7).await, Some(7));
+    }
+
+    #[tokio::test]
+    async fn a_key_with_a_backlog_delays_another_by_its_share_only() {
+        let (pool, shares) = (ReadPool::start_threads(1).unwrap(), [2, 2].map(ReadShare::new));
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let key_indexes = std::iter::repeat_n(0, 20).chain([1]);
+        let mut reads = join_all(key_indexes.map(|key_index| {
+            let order = order.clone();
+            pool.run_read(&shares[key_index], move |_| order.lock().push(key_index))
+        }));
+        // The lock holds the thread until all reads are pending.
+        let guard = order.lock();
+        assert!((&mut reads).now_or_never().is_none());
+        drop(guard);
+        reads.await;
+        assert_eq!(order.lock()[..4], [0, 0, 1, 0]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn reads_run_at_a_lower_priority_than_their_caller() {
+        let get_nice = || rustix::process::getpriority_process(None).unwrap();
+        let (before, pool) = (get_nice(), ReadPool::start().unwrap());
+        let in_pool = pool.run_read(&ReadShare::new(1), move |_| get_nice()).await.unwrap();
+        assert_eq!((get_nice(), in_pool), (before, (before + NICE_INCREMENT).min(19)));
+    }
+}

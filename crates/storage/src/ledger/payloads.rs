@@ -1,0 +1,156 @@
+//! Reads consecutive entries of submissions from the log, and checks each against its leaf hash.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use nuvale_types::encoding::decode_prefix;
+use nuvale_types::{Digest, Entry, Submission, SubmissionHeader};
+
+use super::LedgerReader;
+use crate::index::{EntryEnd, MIN_INDEXED_SUBMISSION_BYTES, SubmissionRow, TableId};
+use crate::log::MAX_READ_GAP_BYTES;
+use crate::{Extent, StorageError};
+
+/// A cancelled read stops after at most this much, and holds no more in memory at a time.
+const MAX_MERGED_READ_BYTES: usize = 1 << 20;
+
+/// The entries of one submission that a read selects.
+pub(super) struct Selection {
+    pub row: SubmissionRow,
+    pub positions: Range<u64>,
+}
+
+/// Where a selection's bytes are.
+struct Location {
+    /// The submission's fixed part, unless `entries` starts with it.
+    header: Option<Extent>,
+    entries: Extent,
+    /// How many entries of `entries` precede the selection.
+    skipped_count: usize,
+}
+
+impl LedgerReader<'_> {
+    /// Calls `accept` with each selected entry in order, until it returns false. `get_leaf_hash`
+    /// takes a position. The leaf hash covers every field of an entry, so the record's checksum
+    /// is not needed.
+    pub(super) fn visit_entries(
+        self,
+        selections: &[Selection],
+        mut get_leaf_hash: impl FnMut(u64) -> Result<Digest, StorageError>,
+        mut accept: impl FnMut(u64, Entry) -> bool,
+    ) -> Result<(), StorageError> {
+        let locations = selections.iter().map(|selection| self.locate_entries(selection));
+        let locations = locations.collect::<Result<Vec<_>, _>>()?;
+        let extents: Vec<_> = (locations.iter())
+            .flat_map(|location| location.header.into_iter().chain([location.entries]))
+            .collect();
+        let mut contents = ExtentReader { reader: self, extents: &extents, window: None };
+        for (Selection { row, positions }, location) in selections.iter().zip(locations) {
+            let header = location.header.map(|_| contents.read_next()).transpose()?;
+            let bytes = contents.read_next()?;
+            let first_sequence = row.first_sequence.0 + (positions.start - row.first_position.0);
+            let mut entries =
+                decode_entries(header, &bytes, location.skipped_count, first_sequence);
+            for position in positions.clone() {
+                let leaf_hash = get_leaf_hash(position)?;
+                let entry = entries.as_mut().and_then(Iterator::next);
+                let Some(entry) = entry.filter(|entry| entry.compute_leaf_hash() == leaf_hash)
+                else {
+                    // The search for the block may read the disk.
+                    self.check_disk_access()?;
+                    let block_row = self.ledger.count_blocks_before(row.extent.offset)?;
+                    return Err(self.ledger.report_damaged_block(block_row));
+                };
+                if !accept(position, entry) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn locate_entries(self, selection: &Selection) -> Result<Location, StorageError> {
+        let Selection { row, positions } = selection;
+        let skipped_count = (positions.start - row.first_position.0) as usize;
+        let whole = Location { header: None, entries: row.extent, skipped_count };
+        let is_whole = skipped_count == 0 && positions.end == row.get_end_position();
+        if is_whole || (row.extent.length as usize) < MIN_INDEXED_SUBMISSION_BYTES {
+            return Ok(whole);
+        }
+        let read_end = |position| self.read_row::<EntryEnd>(TableId::EntryEnds, position);
+        let start = if skipped_count == 0 { EntryEnd(0) } else { read_end(positions.start - 1)? };
+        let end = read_end(positions.end - 1)?;
+        if end == EntryEnd::UNKNOWN || (skipped_count > 0 && start == EntryEnd::UNKNOWN) {
+            return Ok(whole);
+        }
+        let header = Extent { length: Submission::FIXED_BYTES as u32, ..row.extent };
+        let offset = row.extent.offset.advance(start.0 as usize);
+        Ok(Location {
+            header: (skipped_count > 0).then_some(header),
+            entries: Extent { offset, length: end.0.saturating_sub(start.0) },
+            skipped_count: 0,
+        })
+    }
+}
+
+/// Returns `None`, or ends early, if the bytes are malformed. Each payload is a copy, because a
+/// slice would keep the whole read in memory for as long as the response waits.
+fn decode_entries(
+    header: Option<Bytes>,
+    bytes: &[u8],
+    skipped_count: usize,
+    first_sequence: u64,
+) -> Option<impl Iterator<Item = Entry>> {
+    let (mut header, mut remaining) = match &header {
+        Some(header) => (&header[..], bytes),
+        None => bytes.split_at_checked(Submission::FIXED_BYTES)?,
+    };
+    let SubmissionHeader { stream, salt, .. } = decode_prefix(&mut header).ok()?;
+    let payloads = std::iter::from_fn(move || Submission::split_payload(&mut remaining).ok());
+    Some((first_sequence..).zip(payloads.skip(skipped_count)).map(move |(sequence, payload)| {
+        Entry {
+            member_id: stream.member_id,
+            stream_id: stream.stream_id,
+            sequence,
+            salt: salt.derive_entry_salt(sequence),
+            payload: Bytes::copy_from_slice(payload),
+        }
+    }))
+}
+
+/// Returns the bytes of one extent after another, and holds one read of the disk at a time.
+struct ExtentReader<'read> {
+    reader: LedgerReader<'read>,
+    /// In ascending order.
+    extents: &'read [Extent],
+    /// The last read of the disk.
+    window: Option<(Extent, Bytes)>,
+}
+
+impl ExtentReader<'_> {
+    /// The bytes are short where the file is.
+    fn read_next(&mut self) -> Result<Bytes, StorageError> {
+        let extent = *self.extents.split_off_first().expect("each extent is read once");
+        if self.window.as_ref().is_none_or(|(window, _)| window.get_end() < extent.get_end()) {
+            if let Some(bytes) = self.reader.ledger.recent_batches.read().find_bytes(extent) {
+                return Ok(bytes);
+            }
+            self.reader.check_disk_access()?;
+            let window = self.merge_following(extent);
+            self.window = Some((window, self.reader.ledger.log.read_extent(window)?));
+        }
+        let (window, bytes) = self.window.as_ref().expect("the window covers the extent");
+        Ok(window.slice_bytes(bytes, extent))
+    }
+
+    fn merge_following(&self, mut window: Extent) -> Extent {
+        for next in self.extents {
+            let is_near = next.offset <= window.get_end().advance(MAX_READ_GAP_BYTES);
+            if !is_near || next.get_end() > window.offset.advance(MAX_MERGED_READ_BYTES) {
+                break;
+            }
+            window.length = next.get_end().byte - window.offset.byte;
+        }
+        window
+    }
+}
