@@ -17,6 +17,8 @@ BATCH_BYTES = 4 << 20
 def append_lines(client: nuvale.Client, lines: BinaryIO, output: BinaryIO) -> None:
     writer = client.open_stream(0)
     while batch := lines.readlines(BATCH_BYTES):
+        if any(b"\0" in line for line in batch):
+            sys.exit("the input has a NUL byte, expected UTF-8 text")
         receipts = writer.append_many(line.rstrip(b"\r\n") for line in batch)
         nuvale.write_receipts(receipts, output)
 

@@ -22,7 +22,10 @@ def read_instructions(path: Path) -> Iterator[bytes]:
     """Yields each non-empty line without its line end."""
     with path.open(encoding="utf-8-sig") as file:
         lines = (line.removesuffix("\n") for line in file)
-        yield from (line.encode() for line in lines if line)
+        for line in filter(None, lines):
+            if "\0" in line:
+                raise ValueError(f"{path} has a NUL byte, expected UTF-8 text")
+            yield line.encode()
 
 
 def recover_receipts(receipts: BinaryIO) -> int:

@@ -12,6 +12,7 @@ from ._blocking import Client, Reader, StreamWriter
 from ._checkpoint import Checkpoint
 from ._native import VERSION, Cluster, Leaf, Receipt, write_receipts
 from .errors import (
+    CheckpointMismatchError,
     ConfigurationError,
     ForkError,
     IncompleteAppendError,
@@ -30,6 +31,7 @@ __all__ = [
     "AsyncReader",
     "AsyncStreamWriter",
     "Checkpoint",
+    "CheckpointMismatchError",
     "Client",
     "Cluster",
     "ConfigurationError",

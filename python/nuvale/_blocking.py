@@ -17,7 +17,7 @@ class StreamWriter(BaseStreamWriter):
         """Appends one entry and returns its verified receipt.
 
         Raises:
-            RejectedError: The entry is not in the ledger.
+            RejectedError: This call has not appended the entry.
             OutcomeUnknownError: The entry may be in the ledger.
         """
         return self._writer.append(payload).wait()

@@ -49,8 +49,19 @@ class ForkError(NuvaleError):
         self.proof_json = proof_json
 
 
+class CheckpointMismatchError(ForkError):
+    """The ledger does not extend `known_checkpoint`, which has no certificate.
+
+    That proves no fork, because the saved value may be damaged or of another ledger. A receipt
+    from before the checkpoint was saved decides it: pass one to `nuvale audit --receipts`.
+    """
+
+
 class RejectedError(NuvaleError):
-    """The writer has not appended the entry and never will."""
+    """This writer has not appended the entry and never will.
+
+    If the call repeats an append whose outcome was unknown, that earlier append may be committed.
+    """
 
     def __init__(self, message: str, reason: RejectionReason) -> None:
         super().__init__(message, reason)

@@ -12,16 +12,15 @@ use pyo3::prelude::*;
 use crate::checkpoint::CheckpointTuple;
 use crate::cluster::Cluster;
 use crate::errors::{ConfigurationError, convert_error};
-use crate::executor::Executor;
+use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::reader::Reader;
 use crate::receipt::Receipt;
-use crate::writer::Writer;
+use crate::writer::OpenedWriter;
 
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Client {
-    executor: &'static Executor,
-    client: nuvale_client::Client,
+    client: ProcessLocal<nuvale_client::Client>,
 }
 
 #[pymethods]
@@ -43,16 +42,15 @@ impl Client {
         };
         let key = read_key_file(key_file)
             .map_err(|error| ConfigurationError::new_err(error.to_string()))?;
-        let client = nuvale_client::Client::new(cluster.inner.clone(), key, options);
-        Ok(Self { executor: cluster.executor, client })
+        let client = nuvale_client::Client::new(cluster.inner.get()?.clone(), key, options);
+        Ok(Self { client: ProcessLocal::new(client)? })
     }
 
     fn open_stream(&self, stream_id: u32, first_sequence: Option<u64>) -> PyResult<Operation> {
-        let executor = self.executor;
         self.start_request(move |client| async move {
             let options = StreamOptions { first_sequence, ..StreamOptions::default() };
             let writer = client.open_stream(StreamId(stream_id), options).await?;
-            Ok(Writer::new(executor, client.cluster().clone(), writer))
+            Ok(OpenedWriter { cluster: client.cluster().clone(), writer })
         })
     }
 
@@ -65,7 +63,8 @@ impl Client {
         self.start_request(move |client| async move {
             let stream = resolve_stream(&client, member_id, stream_id).await?;
             let receipt = client.read_stream(stream, sequence, 1).await?.pop();
-            Ok(receipt.map(|receipt| Receipt::from_verified(receipt, client.cluster().clone())))
+            Ok(receipt
+                .map(|receipt| Receipt::from_verified(receipt, client.cluster().get_epochs())))
         })
     }
 
@@ -81,14 +80,19 @@ impl Client {
         )
     }
 
-    fn read(&self, from_position: u64, count: Option<u64>, min_size: u64, follow: bool) -> Reader {
+    fn read(
+        &self,
+        from_position: u64,
+        count: Option<u64>,
+        min_size: u64,
+        follow: bool,
+    ) -> PyResult<Reader> {
         let (from, count) = (Position(from_position), count.unwrap_or(u64::MAX));
-        let pages = if follow {
-            self.client.follow(from, count, min_size)
-        } else {
-            self.client.read_range(from, count, min_size)
-        };
-        Reader::new(self.executor, pages)
+        let client = self.client.get()?;
+        Reader::new(match follow {
+            true => client.follow(from, count, min_size),
+            false => client.read_range(from, count, min_size),
+        })
     }
 }
 
@@ -101,8 +105,7 @@ impl Client {
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         F: Future<Output = Result<T, nuvale_client::Error>> + Send + 'static,
     {
-        let runtime = self.executor.get_runtime()?;
-        Ok(Operation::new(runtime, request(self.client.clone()).map_err(convert_error)))
+        Operation::new(request(self.client.get()?.clone()).map_err(convert_error))
     }
 }
 

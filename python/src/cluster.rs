@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
+use nuvale_client::{FileVerifier, Line, Verdict, read_document_group, verify_receipt};
 use nuvale_types::EpochChain;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -9,19 +11,14 @@ use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::types::{PyBytes, PyString};
 
 use crate::errors::{ConfigurationError, VerificationError};
-use crate::executor::Executor;
+use crate::executor::ProcessLocal;
 use crate::receipt::Receipt;
-
-/// Lines are verified in parallel, in groups that end at either of these limits.
-const MAX_GROUP_BYTES: usize = 16 << 20;
-const MAX_GROUP_LINES: usize = 8192;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A ledger, as its `cluster.toml` defines it. Share one among all clients of a process.
 #[pyclass(frozen, module = "nuvale")]
 pub struct Cluster {
-    pub inner: nuvale_client::Cluster,
-    pub executor: &'static Executor,
+    pub inner: ProcessLocal<nuvale_client::Cluster>,
+    ledger_id: String,
 }
 
 #[pymethods]
@@ -30,43 +27,39 @@ impl Cluster {
     fn new(cluster_file: PathBuf) -> PyResult<Self> {
         let inner = nuvale_client::Cluster::open(cluster_file)
             .map_err(|error| ConfigurationError::new_err(error.to_string()))?;
-        Ok(Self { inner, executor: Executor::get_current()? })
+        Ok(Self { ledger_id: inner.ledger_id().to_string(), inner: ProcessLocal::new(inner)? })
     }
 
     /// The digest of the genesis configuration, in hexadecimal.
     #[getter]
-    fn ledger_id(&self) -> String {
-        self.inner.ledger_id().to_string()
+    fn ledger_id(&self) -> &str {
+        &self.ledger_id
     }
 
     /// Verifies one receipt offline and returns its content. Raises `VerificationError`.
-    fn verify_receipt(&self, py: Python, line: Line) -> PyResult<Receipt> {
-        if let Some((_, message)) = self.find_invalid_line(py, std::slice::from_ref(&line))? {
-            return Err(VerificationError::new_err(message));
-        }
-        let receipt = serde_json::from_slice(line.as_ref())
-            .map_err(|error| VerificationError::new_err(format!("not a receipt: {error}")))?;
-        Ok(Receipt::from_verified(receipt, self.inner.clone()))
+    fn verify_receipt(&self, py: Python, line: Text) -> PyResult<Receipt> {
+        let receipt =
+            self.verify_with_epochs(py, |epochs| verify_receipt(epochs, line.as_ref()))?;
+        let receipt = receipt.map_err(|error| VerificationError::new_err(format!("{error:#}")))?;
+        Ok(Receipt::from_verified(receipt, self.inner.get()?.get_epochs()))
     }
 
     /// Verifies lines of receipts, evidence and proofs offline, as `nuvale verify` does, and returns
     /// their count. Raises `VerificationError` at the first invalid line, or if there is none.
-    fn verify_lines(&self, py: Python, lines: &Bound<PyAny>) -> PyResult<usize> {
+    fn verify_lines(&self, py: Python, lines: &Bound<PyAny>) -> PyResult<u64> {
         if lines.is_instance_of::<PyString>() || lines.is_instance_of::<PyBytes>() {
             return Err(PyTypeError::new_err("expected an iterable of lines, such as a file"));
         }
-        let mut lines = (1..).zip(lines.try_iter()?);
-        let mut line_count = 0;
-        while let (numbers, group) = read_group(&mut lines)?
-            && !group.is_empty()
-        {
-            if let Some((index, message)) = self.find_invalid_line(py, &group)? {
-                let message = format!("line {}: {message}", numbers[index]);
-                return Err(VerificationError::new_err(message));
-            }
-            line_count += group.len();
+        let mut lines = (1..).zip(lines.try_iter()?).map(|(number, line)| {
+            PyResult::Ok(Line { number, content: Bytes::from_owner(line?.extract::<Text>()?) })
+        });
+        let (mut verifier, mut line_count) = (FileVerifier::default(), 0);
+        while let Some(group) = read_document_group(&mut lines)? {
+            let verify_group = |epochs: &mut _| verifier.verify_group(epochs, &group);
+            line_count += count_valid_lines(self.verify_with_epochs(py, verify_group)?)?;
             py.check_signals()?;
         }
+        line_count += count_valid_lines(verifier.finish())?;
         if line_count == 0 {
             return Err(VerificationError::new_err("the input has no receipt, evidence or proof"));
         }
@@ -74,61 +67,53 @@ impl Cluster {
     }
 
     fn __repr__(&self) -> String {
-        format!("Cluster(ledger_id='{}')", self.inner.ledger_id())
+        format!("Cluster(ledger_id='{}')", self.ledger_id)
     }
 }
 
 impl Cluster {
-    /// Returns the first invalid line's index and error. Keeps the epochs that the lines prove.
-    fn find_invalid_line(&self, py: Python, lines: &[Line]) -> PyResult<Option<(usize, String)>> {
-        let pool = self.executor.get_thread_pool()?;
+    /// Runs `verify` on the thread pool, and keeps the epochs that it adds.
+    fn verify_with_epochs<T: Send>(
+        &self,
+        py: Python,
+        verify: impl FnOnce(&mut EpochChain) -> T + Send,
+    ) -> PyResult<T> {
+        let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool());
         py.detach(|| {
-            let mut epochs = EpochChain::clone(&self.inner.get_epochs());
+            let mut epochs = EpochChain::clone(&cluster.get_epochs());
             let known_count = epochs.proofs().len();
-            let results = pool.install(|| nuvale_client::verify_lines(&mut epochs, lines));
+            let result = pool.install(|| verify(&mut epochs));
             (epochs.proofs()[known_count..].iter())
-                .try_for_each(|proof| self.inner.add_epoch_proof(proof.clone()))
+                .try_for_each(|proof| cluster.add_epoch_proof(proof.clone()))
                 .map_err(|error| VerificationError::new_err(error.to_string()))?;
-            let mut results = results.into_iter().enumerate();
-            Ok(results.find_map(|(index, result)| Some((index, format!("{:#}", result.err()?)))))
+            Ok(result)
         })
     }
 }
 
-/// A line of JSON, borrowed from Python.
+/// Fails at the first invalid line.
+fn count_valid_lines(verdicts: impl IntoIterator<Item = Verdict>) -> PyResult<u64> {
+    let count_lines = |Verdict { line_number, document_count, result }| match result {
+        Ok(_) => Ok(document_count),
+        Err(error) => Err(VerificationError::new_err(format!("line {line_number}: {error:#}"))),
+    };
+    verdicts.into_iter().map(count_lines).sum()
+}
+
+/// JSON that is borrowed from Python.
 #[derive(FromPyObject)]
-enum Line {
+enum Text {
     #[pyo3(annotation = "bytes")]
     Binary(PyBackedBytes),
     #[pyo3(annotation = "str")]
-    Text(PyBackedStr),
+    Unicode(PyBackedStr),
 }
 
-impl AsRef<[u8]> for Line {
+impl AsRef<[u8]> for Text {
     fn as_ref(&self) -> &[u8] {
-        let bytes: &[u8] = match self {
+        match self {
             Self::Binary(bytes) => bytes,
-            Self::Text(text) => text.as_bytes(),
-        };
-        bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii()
-    }
-}
-
-/// Returns the numbers and the content of the next non-blank lines.
-fn read_group<'py>(
-    lines: &mut impl Iterator<Item = (u64, PyResult<Bound<'py, PyAny>>)>,
-) -> PyResult<(Vec<u64>, Vec<Line>)> {
-    let (mut numbers, mut group, mut byte_count) = (Vec::new(), Vec::new(), 0);
-    while byte_count < MAX_GROUP_BYTES
-        && group.len() < MAX_GROUP_LINES
-        && let Some((number, line)) = lines.next()
-    {
-        let line: Line = line?.extract()?;
-        if !line.as_ref().is_empty() {
-            byte_count += line.as_ref().len();
-            numbers.push(number);
-            group.push(line);
+            Self::Unicode(text) => text.as_bytes(),
         }
     }
-    Ok((numbers, group))
 }

@@ -5,6 +5,7 @@ use pyo3::import_exception;
 use pyo3::prelude::*;
 use serde_json::json;
 
+import_exception!(nuvale.errors, CheckpointMismatchError);
 import_exception!(nuvale.errors, ConfigurationError);
 import_exception!(nuvale.errors, ForkError);
 import_exception!(nuvale.errors, IncompleteAppendError);
@@ -21,7 +22,8 @@ pub fn convert_error(error: Error) -> PyErr {
         Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) => {
             ConfigurationError::new_err(message)
         }
-        Error::Fork(fork) => ForkError::new_err((message, format_fork(&fork))),
+        Error::Fork(fork) if fork.is_proved() => ForkError::new_err((message, format_fork(&fork))),
+        Error::Fork(fork) => CheckpointMismatchError::new_err((message, format_fork(&fork))),
         _ => RefusedError::new_err(message),
     }
 }

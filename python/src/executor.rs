@@ -14,12 +14,13 @@ const MAX_NETWORK_THREADS: usize = 4;
 /// Threads do not survive `fork`, so a child process starts an executor of its own.
 pub struct Executor {
     process_id: u32,
-    runtime: Runtime,
+    pub runtime: Runtime,
     /// Formats and verifies lines of JSON.
     thread_pool: OnceLock<ThreadPool>,
 }
 
 impl Executor {
+    /// Call it with the GIL held. Then `fork` cannot copy its lock in the locked state.
     pub fn get_current() -> PyResult<&'static Self> {
         static CURRENT: Mutex<Option<&'static Executor>> = Mutex::new(None);
         let (mut current, process_id) = (CURRENT.lock(), std::process::id());
@@ -36,25 +37,43 @@ impl Executor {
         Ok(current.insert(Box::leak(Box::new(executor))))
     }
 
-    pub fn get_runtime(&self) -> PyResult<&Runtime> {
-        self.check_process()?;
-        Ok(&self.runtime)
-    }
-
-    pub fn get_thread_pool(&self) -> PyResult<&ThreadPool> {
-        self.check_process()?;
+    pub fn get_thread_pool(&self) -> &ThreadPool {
         let start_pool = || ThreadPoolBuilder::new().build().expect("cannot start threads");
-        Ok(self.thread_pool.get_or_init(start_pool))
+        self.thread_pool.get_or_init(start_pool)
     }
 
-    /// In a forked child, work for the parent's threads would wait forever.
-    fn check_process(&self) -> PyResult<()> {
-        if self.process_id == std::process::id() {
-            return Ok(());
+    fn is_inherited(&self) -> bool {
+        self.process_id != std::process::id()
+    }
+}
+
+/// A value that shares tasks, locks or connections with the threads of its executor. A forked child
+/// has none of those threads, so it neither uses the value nor drops it: both could wait forever.
+pub struct ProcessLocal<T> {
+    pub executor: &'static Executor,
+    /// Absent only during `drop`.
+    value: Option<T>,
+}
+
+impl<T> ProcessLocal<T> {
+    pub fn new(value: T) -> PyResult<Self> {
+        Ok(Self { executor: Executor::get_current()?, value: Some(value) })
+    }
+
+    pub fn get(&self) -> PyResult<&T> {
+        self.value.as_ref().filter(|_| !self.executor.is_inherited()).ok_or_else(|| {
+            PyRuntimeError::new_err(format!(
+                "this object belongs to process {}: create a new Cluster and Client after fork()",
+                self.executor.process_id
+            ))
+        })
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if self.executor.is_inherited() {
+            std::mem::forget(self.value.take());
         }
-        Err(PyRuntimeError::new_err(format!(
-            "this object belongs to process {}: create a new Cluster and Client after fork()",
-            self.process_id
-        )))
     }
 }

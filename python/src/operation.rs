@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use tokio::runtime::Runtime;
+
+use crate::executor::ProcessLocal;
 
 /// The longest delay between Ctrl-C and `KeyboardInterrupt`.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,25 +25,21 @@ type Conversion = Box<dyn FnOnce(Python) -> PyResult<Py<PyAny>> + Send>;
 /// A future that makes progress only while Python waits for it.
 #[pyclass(frozen, generic, module = "nuvale._native")]
 pub struct Operation {
-    runtime: &'static Runtime,
-    future: Mutex<MaybeDone<BoxFuture<'static, Conversion>>>,
+    future: ProcessLocal<Mutex<MaybeDone<BoxFuture<'static, Conversion>>>>,
 }
 
 impl Operation {
-    pub fn new<T>(
-        runtime: &'static Runtime,
-        future: impl Future<Output = PyResult<T>> + Send + 'static,
-    ) -> Self
+    pub fn new<T>(future: impl Future<Output = PyResult<T>> + Send + 'static) -> PyResult<Self>
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
         let future =
             future.map(|result| -> Conversion { Box::new(move |py| result?.into_py_any(py)) });
-        Self { runtime, future: Mutex::new(maybe_done(future.boxed())) }
+        Ok(Self { future: ProcessLocal::new(Mutex::new(maybe_done(future.boxed())))? })
     }
 
-    fn take_future(&self) -> MaybeDone<BoxFuture<'static, Conversion>> {
-        std::mem::replace(&mut self.future.lock(), MaybeDone::Gone)
+    fn take_future(&self) -> PyResult<MaybeDone<BoxFuture<'static, Conversion>>> {
+        Ok(std::mem::replace(&mut self.future.get()?.lock(), MaybeDone::Gone))
     }
 }
 
@@ -50,7 +47,7 @@ impl Operation {
 impl Operation {
     /// Blocks until the result is ready, and returns it. A signal handler's exception cancels it.
     fn wait(&self, py: Python) -> PyResult<Py<PyAny>> {
-        let mut future = self.take_future();
+        let mut future = self.take_future()?;
         loop {
             match future {
                 MaybeDone::Done(convert) => return convert(py),
@@ -58,15 +55,15 @@ impl Operation {
                 MaybeDone::Future(_) => py.check_signals()?,
             }
             let wait = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
-            py.detach(|| self.runtime.block_on(wait)).ok();
+            py.detach(|| self.future.executor.runtime.block_on(wait)).ok();
         }
     }
 
     /// Returns whether the result is ready. If not, `queue` receives `token` when to poll again.
-    fn poll(&self, queue: &WakeQueue, token: u64) -> bool {
+    fn poll(&self, queue: &WakeQueue, token: u64) -> PyResult<bool> {
         let waker = Waker::from(Arc::new(TokenWaker { queue: queue.0.clone(), token }));
-        let _runtime = self.runtime.enter();
-        self.future.lock().poll_unpin(&mut Context::from_waker(&waker)).is_ready()
+        let _runtime = self.future.executor.runtime.enter();
+        Ok(self.future.get()?.lock().poll_unpin(&mut Context::from_waker(&waker)).is_ready())
     }
 
     /// Drops the future, and with it any lock that it holds.

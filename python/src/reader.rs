@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::checkpoint::CheckpointTuple;
 use crate::errors::convert_error;
-use crate::executor::Executor;
+use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 
 /// One verified position. The entry's fields are `None` unless the client's key may see them.
@@ -56,8 +56,7 @@ impl Leaf {
 /// Keeps each page until Python has taken its leaves, so a cancelled wait skips none.
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Reader {
-    executor: &'static Executor,
-    pages: Arc<tokio::sync::Mutex<nuvale_client::Reader>>,
+    pages: ProcessLocal<Arc<tokio::sync::Mutex<nuvale_client::Reader>>>,
     buffer: Arc<Mutex<Buffer>>,
 }
 
@@ -68,8 +67,8 @@ struct Buffer {
 }
 
 impl Reader {
-    pub fn new(executor: &'static Executor, pages: nuvale_client::Reader) -> Self {
-        Self { executor, pages: Arc::new(pages.into()), buffer: Arc::default() }
+    pub fn new(pages: nuvale_client::Reader) -> PyResult<Self> {
+        Ok(Self { pages: ProcessLocal::new(Arc::new(pages.into()))?, buffer: Arc::default() })
     }
 }
 
@@ -81,8 +80,8 @@ impl Reader {
 
     /// Resolves to false after the last page.
     fn fetch_page(&self) -> PyResult<Operation> {
-        let (pages, buffer) = (self.pages.clone(), self.buffer.clone());
-        Ok(Operation::new(self.executor.get_runtime()?, async move {
+        let (pages, buffer) = (self.pages.get()?.clone(), self.buffer.clone());
+        Operation::new(async move {
             let mut pages = pages.lock().await;
             // Another caller may have fetched a page while this one waited for the lock.
             if buffer.lock().leaves.is_empty() {
@@ -93,7 +92,7 @@ impl Reader {
                     Buffer { leaves: page.leaves.into(), certificate: Some(page.certificate) };
             }
             Ok(true)
-        }))
+        })
     }
 
     fn get_checkpoint(&self) -> Option<CheckpointTuple> {

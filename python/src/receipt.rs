@@ -1,14 +1,17 @@
 //! Verified receipts.
 
-use nuvale_client::{Cluster, CommittedEntry, LineFormatter};
-use nuvale_types::StreamKey;
+use std::sync::Arc;
+
+use nuvale_client::{CommittedEntry, LineFormatter};
+use nuvale_types::{EpochChain, StreamKey};
 use pyo3::prelude::*;
 
 /// Proof that an entry is committed at a position. Every instance has passed verification.
 #[pyclass(frozen, module = "nuvale")]
 pub struct Receipt {
     content: Content,
-    cluster: Cluster,
+    /// Include the certificate's epoch. They need no lock, so a forked child may use the receipt.
+    epochs: Arc<EpochChain>,
 }
 
 enum Content {
@@ -18,12 +21,12 @@ enum Content {
 }
 
 impl Receipt {
-    pub fn from_committed(entry: CommittedEntry, cluster: Cluster) -> Self {
-        Self { content: Content::Shared(entry), cluster }
+    pub fn from_committed(entry: CommittedEntry, epochs: Arc<EpochChain>) -> Self {
+        Self { content: Content::Shared(entry), epochs }
     }
 
-    pub fn from_verified(receipt: nuvale_types::Receipt, cluster: Cluster) -> Self {
-        Self { content: Content::Complete(Box::new(receipt)), cluster }
+    pub fn from_verified(receipt: nuvale_types::Receipt, epochs: Arc<EpochChain>) -> Self {
+        Self { content: Content::Complete(Box::new(receipt)), epochs }
     }
 
     pub fn build_receipt(&self) -> nuvale_types::Receipt {
@@ -33,8 +36,8 @@ impl Receipt {
         }
     }
 
-    pub fn cluster(&self) -> &Cluster {
-        &self.cluster
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.epochs
     }
 
     fn get_stream(&self) -> StreamKey {
@@ -87,7 +90,7 @@ impl Receipt {
     fn to_json(&self) -> String {
         let mut line = Vec::new();
         LineFormatter::default()
-            .format_proof(&mut line, &self.build_receipt(), &self.cluster.get_epochs())
+            .format_proof(&mut line, &self.build_receipt(), &self.epochs)
             .expect("a receipt is valid JSON");
         line.pop();
         String::from_utf8(line).expect("JSON is UTF-8")

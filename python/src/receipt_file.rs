@@ -1,7 +1,7 @@
 //! Saves many receipts, formatted on all cores.
 
 use nuvale_client::LineFormatter;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -17,23 +17,43 @@ const LINES_PER_GROUP: usize = 2048;
 #[pyfunction]
 pub fn write_receipts(py: Python, receipts: Vec<Py<Receipt>>, file: &Bound<PyAny>) -> PyResult<()> {
     let receipts: Vec<_> = receipts.iter().map(Py::get).collect();
-    let all_epochs = || receipts.iter().map(|receipt| receipt.cluster().get_epochs());
+    let all_epochs = || receipts.iter().map(|receipt| receipt.get_epochs());
     let Some(epochs) = all_epochs().max_by_key(|epochs| epochs.current().epoch()) else {
         return Ok(());
     };
     if all_epochs().any(|other| other.ledger_id() != epochs.ledger_id()) {
         return Err(PyValueError::new_err("the receipts are of different ledgers"));
     }
-    let pool = Executor::get_current()?.get_thread_pool()?;
+    let pool = Executor::get_current()?.get_thread_pool();
     let mut formatter = LineFormatter::default();
     for group in receipts.chunks(LINES_PER_GROUP) {
         let format_group =
-            || formatter.format_receipts(group, |receipt| receipt.build_receipt(), &epochs);
+            || formatter.format_receipts(group, |receipt| receipt.build_receipt(), epochs);
         let texts = py.detach(|| pool.install(format_group));
         for text in texts.map_err(|error| PyValueError::new_err(error.to_string()))? {
-            file.call_method1("write", (PyBytes::new(py, &text),))?;
+            write_all(file, &text)?;
         }
         py.check_signals()?;
+    }
+    Ok(())
+}
+
+/// A raw file may take only a part of `text` in one call, and returns `None` if it would block.
+/// Any other object that returns no count has taken everything.
+fn write_all(file: &Bound<PyAny>, mut text: &[u8]) -> PyResult<()> {
+    let py = file.py();
+    while !text.is_empty() {
+        let length = text.len();
+        match file.call_method1("write", (PyBytes::new(py, text),))?.extract::<Option<usize>>()? {
+            None if !file.is_instance(&py.import("io")?.getattr("RawIOBase")?)? => break,
+            Some(count) if (1..=length).contains(&count) => text = &text[count..],
+            count => {
+                return Err(PyOSError::new_err(format!(
+                    "file.write() took {} of {length} bytes, so the receipts are incomplete",
+                    count.unwrap_or(0)
+                )));
+            }
+        }
     }
     Ok(())
 }

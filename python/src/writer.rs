@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use nuvale_client::{AppendError, Cluster, CommittedEntry, Rejection, StreamWriter};
+use nuvale_types::EpochChain;
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
@@ -14,7 +15,7 @@ use pyo3::types::PyList;
 use tokio::sync::oneshot;
 
 use crate::errors::{IncompleteAppendError, convert_append_error};
-use crate::executor::Executor;
+use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::receipt::Receipt;
 
@@ -22,7 +23,12 @@ type Outcome = Result<CommittedEntry, AppendError>;
 
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Writer {
-    executor: &'static Executor,
+    #[pyo3(get)]
+    first_sequence: u64,
+    state: ProcessLocal<WriterState>,
+}
+
+struct WriterState {
     cluster: Cluster,
     writer: Arc<StreamWriter>,
     /// Closes when the latest call has queued all its entries. The next call waits for that, which
@@ -32,11 +38,6 @@ pub struct Writer {
 
 #[pymethods]
 impl Writer {
-    #[getter]
-    fn first_sequence(&self) -> u64 {
-        self.writer.first_sequence()
-    }
-
     fn append(&self, payload: &Bound<PyAny>) -> PyResult<Operation> {
         self.start_append(vec![copy_payload(payload)?], SingleOutcome)
     }
@@ -48,12 +49,26 @@ impl Writer {
     }
 }
 
-impl Writer {
-    pub fn new(executor: &'static Executor, cluster: Cluster, writer: StreamWriter) -> Self {
-        let (_, closed) = oneshot::channel();
-        Self { executor, cluster, writer: Arc::new(writer), latest_call: Mutex::new(closed) }
-    }
+/// Converts to a [`Writer`].
+pub struct OpenedWriter {
+    pub cluster: Cluster,
+    pub writer: StreamWriter,
+}
 
+impl<'py> IntoPyObject<'py> for OpenedWriter {
+    type Target = Writer;
+    type Output = Bound<'py, Writer>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        let (first_sequence, (_, closed)) = (self.writer.first_sequence(), oneshot::channel());
+        let (cluster, writer) = (self.cluster, Arc::new(self.writer));
+        let state = WriterState { cluster, writer, latest_call: Mutex::new(closed) };
+        Bound::new(py, Writer { first_sequence, state: ProcessLocal::new(state)? })
+    }
+}
+
+impl Writer {
     /// The entries are appended by a task that outlives the operation. Stopping halfway would leave
     /// a gap that shifts the sequence numbers of later entries.
     fn start_append<T: for<'py> IntoPyObject<'py> + Send + 'static>(
@@ -61,19 +76,16 @@ impl Writer {
         payloads: Vec<Bytes>,
         wrap_outcomes: fn(Outcomes) -> T,
     ) -> PyResult<Operation> {
-        let runtime = self.executor.get_runtime()?;
-        let (writer, cluster) = (self.writer.clone(), self.cluster.clone());
+        let state = self.state.get()?;
+        let (writer, cluster) = (state.writer.clone(), state.cluster.clone());
         let (queued_sender, queued) = oneshot::channel();
-        let previous_call = std::mem::replace(&mut *self.latest_call.lock(), queued);
-        let task = runtime.spawn(async move {
+        let previous_call = std::mem::replace(&mut *state.latest_call.lock(), queued);
+        let task = self.state.executor.runtime.spawn(async move {
             previous_call.await.ok();
             let outcomes = append_payloads(&writer, payloads, queued_sender).await;
-            wrap_outcomes(Outcomes { outcomes, cluster })
+            wrap_outcomes(Outcomes { outcomes, epochs: cluster.get_epochs() })
         });
-        Ok(Operation::new(
-            runtime,
-            task.map_err(|panic| PyRuntimeError::new_err(panic.to_string())),
-        ))
+        Operation::new(task.map_err(|panic| PyRuntimeError::new_err(panic.to_string())))
     }
 }
 
@@ -124,7 +136,7 @@ async fn append_payloads(
 /// Converts to a list of receipts, or raises `IncompleteAppendError`.
 struct Outcomes {
     outcomes: Vec<Outcome>,
-    cluster: Cluster,
+    epochs: Arc<EpochChain>,
 }
 
 impl<'py> IntoPyObject<'py> for Outcomes {
@@ -136,7 +148,7 @@ impl<'py> IntoPyObject<'py> for Outcomes {
         let failure = describe_failures(&self.outcomes);
         let list = PyList::empty(py);
         for outcome in self.outcomes {
-            match convert_outcome(py, outcome, &self.cluster) {
+            match convert_outcome(py, outcome, &self.epochs) {
                 Ok(receipt) => list.append(receipt)?,
                 Err(exception) => list.append(exception.into_value(py))?,
             }
@@ -157,13 +169,13 @@ impl<'py> IntoPyObject<'py> for SingleOutcome {
     type Error = PyErr;
 
     fn into_pyobject(mut self, py: Python<'py>) -> PyResult<Self::Output> {
-        Bound::new(py, convert_outcome(py, self.0.outcomes.remove(0), &self.0.cluster)?)
+        Bound::new(py, convert_outcome(py, self.0.outcomes.remove(0), &self.0.epochs)?)
     }
 }
 
-fn convert_outcome(py: Python, outcome: Outcome, cluster: &Cluster) -> PyResult<Receipt> {
+fn convert_outcome(py: Python, outcome: Outcome, epochs: &Arc<EpochChain>) -> PyResult<Receipt> {
     let entry = outcome.map_err(|error| convert_append_error(py, error))?;
-    Ok(Receipt::from_committed(entry, cluster.clone()))
+    Ok(Receipt::from_committed(entry, epochs.clone()))
 }
 
 fn describe_failures(outcomes: &[Outcome]) -> Option<String> {

@@ -4,23 +4,45 @@
 //! file by a rename, so readers need no lock and a crash leaves the old or the new content.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
-use nuvale_api::files::replace_json_file;
-use nuvale_types::{Checkpoint, Epoch, EpochChain, EpochProof, LedgerId};
+use anyhow::{Context, ensure};
+use nuvale_api::files::json::parse_json;
+use nuvale_api::files::{read_json_file, replace_json_file};
+use nuvale_client::TrustedCheckpoint;
+use nuvale_types::{Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
 #[derive(Serialize, Deserialize)]
 struct LedgerRecord {
     checkpoint: Checkpoint,
+    /// Commits `checkpoint`, which tells a damaged file from a fork. Version 0.1.0 stored none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    certificate: Option<Arc<Certificate>>,
     epoch: Epoch,
     /// With these, the client finds the cluster even if no node of the genesis remains.
     epoch_proofs: Box<RawValue>,
+}
+
+impl LedgerRecord {
+    fn verify(self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
+        let Self { checkpoint, certificate, epoch, epoch_proofs } = self;
+        let proofs: Vec<Arc<EpochProof>> = parse_json(epoch_proofs.get())?;
+        let proof_count = proofs.len() as u64;
+        ensure!(proof_count == epoch.0, "it has {proof_count} epoch proofs, expected {epoch}");
+        proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?;
+        let Some(certificate) = certificate else {
+            return Ok(TrustedCheckpoint { checkpoint, certificate: None });
+        };
+        // A certificate beyond the end of its epoch is no damage: it exposes a disaster recovery.
+        let committee = epochs.get_committee(certificate.header.epoch)?;
+        let certificate = Arc::unwrap_or_clone(certificate).verify(committee)?;
+        ensure!(certificate.checkpoint() == checkpoint, "its certificate has another checkpoint");
+        Ok(certificate.into())
+    }
 }
 
 pub struct CheckpointFile {
@@ -41,54 +63,79 @@ impl CheckpointFile {
         })
     }
 
-    pub fn load_checkpoint(&self) -> anyhow::Result<Checkpoint> {
-        let record = self.read_records()?.remove(&self.ledger_id);
-        Ok(record.map_or_else(Checkpoint::empty, |record| record.checkpoint))
+    pub fn get_path(&self) -> &Path {
+        &self.path
     }
 
-    /// Verifies the stored epoch proofs and adds them to `epochs`.
-    pub fn load_epochs(&self, epochs: &mut EpochChain) -> anyhow::Result<()> {
-        let Some(record) = self.read_records()?.remove(&self.ledger_id) else { return Ok(()) };
-        let mut extend = || -> anyhow::Result<()> {
-            let proofs: Vec<Arc<EpochProof>> = serde_json::from_str(record.epoch_proofs.get())?;
-            Ok(proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?)
-        };
-        extend().with_context(|| format!("invalid epoch proofs in {:?}", self.path))
+    /// Verifies this ledger's record, and adds its epoch proofs to `epochs`.
+    pub fn load(&self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
+        match self.read_records()?.remove(&self.ledger_id) {
+            Some(record) => record.verify(epochs).with_context(|| self.describe_damage()),
+            None => Ok(TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }),
+        }
     }
 
-    /// Stores `checkpoint` and `epochs`, each unless the file has a later one.
-    pub fn advance(&self, checkpoint: Checkpoint, epochs: &EpochChain) -> anyhow::Result<()> {
+    /// The stored checkpoint, without verification.
+    pub fn find_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
+        Ok(self.read_records()?.get(&self.ledger_id).map(|record| record.checkpoint))
+    }
+
+    /// Stores `highest` and `epochs`, each unless the file has a later one.
+    pub fn advance(&self, highest: &TrustedCheckpoint, epochs: &EpochChain) -> anyhow::Result<()> {
         let lock_file = self.open_lock_file()?;
         lock_file.lock()?;
-        let result = self.advance_locked(checkpoint, epochs);
+        let result = self.advance_locked(highest, epochs);
         result.with_context(|| format!("cannot save the checkpoint in {:?}", self.path))
     }
 
-    fn advance_locked(&self, checkpoint: Checkpoint, epochs: &EpochChain) -> anyhow::Result<()> {
+    fn advance_locked(
+        &self,
+        highest: &TrustedCheckpoint,
+        epochs: &EpochChain,
+    ) -> anyhow::Result<()> {
         let mut records = self.read_records()?;
-        let epoch = epochs.current().epoch();
         let stored = records.remove(&self.ledger_id);
-        let checkpoint = match &stored {
-            Some(stored) if stored.checkpoint.size >= checkpoint.size => stored.checkpoint,
-            _ => checkpoint,
+        let certificate = highest.certificate.as_ref().map(|verified| verified.as_shared().clone());
+        let (checkpoint, certificate) = match &stored {
+            Some(stored) if stored.checkpoint == highest.checkpoint => {
+                (stored.checkpoint, certificate.or(stored.certificate.clone()))
+            }
+            Some(stored) if stored.checkpoint.size >= highest.checkpoint.size => {
+                (stored.checkpoint, stored.certificate.clone())
+            }
+            _ => (highest.checkpoint, certificate),
         };
-        let record = match stored {
-            Some(stored) if stored.epoch >= epoch => LedgerRecord { checkpoint, ..stored },
-            _ => LedgerRecord { checkpoint, epoch, epoch_proofs: to_raw_value(epochs.proofs())? },
+        let (epoch, epoch_proofs) = match stored {
+            Some(stored) if stored.epoch >= epochs.current().epoch() => {
+                (stored.epoch, stored.epoch_proofs)
+            }
+            _ => (epochs.current().epoch(), to_raw_value(epochs.proofs())?),
         };
-        records.insert(self.ledger_id, record);
+        records
+            .insert(self.ledger_id, LedgerRecord { checkpoint, certificate, epoch, epoch_proofs });
         Ok(replace_json_file(&self.path, &records)?)
     }
 
     fn read_records(&self) -> anyhow::Result<BTreeMap<LedgerId, LedgerRecord>> {
+        if !self.path.try_exists().with_context(|| format!("cannot read {:?}", self.path))? {
+            return Ok(BTreeMap::new());
+        }
+        let records: BTreeMap<LedgerId, LedgerRecord> =
+            read_json_file(&self.path).with_context(|| self.describe_damage())?;
+        for (ledger_id, record) in &records {
+            let mut certificates = record.certificate.iter();
+            let has_id = certificates.all(|certificate| certificate.header.ledger_id == *ledger_id);
+            ensure!(has_id, "{}: a record has another ledger's ID", self.describe_damage());
+        }
+        Ok(records)
+    }
+
+    fn describe_damage(&self) -> String {
         let path = &self.path;
-        let content = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeMap::new()),
-            result => result.with_context(|| format!("cannot read {path:?}"))?,
-        };
-        serde_json::from_slice(&content).with_context(|| {
-            format!("{path:?} is not a checkpoint file; delete it to forget earlier checkpoints")
-        })
+        format!(
+            "{path:?} is not a checkpoint file, or is damaged; restore it, or delete it to forget \
+             earlier checkpoints"
+        )
     }
 }
 
@@ -111,9 +158,13 @@ mod tests {
             for size in (1..=16).rev() {
                 let epochs = &ledgers[size as usize % 2];
                 let checkpoint = Checkpoint { size, root: Digest::ZERO };
-                scope.spawn(move || open(epochs).advance(checkpoint, epochs).unwrap());
+                let highest = TrustedCheckpoint { checkpoint, certificate: None };
+                scope.spawn(move || open(epochs).advance(&highest, epochs).unwrap());
             }
         });
-        assert_eq!(ledgers.map(|epochs| open(&epochs).load_checkpoint().unwrap().size), [16, 15]);
+        assert_eq!(
+            ledgers.map(|epochs| open(&epochs).find_checkpoint().unwrap().unwrap().size),
+            [16, 15]
+        );
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use nuvale_client::{Client, Cluster, Error};
-use nuvale_types::{Checkpoint, Epoch};
+use nuvale_client::{Client, Cluster, Error, TrustedCheckpoint};
+use nuvale_types::{Checkpoint, Epoch, EpochChain, Position};
 
 use crate::checkpoint_file::CheckpointFile;
 use crate::exit::ClassifyError;
@@ -25,7 +25,24 @@ impl Session {
     pub async fn open(options: &ClientOptions) -> anyhow::Result<Self> {
         let session = Self::connect(options).await?;
         session.checkpoint_file.open_lock_file().or_usage_error()?;
+        session.certify_saved_checkpoint().await?;
         Ok(session)
+    }
+
+    /// Replaces a saved checkpoint that has no certificate with a certified one that extends it.
+    async fn certify_saved_checkpoint(&self) -> anyhow::Result<()> {
+        let TrustedCheckpoint { checkpoint, certificate } = self.client.get_trusted_checkpoint();
+        if checkpoint.size == 0 || certificate.is_some() {
+            return Ok(());
+        }
+        let (path, size) = (self.checkpoint_file.get_path(), checkpoint.size);
+        self.client.read(Position(0), 0, 0).await.with_context(|| {
+            format!(
+                "cannot confirm the checkpoint of size {size} in {path:?}, which has no certificate"
+            )
+        })?;
+        let highest = self.client.get_trusted_checkpoint();
+        self.checkpoint_file.advance(&highest, &self.client.cluster().get_epochs())
     }
 
     /// For a command that verifies no checkpoint, and so needs no writable directory.
@@ -57,8 +74,8 @@ impl Session {
         let key = options.load_key()?;
         let checkpoint_file =
             CheckpointFile::new(options.get_checkpoint_path(), epochs.ledger_id());
-        checkpoint_file.load_epochs(&mut epochs)?;
-        let saved_state = (checkpoint_file.load_checkpoint()?, epochs.current().epoch());
+        let saved = checkpoint_file.load(&mut epochs)?;
+        let saved_state = (saved.checkpoint, epochs.current().epoch());
         let client_options = nuvale_client::ClientOptions {
             pinned_node: options.node,
             timeout: options.timeout.duration,
@@ -66,25 +83,30 @@ impl Session {
             ..Default::default()
         };
         let client = Client::new(Cluster::from_epochs(epochs), key, client_options);
+        saved
+            .certificate
+            .iter()
+            .try_for_each(|certificate| client.record_certificate(certificate))?;
         Ok(Self { client, checkpoint_file, saved_state })
     }
 
     /// Persists the highest checkpoint. Call it before printing anything that the checkpoint proves,
     /// so that any command that starts after the output includes it (P3).
     pub async fn save_checkpoint(&mut self) -> anyhow::Result<()> {
+        let highest = self.client.get_trusted_checkpoint();
         let epochs = self.client.cluster().get_epochs();
-        let state = (self.client.get_highest_checkpoint(), epochs.current().epoch());
+        let state = (highest.checkpoint, epochs.current().epoch());
         if state == self.saved_state {
             return Ok(());
         }
-        let check = self.check_consistency(self.checkpoint_file.load_checkpoint()?, state.0);
+        self.record_concurrent_checkpoint(&epochs)?;
         // A missing proof shows no fork, and must not withhold a certified result.
         if let Ok(Err(fork @ Error::Fork(_))) =
-            tokio::time::timeout(CONSISTENCY_TIMEOUT, check).await
+            tokio::time::timeout(CONSISTENCY_TIMEOUT, self.client.link_checkpoints()).await
         {
             return Err(fork.into());
         }
-        self.checkpoint_file.advance(state.0, &epochs)?;
+        self.checkpoint_file.advance(&highest, &epochs)?;
         self.saved_state = state;
         Ok(())
     }
@@ -95,17 +117,15 @@ impl Session {
         if size <= self.saved_state.0.size { Ok(()) } else { self.save_checkpoint().await }
     }
 
-    /// P2: links this client's checkpoints, and the one that a concurrent command may have stored.
-    async fn check_consistency(
-        &self,
-        stored: Checkpoint,
-        highest: Checkpoint,
-    ) -> Result<(), Error> {
-        self.client.link_checkpoints().await?;
-        if stored != self.saved_state.0 && stored != highest && stored.size.min(highest.size) > 0 {
-            let (old, new) =
-                if stored.size < highest.size { (stored, highest) } else { (highest, stored) };
-            self.client.get_consistency_proof(old, new).await?;
+    /// P2: gives the client the checkpoint that a concurrent command may have stored.
+    fn record_concurrent_checkpoint(&self, epochs: &EpochChain) -> anyhow::Result<()> {
+        if self
+            .checkpoint_file
+            .find_checkpoint()?
+            .is_some_and(|stored| stored != self.saved_state.0)
+            && let Some(certificate) = self.checkpoint_file.load(&mut epochs.clone())?.certificate
+        {
+            self.client.record_certificate(&certificate)?;
         }
         Ok(())
     }

@@ -52,6 +52,9 @@ fn read_batches() -> impl Iterator<Item = io::Result<Vec<String>>> {
         while byte_count < BATCH_BYTES
             && let Some(line) = lines.next().transpose()?
         {
+            if line.contains('\0') {
+                return Err(io::Error::other("the input has a NUL byte, expected UTF-8 text"));
+            }
             byte_count += size_of::<String>() + line.len();
             batch.push(line);
         }

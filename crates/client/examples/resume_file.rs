@@ -12,7 +12,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use nuvale_client::{Client, ClientOptions, Cluster, PendingAppend, StreamOptions, read_key_file};
 use tokio::sync::mpsc;
 
@@ -37,6 +37,7 @@ async fn main() -> anyhow::Result<()> {
     let append_lines = async move {
         for line in BufReader::new(File::open(file)?).lines() {
             let line = line?.trim_start_matches(BYTE_ORDER_MARK).to_owned();
+            ensure!(!line.contains('\0'), "{file} has a NUL byte, expected UTF-8 text");
             if !line.is_empty() {
                 sender.send(writer.append_when_ready(line.into()).await).await?;
             }

@@ -1,5 +1,6 @@
 //! The checkpoints that one client has verified (P2, P3). Performs no I/O.
 
+use std::fmt;
 use std::sync::Arc;
 
 use nuvale_types::{Checkpoint, VerifiedCertificate};
@@ -18,17 +19,41 @@ impl From<VerifiedCertificate> for TrustedCheckpoint {
     }
 }
 
-/// Two committed checkpoints of which neither is a prefix of the other. Either more than
-/// `max_faulty` enclaves are broken, or `known_checkpoint` is not of this ledger.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "the ledger has forked: checkpoint (size {}, root {}) is not a prefix of (size {}, root {})",
-    lower.checkpoint.size, lower.checkpoint.root, higher.checkpoint.size, higher.checkpoint.root
-)]
+/// Two checkpoints of which neither is a prefix of the other. It proves a fork, and so more than
+/// `max_faulty` broken enclaves, only if [`Fork::is_proved`].
+#[derive(Clone, Debug)]
 pub struct Fork {
     pub lower: TrustedCheckpoint,
     pub higher: TrustedCheckpoint,
 }
+
+impl Fork {
+    /// Whether both checkpoints have a certificate. Otherwise the caller has supplied one of them,
+    /// which may be damaged or of another ledger.
+    pub fn is_proved(&self) -> bool {
+        self.lower.certificate.is_some() && self.higher.certificate.is_some()
+    }
+}
+
+impl fmt::Display for Fork {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [lower, higher] = [&self.lower, &self.higher].map(|side| {
+            let origin = if side.certificate.is_some() { "certified" } else { "supplied" };
+            let Checkpoint { size, root } = side.checkpoint;
+            format!("the {origin} checkpoint (size {size}, root {root})")
+        });
+        match self.is_proved() {
+            true => write!(formatter, "the ledger has forked: {lower} is not a prefix of {higher}"),
+            false => write!(
+                formatter,
+                "{lower} is not a prefix of {higher}; a supplied checkpoint has no certificate \
+                 and may be damaged or of another ledger"
+            ),
+        }
+    }
+}
+
+impl std::error::Error for Fork {}
 
 /// Invariant: every recorded checkpoint is proved to be a prefix of a tip. Concurrent requests
 /// extend one tip into several, and consistency proofs merge them again.
@@ -56,8 +81,14 @@ impl Checkpoints {
         self.fork.clone().map_or(Ok(()), Err)
     }
 
-    /// Returns the first fork that was ever recorded.
+    /// Returns the first fork that was ever recorded. A mismatch of checkpoints that the caller
+    /// supplied for one request says nothing about this client, and is only returned.
     pub fn record_fork(&mut self, fork: Fork) -> Arc<Fork> {
+        let is_own =
+            |side: &TrustedCheckpoint| side.certificate.is_some() || self.tips.contains(side);
+        if !is_own(&fork.lower) || !is_own(&fork.higher) {
+            return Arc::new(fork);
+        }
         self.fork.get_or_insert_with(|| Arc::new(fork)).clone()
     }
 

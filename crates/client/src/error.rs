@@ -111,7 +111,8 @@ pub enum Error {
 /// Why an entry has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AppendError {
-    /// This writer has not appended the entry and never will.
+    /// This writer has not appended the entry and never will. If the append repeats one whose
+    /// outcome was unknown, that earlier one may still be committed.
     #[error("rejected: {0}")]
     Rejected(#[from] Rejection),
     /// The entry has left the client. It may be committed, now or later, at most once.
@@ -129,7 +130,10 @@ pub enum Rejection {
     QueueFull { limit: usize },
     #[error("the member is over its share of the cluster's capacity: append more slowly")]
     Overloaded,
-    #[error("sequence {sequence} is committed at position {position} with a different payload")]
+    #[error(
+        "sequence {sequence} is committed at position {position} with a different payload; if \
+         writers have shared the stream, this payload may be committed under another number"
+    )]
     SequenceConflict { sequence: u64, position: Position },
     /// With `first_sequence` only, where a gap would shift the number of every later entry.
     #[error("an earlier entry of this writer was rejected: open the stream again")]

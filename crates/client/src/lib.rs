@@ -25,9 +25,9 @@ mod clock;
 mod cluster;
 mod committed;
 mod connection;
+mod documents;
 mod error;
 mod line_formatter;
-mod line_verifier;
 mod proofs;
 mod read;
 mod read_stream;
@@ -39,9 +39,12 @@ pub use checkpoints::{Fork, TrustedCheckpoint};
 pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
+pub use documents::{
+    CertifiedLine, FileVerifier, Line, LineResult, MAX_DOCUMENT_BYTES, Verdict,
+    read_document_group, verify_lines, verify_receipt,
+};
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{LineFormatter, ReservedLines};
-pub use line_verifier::{CertifiedLine, LineResult, verify_lines};
 pub use nuvale_api::files::read_key_file;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};

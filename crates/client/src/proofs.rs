@@ -41,8 +41,8 @@ impl Client {
         self.retry(|node| node.get_inclusion_proof(position, checkpoint)).await
     }
 
-    /// Proves that `old` is a prefix of `new`. The caller has verified both, so if it is not, the
-    /// result is [`Error::Fork`].
+    /// Proves that `old` is a prefix of `new`. If it is not, the result is an [`Error::Fork`]
+    /// without certificates, which does not affect later requests.
     pub async fn get_consistency_proof(
         &self,
         old: Checkpoint,
@@ -86,8 +86,15 @@ impl Client {
         Ok(())
     }
 
-    pub(crate) fn get_trusted_checkpoint(&self) -> TrustedCheckpoint {
+    /// The highest checkpoint with its certificate. Save that for [`Client::record_certificate`].
+    pub fn get_trusted_checkpoint(&self) -> TrustedCheckpoint {
         self.0.checkpoints.lock().get_highest().clone()
+    }
+
+    /// Adds a certificate that another process has saved. Every later response must be consistent
+    /// with it, and unlike with `known_checkpoint`, a contradiction then proves a fork.
+    pub fn record_certificate(&self, certificate: &VerifiedCertificate) -> Result<(), Error> {
+        Ok(self.record_extension(Checkpoint::empty(), certificate)?)
     }
 
     /// Records a certificate whose checkpoint is proved to extend `base`.

@@ -33,6 +33,8 @@ pub struct Leaf {
 pub struct Page {
     pub leaves: Vec<Leaf>,
     pub certificate: VerifiedCertificate,
+    /// Proves `leaves` from the empty frontier. It has no hashes if there is no leaf.
+    pub range_proof: RangeProof,
 }
 
 impl Client {
@@ -165,13 +167,14 @@ impl Node {
         let leaves = (response.leaves.into_iter().enumerate())
             .map(|(index, leaf)| decode_leaf(Position(from.0 + index as u64), leaf, is_auditor))
             .collect::<Result<Vec<_>, _>>()?;
+        let mut range_proof = RangeProof::default();
         if !leaves.is_empty() {
             let leaf_hashes: Vec<_> = leaves.iter().map(|leaf| leaf.leaf_hash).collect();
-            let proof = RangeProof { hashes: decode_hashes(&response.range_proof)? };
+            range_proof.hashes = decode_hashes(&response.range_proof)?;
             let runs = [(from.0, &leaf_hashes[..])];
-            proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
+            range_proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
         }
-        Ok(Page { leaves, certificate })
+        Ok(Page { leaves, certificate, range_proof })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Key files, `cluster.toml` and the layout of a cluster directory.
 
 pub mod epoch_file;
+pub mod json;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,6 +14,8 @@ use nuvale_types::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::json::parse_json;
 
 const KEY_FILE_VERSION: u8 = 1;
 /// Holds the path of the state directory, if the cluster was created with one.
@@ -117,11 +120,10 @@ pub fn read_public_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, File
     })
 }
 
-/// Reads a UTF-8 JSON file, with or without a byte order mark.
-pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+/// Reads a UTF-8 JSON file, with or without a byte order mark, under the rules of [`parse_json`].
+pub fn read_json_file<T: DeserializeOwned + Serialize>(path: &Path) -> Result<T, FileError> {
     let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| FileError::new(path, error))
+    parse_json(text.trim_start_matches('\u{feff}')).map_err(|error| FileError::new(path, error))
 }
 
 /// Like [`replace_file`], with `content` as JSON.

@@ -99,3 +99,25 @@ print(*(receipts.get() for _ in range(4)), sep="\\n")
     receipts = [json.loads(line) for line in run_script(shared_cluster, script).splitlines()]
     assert sorted(receipt["sequence"] for receipt in receipts) == [0, 1, 2, 3]
     assert len({receipt["salt"] for receipt in receipts}) == 4
+
+
+def test_forked_child_refuses_an_inherited_wait_and_keeps_receipts(shared_cluster, stream_id):
+    script = f"""
+receipt = client.open_stream({stream_id}).append(b"parent")
+async_client = nuvale.AsyncClient(cluster, sys.argv[2], timeout=600)
+writer = asyncio.run(async_client.open_stream({stream_id}))
+operation = writer._writer.append(b"in flight")
+if os.fork() == 0:
+    signal.alarm(20)
+    for use_object in (operation.wait, client.read):
+        try:
+            use_object()
+        except RuntimeError as error:
+            print("after fork()" in str(error))
+    del operation, writer, async_client, client, cluster
+    print(nuvale.Cluster(sys.argv[1]).verify_receipt(receipt.to_json()).sequence)
+else:
+    os.wait()
+    print(operation.wait().sequence)
+"""
+    assert run_script(shared_cluster, script).split() == ["True", "True", "0", "1"]

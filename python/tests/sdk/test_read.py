@@ -42,7 +42,7 @@ def test_saved_checkpoint_detects_another_history(shared_cluster, client, stream
     assert next(restarted.read(receipt.position)).payload == b"entry"
 
     forked = shared_cluster.create_client(known_checkpoint=checkpoint._replace(root="00" * 32))
-    with pytest.raises(nuvale.ForkError) as raised:
+    with pytest.raises(nuvale.CheckpointMismatchError, match="may be damaged") as raised:
         next(forked.read())
     assert checkpoint.root in raised.value.proof_json
 

@@ -85,3 +85,48 @@ def test_input_without_receipts_is_invalid(verifier):
         verifier.verify_receipt("")
     with pytest.raises(TypeError, match="iterable of lines"):
         verifier.verify_lines("receipts.jsonl")
+
+
+@pytest.mark.parametrize("field", ['"payload_base64":"eA=="', '"member_id":7', '"amount":5'])
+def test_repeated_or_unknown_field_is_invalid(verifier, lines, field):
+    altered = "{" + field + "," + lines[0][1:]
+    with pytest.raises(nuvale.VerificationError, match="field"):
+        verifier.verify_receipt(altered)
+    with pytest.raises(nuvale.VerificationError, match="field"):
+        verifier.verify_lines([altered])
+
+
+def test_pretty_printed_receipt_and_read_output_verify(shared_cluster, verifier, lines):
+    text = json.dumps(json.loads(lines[0]), indent=2, sort_keys=True)
+    receipt = verifier.verify_receipt(text)
+    assert (receipt.to_json(), verifier.verify_lines(text.splitlines() * 2)) == (lines[0], 2)
+
+    options = ["--cluster", shared_cluster.cluster_file, "--key", shared_cluster.get_key_file()]
+    options += ["--from", receipt.position, "--count", 2, "--min-size", receipt.position + 2]
+    output = run_command(BINARY, "read", *options).splitlines()
+    assert verifier.verify_lines(output) == 3
+    with pytest.raises(nuvale.VerificationError, match="checkpoint"):
+        verifier.verify_lines(output[:2])
+
+
+class ShortWriteFile(io.RawIOBase):
+    """Takes 100 bytes per call, and returns `result_when_full` from `capacity` bytes on."""
+
+    def __init__(self, capacity, result_when_full=None):
+        self.content, self.capacity, self.result_when_full = b"", capacity, result_when_full
+
+    def write(self, data):
+        if len(self.content) >= self.capacity:
+            return self.result_when_full
+        self.content += data[:100]
+        return len(data[:100])
+
+
+def test_write_receipts_completes_short_writes_or_raises(verifier, lines):
+    receipts = [verifier.verify_receipt(line) for line in lines]
+    file = ShortWriteFile(capacity=1 << 20)
+    nuvale.write_receipts(receipts, file)
+    assert file.content.decode().splitlines() == lines
+    for result_when_full in (None, 0):
+        with pytest.raises(OSError, match="incomplete"):
+            nuvale.write_receipts(receipts, ShortWriteFile(200, result_when_full))

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use nuvale_client::{Leaf, Reader};
+use nuvale_client::{Leaf, Page, Reader};
 use nuvale_types::{
     Certificate, Checkpoint, ConfigurationRecord, Digest, Entry, Position, VerifiedCertificate,
 };
@@ -10,9 +10,10 @@ use serde::Serialize;
 
 use crate::options::ClientOptions;
 use crate::output::{
-    format_json, is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
+    format_json, is_stdout_closed, print_in_parallel, start_progress_counter,
     wait_until_stdout_closes,
 };
+use crate::proof_printer::ProofPrinter;
 use crate::runtime::listen_for_shutdown;
 use crate::session::Session;
 
@@ -20,6 +21,7 @@ use crate::session::Session;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Prints one entry per line of JSON, then the checkpoint that contains them with its certificate.
+`nuvale verify` checks that output offline.
 A member sees its own payloads and the leaf hashes of other entries. An auditor sees everything.
 
 Examples:
@@ -56,39 +58,70 @@ struct LeafLine<'page> {
 struct CheckpointLine<'page> {
     checkpoint: Checkpoint,
     certificate: &'page Certificate,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    range_proof: Vec<Digest>,
+}
+
+/// The proof of all leaves that are printed so far.
+struct PrintedRange {
+    certificate: VerifiedCertificate,
+    /// The hashes of the range proof before the first leaf, and after the last.
+    left_hashes: Vec<Digest>,
+    right_hashes: Vec<Digest>,
+    end: u64,
+}
+
+impl PrintedRange {
+    fn extend(earlier: Option<Self>, page: Page) -> Self {
+        let start = page.leaves.first().map_or(0, |leaf| leaf.position.0);
+        let mut left_hashes = page.range_proof.hashes;
+        let right_hashes = left_hashes.split_off(start.count_ones() as usize);
+        Self {
+            certificate: page.certificate,
+            left_hashes: earlier.map_or(left_hashes, |earlier| earlier.left_hashes),
+            right_hashes,
+            end: start + page.leaves.len() as u64,
+        }
+    }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { from, count, min_size, follow, client } = arguments;
     let count = count.unwrap_or(u64::MAX);
     let mut session = Session::open(&client).await?;
-    let certificate = if follow {
+    let range = if follow {
         let mut reader = session.client.follow(from, count, min_size);
         print_pages(&mut session, &mut reader, listen_for_shutdown()?).await?
     } else {
         let mut reader = session.client.read_range(from, count, min_size);
-        print_pages(&mut session, &mut reader, std::future::pending()).await?;
-        // The range ends within the first page's checkpoint, although the ledger keeps growing.
-        reader.first_certificate().cloned()
-    };
-    certificate.map_or(Ok(()), |certificate| {
-        print_json(&CheckpointLine {
-            checkpoint: certificate.checkpoint(),
-            certificate: &certificate,
+        let range = print_pages(&mut session, &mut reader, std::future::pending()).await?;
+        // A read to the end stops at the first page's checkpoint, although the ledger keeps growing.
+        range.zip(reader.first_certificate()).map(|(range, first)| match first.checkpoint().size {
+            size if size == range.end => {
+                PrintedRange { certificate: first.clone(), right_hashes: Vec::new(), ..range }
+            }
+            _ => range,
         })
+    };
+    let Some(PrintedRange { certificate, left_hashes, right_hashes, .. }) = range else {
+        return Ok(());
+    };
+    ProofPrinter::new(session.client.cluster()).print_proof(&CheckpointLine {
+        checkpoint: certificate.checkpoint(),
+        certificate: &certificate,
+        range_proof: [left_hashes, right_hashes].concat(),
     })
 }
 
-/// Returns the certificate of the last page.
 async fn print_pages(
     session: &mut Session,
     reader: &mut Reader,
     shutdown: impl Future<Output = ()>,
-) -> anyhow::Result<Option<VerifiedCertificate>> {
+) -> anyhow::Result<Option<PrintedRange>> {
     let progress = start_progress_counter("entries read");
     let mut shutdown = pin!(shutdown);
     let mut closed_stdout = pin!(wait_until_stdout_closes());
-    let mut last_certificate = None;
+    let mut range = None;
     while !is_stdout_closed() {
         let page = tokio::select! {
             biased;
@@ -102,9 +135,9 @@ async fn print_pages(
             leaves.iter().try_for_each(|leaf| format_leaf(buffer, leaf))
         })?;
         progress.inc(page.leaves.len() as u64);
-        last_certificate = Some(page.certificate);
+        range = Some(PrintedRange::extend(range, page));
     }
-    Ok(last_certificate)
+    Ok(range)
 }
 
 fn format_leaf(buffer: &mut Vec<u8>, leaf: &Leaf) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use nuvale_client::Verdict;
 use nuvale_types::EpochChain;
 
 use crate::options::ClusterOption;
@@ -10,7 +11,9 @@ use crate::output::{print_line, print_progress, start_progress_counter};
 use crate::proof_file::verify_file;
 
 /// Further invalid lines are only counted.
-const MAX_REPORTED_LINES: u64 = 20;
+const MAX_REPORTED_ERRORS: u64 = 20;
+/// An error may quote a whole field.
+const MAX_ERROR_CHARACTERS: usize = 1000;
 
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]
@@ -23,14 +26,14 @@ Examples:
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterOption,
-    /// Output of `append`, `receipt`, `evidence` or `prove`; `-` is stdin
+    /// Output of `append`, `receipt`, `list`, `read`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let epochs = arguments.cluster.load_epochs()?;
-    let mut verifier = Verifier { epochs, line_count: 0, invalid_count: 0 };
+    let mut verifier = Verifier { epochs, line_count: 0, invalid_count: 0, error_count: 0 };
     for path in &arguments.files {
         verifier.verify_file(path)?;
     }
@@ -45,20 +48,23 @@ struct Verifier {
     epochs: EpochChain,
     line_count: u64,
     invalid_count: u64,
+    error_count: u64,
 }
 
 impl Verifier {
     fn verify_file(&mut self, path: &Path) -> anyhow::Result<()> {
         let progress = start_progress_counter("lines verified");
-        verify_file(&mut self.epochs, path, |number, result| {
-            self.line_count += 1;
-            progress.inc(1);
+        verify_file(&mut self.epochs, path, |Verdict { line_number, document_count, result }| {
+            self.line_count += document_count;
+            progress.inc(document_count);
             let Err(error) = result else { return Ok(()) };
-            self.invalid_count += 1;
-            if self.invalid_count <= MAX_REPORTED_LINES {
-                let message = format!("{error:#}").replace(char::is_control, " ");
+            self.invalid_count += document_count;
+            self.error_count += 1;
+            if self.error_count <= MAX_REPORTED_ERRORS {
+                let message = format!("{:.MAX_ERROR_CHARACTERS$}", format!("{error:#}"));
+                let message = message.replace(char::is_control, " ");
                 progress.suspend(|| {
-                    print_progress(format_args!("{}:{number}: {message}", path.display()))
+                    print_progress(format_args!("{}:{line_number}: {message}", path.display()))
                 });
             }
             Ok(())

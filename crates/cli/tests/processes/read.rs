@@ -2,7 +2,7 @@
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{Checkpoint, Digest, OperatorId, merkle};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::ChildStdout;
 
@@ -143,5 +143,75 @@ async fn the_persisted_checkpoint_refuses_a_shorter_or_different_ledger() {
     assert_eq!(read_shorter.run().await.expect_exit_code(3).stdout, "");
     cluster.append_lines(1, "different").await;
     let read_different = cluster.invoke_as_member(0, "read --timeout 3s");
-    assert_eq!(read_different.run().await.expect_exit_code(1).stdout, "");
+    assert_eq!(read_different.expect_error(1, "the ledger has forked").await.stdout, "");
+}
+
+#[tokio::test]
+async fn read_output_verifies_offline_only_unaltered() {
+    let cluster = TestCluster::start(4).await;
+    // About 1.2 MB each, so that a read by member 0 has several pages.
+    let input = format!("{}\n", "x".repeat(60_000)).repeat(21);
+    for member_id in [0, 1, 0, 0] {
+        cluster.append_lines(member_id, &input).await;
+    }
+    let mut all_lines = Vec::new();
+    for options in ["", "--from 5", "--from 3 --count 70", "--count 0", "--follow --count 80"] {
+        all_lines.extend(cluster.invoke_as_member(0, &format!("read {options}")).read_json().await);
+    }
+    cluster.verify_lines(&all_lines).await;
+
+    let lines = cluster.invoke_as_member(0, "read --from 19 --count 4").read_json().await;
+    let alterations: [fn(&mut Vec<Value>); 7] = [
+        |lines| lines[0]["payload_base64"] = "eQ==".into(),
+        |lines| lines[2]["leaf_hash"] = lines[3]["leaf_hash"].clone(),
+        |lines| lines[2]["member_id"] = 0.into(),
+        |lines| lines[4]["checkpoint"]["size"] = 23.into(),
+        |lines| drop(lines.remove(1)),
+        |lines| drop(lines.remove(3)),
+        |lines| drop(lines.remove(4)),
+    ];
+    for alter in alterations {
+        let mut altered = lines.clone();
+        alter(&mut altered);
+        let input: String = altered.iter().map(|line| format!("{line}\n")).collect();
+        let message = format!("{0} of {0} lines are invalid", altered.len());
+        cluster.invoke_as_auditor("verify -").with_input(input).expect_error(1, &message).await;
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_checkpoint_file_or_a_mistyped_root_is_named_and_is_no_fork() {
+    let cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "a\nb\nc").await;
+    let path = cluster.get_directory().path().join("members/0.key.checkpoint");
+    let intact: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let (ledger_id, record) = intact.as_object().unwrap().iter().next().unwrap();
+    let mut uncertified = record.clone();
+    uncertified.as_object_mut().unwrap().remove("certificate").unwrap();
+    let write_record =
+        |record: &Value| std::fs::write(&path, json!({ ledger_id: record }).to_string()).unwrap();
+
+    for (record, pointer, value, exit_code) in [
+        (record, "/checkpoint/root", json!(Digest::ZERO), 2),
+        (record, "/checkpoint/size", json!(9), 2),
+        (record, "/certificate/header/timestamp_ms", json!(1), 2),
+        (record, "/epoch", json!(1), 2),
+        (&uncertified, "/checkpoint/root", json!(Digest::ZERO), 1),
+        (&uncertified, "/checkpoint/size", json!(9), 3),
+    ] {
+        let mut damaged = record.clone();
+        *damaged.pointer_mut(pointer).unwrap() = value;
+        write_record(&damaged);
+        let timeout = if exit_code == 3 { "500ms" } else { "60s" };
+        let read = cluster.invoke_as_member(0, &format!("read --timeout {timeout}"));
+        let outcome = read.expect_error(exit_code, "0.key.checkpoint").await;
+        assert!(!outcome.stderr.contains("fork"), "{pointer}: {}", outcome.stderr);
+    }
+
+    // Version 0.1.0 saved no certificate. The first command adds one.
+    write_record(&uncertified);
+    let arguments = format!("prove consistency --old-size 2 --old-root {}", Digest::ZERO);
+    let outcome = cluster.invoke_as_member(0, &arguments).expect_error(1, "--old-root").await;
+    assert!(!outcome.stderr.contains("fork"), "{}", outcome.stderr);
+    assert!(std::fs::read_to_string(&path).unwrap().contains("certificate"));
 }

@@ -14,7 +14,7 @@ use nuvale_types::{
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::Invocation;
+use crate::support::{EXECUTABLE, Invocation};
 
 /// A receipt of epoch 1 and evidence of epoch 0.
 struct Fixture {
@@ -145,4 +145,65 @@ async fn rejects_input_without_a_receipt() {
     let fixture = Fixture::create();
     fixture.build_verify("\n".into()).expect_error(1, "no receipt").await;
     fixture.build_verify("{}\n[\nnull".into()).expect_error(1, "3 of 3 lines are invalid").await;
+}
+
+#[tokio::test]
+async fn rejects_a_repeated_unknown_or_unverified_field() {
+    let fixture = Fixture::create();
+    let checkpoint = &fixture.receipt["certificate"]["header"]["checkpoint"];
+    let mut lines = Vec::new();
+    for document in [&fixture.receipt, &fixture.evidence] {
+        let text = document.to_string();
+        // Repeats the first field of each object at any depth, and adds an unknown one.
+        for (index, _) in text.match_indices('{') {
+            let (before, after) = text.split_at(index + 1);
+            let (name, rest) = after.split_once(':').unwrap();
+            let value = serde_json::Deserializer::from_str(rest).into_iter::<Value>().next();
+            let value = value.unwrap().unwrap();
+            lines.push(format!("{before}{name}:{value},{after}"));
+            lines.push(format!("{before}\"amount\":5,{after}"));
+        }
+        for field in [
+            r#""payload_base64":"Yg==""#,
+            r#""member_id":7"#,
+            r#""node_id":3"#,
+            r#""leaf_hash":null"#,
+            r#""consistency_proof":[]"#,
+            &format!(r#""old_checkpoint":{checkpoint}"#),
+        ] {
+            lines.push(format!("{{{field},{}", &text[1..]));
+        }
+    }
+    let message = format!("{0} of {0} lines are invalid", lines.len());
+    fixture.build_verify(lines.join("\n")).expect_error(1, &message).await;
+
+    let mut receipt = fixture.receipt.clone();
+    serde_json::from_value::<Receipt>(receipt.clone()).unwrap();
+    receipt["amount"] = json!(5);
+    serde_json::from_value::<Receipt>(receipt).unwrap_err();
+}
+
+#[tokio::test]
+async fn accepts_pretty_printed_documents_and_names_their_first_line() {
+    let fixture = Fixture::create();
+    let Fixture { receipt, evidence, .. } = &fixture;
+    let input = format!("{receipt:#}\n{evidence}\n{evidence:#}\n").replace('\n', "\r\n");
+    let outcome = fixture.build_verify(input).run().await.expect_exit_code(0);
+    assert_eq!(outcome.stdout, "3 of 3 lines are valid\n");
+
+    let altered = format!("{receipt:#}").replace("YQ==", "Yg==");
+    let verify = fixture.build_verify(format!("{evidence}\n{altered}\n{receipt:#}"));
+    assert!(verify.expect_error(1, "1 of 3 lines").await.stderr.starts_with("-:2: "));
+}
+
+#[tokio::test]
+async fn an_endless_line_under_a_memory_limit_is_an_error() {
+    let fixture = Fixture::create();
+    let script = r#"ulimit -d 200000; tr '\0' x < /dev/zero | "$0" verify --cluster "$1" -"#;
+    let mut shell = tokio::process::Command::new("sh");
+    let output = shell.args(["-c", script, EXECUTABLE]).arg(fixture.directory.path()).output();
+    let output = output.await.unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
+    assert!(stderr.contains("line 1 is"), "{stderr}");
 }

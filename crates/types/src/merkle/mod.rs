@@ -7,10 +7,12 @@
 mod frontier;
 mod proof;
 mod range;
+mod run;
 
 pub use frontier::Frontier;
 pub use proof::{prove_consistency, prove_inclusion, verify_consistency, verify_inclusion};
 pub use range::{PartialTree, RangeProof};
+pub use run::LeafRun;
 
 use std::ops::Range;
 

@@ -15,7 +15,7 @@ use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, DirectorySource, Expectations, NodeSource, Report, Source,
 };
-use nuvale_client::ClientOptions;
+use nuvale_client::{ClientOptions, Verdict};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
 use self::summary::{ProgressDisplay, print_summary};
@@ -133,8 +133,10 @@ async fn prepare_audit(arguments: &Arguments, genesis: &Committee) -> anyhow::Re
             .with_context(|| format!("cannot resume from {path:?}"))
             .or_usage_error()?;
     }
+    // As in `nuvale verify`, the saved epochs and those of each file apply to all later files.
+    let mut epochs = arguments.cluster.load_epochs()?;
     for path in &arguments.receipt_files {
-        load_receipts(path, genesis, &mut audit.expectations)?;
+        load_receipts(path, &mut epochs, &mut audit.expectations)?;
     }
     for path in &arguments.data_directories {
         fs::read_dir(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
@@ -158,13 +160,13 @@ fn load_checkpoint(path: &Path, genesis: &Committee) -> anyhow::Result<Option<Au
 
 fn load_receipts(
     path: &Path,
-    genesis: &Committee,
+    epochs: &mut EpochChain,
     expectations: &mut Expectations,
 ) -> anyhow::Result<()> {
     let (origin, mut receipt_count) = (Arc::from(format!("{path:?}")), 0_u64);
-    verify_file(&mut EpochChain::from_committee(genesis.clone()), path, |number, result| {
+    verify_file(epochs, path, |Verdict { line_number, result, .. }| {
         if let Some(line) =
-            result.with_context(|| format!("line {number} of {path:?} is invalid"))?
+            result.with_context(|| format!("line {line_number} of {path:?} is invalid"))?
         {
             expectations.insert(&origin, &line.certificate, line.leaf)?;
             receipt_count += 1;

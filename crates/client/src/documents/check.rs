@@ -1,0 +1,104 @@
+//! The checks of a document that need no neighboring leaf. They run on all cores.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use nuvale_api::files::json::parse_json;
+use nuvale_types::merkle::{verify_consistency, verify_inclusion};
+use nuvale_types::{Checkpoint, Digest, EpochChain, EpochProof, Position, VerifiedCertificate};
+use rayon::prelude::*;
+
+use super::claim::{Claim, Document, TreeClaim, parse_document};
+
+pub(super) enum Checked {
+    Evidence,
+    Leaf {
+        position: Position,
+        leaf_hash: Digest,
+    },
+    /// Of a [`TreeClaim::Range`], the proof is not verified yet.
+    Certified {
+        certificate: VerifiedCertificate,
+        claim: TreeClaim,
+    },
+}
+
+/// Returns one result per text, and adds the epochs that the documents prove to `epochs`.
+pub(super) fn check_documents(
+    epochs: &mut EpochChain,
+    texts: &[impl AsRef<[u8]> + Sync],
+) -> Vec<anyhow::Result<Checked>> {
+    let mut documents: Vec<_> =
+        texts.par_iter().map(|text| parse_document(text.as_ref())).collect();
+    extend_epochs(epochs, &mut documents);
+    let certificates = verify_certificates(epochs, &documents);
+    let check_claim = |claim| match claim {
+        Claim::Evidence(evidence) => {
+            let committee = epochs.get_committee(evidence.epoch)?;
+            evidence.verify(committee)?;
+            Ok(Checked::Evidence)
+        }
+        Claim::Leaf { position, leaf_hash } => Ok(Checked::Leaf { position, leaf_hash }),
+        Claim::Certified { certificate, claim } => {
+            let certificate = (certificates[certificate].as_ref())
+                .map_err(|error| anyhow!("invalid certificate: {error:#}"))?;
+            verify_claim(&claim, certificate.checkpoint())?;
+            Ok(Checked::Certified { certificate: certificate.clone(), claim })
+        }
+    };
+    documents.into_par_iter().map(|document| check_claim(document?.claim)).collect()
+}
+
+fn verify_claim(claim: &TreeClaim, committed: Checkpoint) -> anyhow::Result<()> {
+    match claim {
+        TreeClaim::Inclusion { position, leaf_hash, proof, .. } => {
+            verify_inclusion(*leaf_hash, position.0, proof, committed)
+                .with_context(|| format!("position {position} does not hold this entry"))
+        }
+        TreeClaim::Consistency { old_checkpoint, proof } => {
+            verify_consistency(*old_checkpoint, committed, proof)
+                .context("old_checkpoint is not a prefix of the ledger")
+        }
+        TreeClaim::Range { checkpoint, .. } => {
+            ensure!(*checkpoint == committed, "the certificate does not commit `checkpoint`");
+            Ok(())
+        }
+    }
+}
+
+/// C4: adds the epochs that `documents` prove, and turns one with invalid proofs into an error.
+fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Document>]) {
+    let mut add_proofs = |json: &str| -> anyhow::Result<()> {
+        let proofs: Vec<Arc<EpochProof>> = parse_json(json)?;
+        Ok(proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?)
+    };
+    let mut last_verified_json = None;
+    for document in documents {
+        if let Ok(Document { epoch_proofs: Some(json), .. }) = *document
+            && last_verified_json != Some(json)
+        {
+            match add_proofs(json) {
+                Ok(()) => last_verified_json = Some(json),
+                Err(error) => *document = Err(anyhow!("invalid `epoch_proofs`: {error:#}")),
+            }
+        }
+    }
+}
+
+/// Maps the text of each certificate in `documents` to the result of its verification.
+fn verify_certificates<'text>(
+    epochs: &EpochChain,
+    documents: &[anyhow::Result<Document<'text>>],
+) -> HashMap<&'text str, anyhow::Result<VerifiedCertificate>> {
+    let find_certificate = |document: &Document<'text>| match document.claim {
+        Claim::Certified { certificate, .. } => Some(certificate),
+        Claim::Evidence(_) | Claim::Leaf { .. } => None,
+    };
+    let mut certificates: Vec<_> =
+        documents.iter().flatten().filter_map(find_certificate).collect();
+    certificates.dedup();
+    let verify_certificate = |json| Ok(epochs.verify_certificate(parse_json(json)?)?);
+    let distinct_certificates: HashSet<_> = certificates.into_iter().collect();
+    distinct_certificates.into_par_iter().map(|json| (json, verify_certificate(json))).collect()
+}

@@ -1,0 +1,64 @@
+//! Joins the lines of a file into documents, and those into groups that are verified in parallel.
+
+use bytes::Bytes;
+
+use super::trim_line;
+
+/// The longest document. It leaves room for the proofs of thousands of epochs.
+pub const MAX_DOCUMENT_BYTES: usize = 256 << 20;
+/// A group ends at either of these limits.
+const MAX_GROUP_BYTES: usize = 16 << 20;
+const MAX_GROUP_DOCUMENTS: usize = 8192;
+
+/// A line without its line end, or the lines of one pretty-printed document.
+pub struct Line {
+    /// Counts from 1, empty lines included.
+    pub number: u64,
+    pub content: Bytes,
+}
+
+impl AsRef<[u8]> for Line {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+/// Returns the next documents of `lines`, or `None` at the end. Skips blank lines.
+///
+/// A line that has only `{` starts a document that ends at the matching `}`. Any other line is a
+/// whole document, so that a truncated line invalidates no later one.
+pub fn read_document_group<E>(
+    lines: &mut impl Iterator<Item = Result<Line, E>>,
+) -> Result<Option<Vec<Line>>, E> {
+    let (mut group, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_GROUP_BYTES
+        && group.len() < MAX_GROUP_DOCUMENTS
+        && let Some(mut line) = lines.next().transpose()?
+    {
+        match trim_line(&line.content) {
+            b"" => continue,
+            b"{" => line.content = join_object_lines(lines)?,
+            _ => {}
+        }
+        byte_count += line.content.len();
+        group.push(line);
+    }
+    Ok((!group.is_empty()).then_some(group))
+}
+
+/// Reads the rest of an object. At the limit or without memory it stops early, with invalid JSON.
+fn join_object_lines<E>(lines: &mut impl Iterator<Item = Result<Line, E>>) -> Result<Bytes, E> {
+    let (mut text, mut depth) = (b"{".to_vec(), 1_usize);
+    while depth > 0
+        && let Some(Line { content, .. }) = lines.next().transpose()?
+        && text.len() + content.len() < MAX_DOCUMENT_BYTES
+        && text.try_reserve(content.len() + 1).is_ok()
+    {
+        // No string of a valid document has a brace.
+        let count_bytes = |brace| content.iter().filter(|&&byte| byte == brace).count();
+        depth = (depth + count_bytes(b'{')).saturating_sub(count_bytes(b'}'));
+        text.push(b'\n');
+        text.extend_from_slice(&content);
+    }
+    Ok(text.into())
+}

@@ -1,0 +1,161 @@
+//! Verifies, offline, the JSON documents that the command line and the SDKs print: receipts,
+//! evidence, Merkle proofs and the output of `nuvale read`.
+
+mod check;
+mod claim;
+mod groups;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use nuvale_types::merkle::{LeafRun, RangeProof};
+use nuvale_types::{Digest, EpochChain, Position, Receipt, VerifiedCertificate};
+
+use self::check::{Checked, check_documents};
+use self::claim::TreeClaim;
+pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
+
+/// What a valid receipt or proof shows.
+#[derive(Clone)]
+pub struct CertifiedLine {
+    pub certificate: VerifiedCertificate,
+    pub leaf: Option<(Position, Digest)>,
+}
+
+/// `None` for valid evidence.
+pub type LineResult = anyhow::Result<Option<CertifiedLine>>;
+
+/// The result for one document, or for the leaves of one read together with their checkpoint.
+pub struct Verdict {
+    /// Where the first document starts.
+    pub line_number: u64,
+    pub document_count: u64,
+    pub result: LineResult,
+}
+
+/// Verifies one receipt, and adds the epochs that it proves to `epochs`.
+pub fn verify_receipt(epochs: &mut EpochChain, json: &[u8]) -> anyhow::Result<Receipt> {
+    match check_documents(epochs, &[json]).remove(0)? {
+        Checked::Certified {
+            certificate,
+            claim: TreeClaim::Inclusion { position, entry: Some(entry), proof, .. },
+        } => {
+            let certificate = certificate.as_shared().clone();
+            Ok(Receipt { position, entry, inclusion_proof: proof, certificate })
+        }
+        _ => bail!("not a receipt: it needs `payload_base64` and `inclusion_proof`"),
+    }
+}
+
+/// Returns one result per item of `lines`, and adds the epochs that they prove to `epochs`. Each
+/// item is a whole document.
+pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) -> Vec<LineResult> {
+    let mut verifier = FileVerifier::default();
+    let verdicts = verifier.record_results((1..).zip(check_documents(epochs, lines)));
+    let mut results = Vec::with_capacity(lines.len());
+    for Verdict { document_count, result, .. } in verdicts.into_iter().chain(verifier.finish()) {
+        let copy_result = |_| result.as_ref().cloned().map_err(|error| anyhow!("{error:#}"));
+        results.extend((1..document_count).map(copy_result));
+        results.push(result);
+    }
+    results
+}
+
+/// Verifies the documents of one file in order, in bounded memory.
+#[derive(Default)]
+pub struct FileVerifier {
+    open_read: Option<OpenRead>,
+}
+
+/// Leaves that wait for their checkpoint.
+struct OpenRead {
+    line_number: u64,
+    leaf_count: u64,
+    run: LeafRun,
+}
+
+impl FileVerifier {
+    /// Verifies a result of [`read_document_group`], and adds the epochs that it proves to `epochs`.
+    pub fn verify_group(&mut self, epochs: &mut EpochChain, group: &[Line]) -> Vec<Verdict> {
+        let line_numbers = group.iter().map(|line| line.number);
+        self.record_results(line_numbers.zip(check_documents(epochs, group)))
+    }
+
+    /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows.
+    pub fn finish(&mut self) -> Option<Verdict> {
+        let OpenRead { line_number, leaf_count, .. } = self.open_read.take()?;
+        let error = anyhow!(
+            "the {leaf_count} consecutive leaves from this line on are not directly followed by \
+             a valid `checkpoint` line"
+        );
+        Some(Verdict { line_number, document_count: leaf_count, result: Err(error) })
+    }
+
+    fn record_results(
+        &mut self,
+        results: impl Iterator<Item = (u64, anyhow::Result<Checked>)>,
+    ) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        for (line_number, checked) in results {
+            let result = match checked {
+                Ok(Checked::Leaf { position, leaf_hash }) => {
+                    verdicts.extend(self.push_leaf(line_number, position, leaf_hash));
+                    continue;
+                }
+                Ok(Checked::Certified { certificate, claim }) => match claim {
+                    TreeClaim::Range { proof, .. } => {
+                        verdicts.push(self.end_read(line_number, certificate, &proof));
+                        continue;
+                    }
+                    TreeClaim::Inclusion { position, leaf_hash, .. } => {
+                        Ok(Some(CertifiedLine { certificate, leaf: Some((position, leaf_hash)) }))
+                    }
+                    TreeClaim::Consistency { .. } => {
+                        Ok(Some(CertifiedLine { certificate, leaf: None }))
+                    }
+                },
+                Ok(Checked::Evidence) => Ok(None),
+                Err(error) => Err(error),
+            };
+            verdicts.extend(self.finish());
+            verdicts.push(Verdict { line_number, document_count: 1, result });
+        }
+        verdicts
+    }
+
+    /// Returns the verdict on the earlier leaves if `position` does not follow them.
+    fn push_leaf(&mut self, line_number: u64, position: Position, hash: Digest) -> Option<Verdict> {
+        let is_next = self.open_read.as_ref().is_some_and(|read| read.run.ends_at(position.0));
+        let interrupted = if is_next { None } else { self.finish() };
+        let start_read = || OpenRead { line_number, leaf_count: 0, run: LeafRun::new(position.0) };
+        let read = self.open_read.get_or_insert_with(start_read);
+        read.run.push_leaf(hash);
+        read.leaf_count += 1;
+        interrupted
+    }
+
+    fn end_read(
+        &mut self,
+        end_line_number: u64,
+        certificate: VerifiedCertificate,
+        proof: &RangeProof,
+    ) -> Verdict {
+        let read = self.open_read.take();
+        let verify_run = || {
+            let Some(OpenRead { run, .. }) = &read else {
+                ensure!(proof.hashes.is_empty(), "no leaf precedes `range_proof`");
+                return Ok(());
+            };
+            run.verify(proof, certificate.checkpoint()).with_context(|| {
+                format!("line {end_line_number} does not prove the leaves from this line on")
+            })
+        };
+        let result = verify_run().map(|()| Some(CertifiedLine { certificate, leaf: None }));
+        let (line_number, leaf_count) =
+            read.map_or((end_line_number, 0), |read| (read.line_number, read.leaf_count));
+        Verdict { line_number, document_count: leaf_count + 1, result }
+    }
+}
+
+/// Removes white space, and the byte order mark that each of several concatenated files may have.
+fn trim_line(line: &[u8]) -> &[u8] {
+    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii()
+}
