@@ -8,10 +8,13 @@
 //!   after another, and one step proposes a block and casts all its votes.
 //! - A broken enclave has no state: it votes for every block and reports any block.
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
+//!
+//! [`rejoin`] has the models of R1 to R4.
 
 mod leader_change;
 mod model;
 mod normal_case;
+pub mod rejoin;
 mod scope;
 mod state;
 

@@ -1,0 +1,98 @@
+//! Rules R1 to R4 keep an honest node from being named and from serving a stale ledger, and each
+//! weakened rule does not.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use nuvale_model::rejoin::{
+    NO_CONFLICT, NO_STALE_READ, ServingMutation, ServingScope, SigningMutation, SigningScope,
+};
+use nuvale_types::Quorums;
+use stateright::{Checker, HasDiscoveries, Model};
+
+const MAX_THREADS: usize = 4;
+const SERVING_SCOPE: ServingScope = ServingScope { max_blocks: 5, max_restarts: 2, mutation: None };
+
+/// Stops at the first violation, which a breadth-first search keeps short.
+fn run_checker<M>(scope: M) -> impl Checker<M>
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + PartialEq>,
+    M: Copy + Debug + Send + Sync + 'static,
+{
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let builder = scope.checker().threads(thread_count.min(MAX_THREADS));
+    let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{scope:?}: {} states", checker.unique_state_count());
+    checker
+}
+
+/// Leaves `signer_count` of the `max_faulty` faults, or all of them, to losses of state.
+fn build_signing_scope(
+    (node_count, max_faulty): (usize, usize),
+    signer_count: usize,
+    max_view: u8,
+) -> SigningScope {
+    let (quorums, byzantine_count) =
+        (Quorums::new(node_count, max_faulty), max_faulty.saturating_sub(signer_count));
+    SigningScope { quorums, byzantine_count, signer_count, max_view, mutation: None }
+}
+
+#[test]
+fn one_node_that_loses_state_is_not_named() {
+    for size in [(4, 1), (5, 1), (7, 2), (9, 2)] {
+        run_checker(build_signing_scope(size, 1, 4)).assert_properties();
+    }
+}
+
+#[test]
+fn two_nodes_that_lose_state_are_not_named() {
+    run_checker(build_signing_scope((4, 1), 2, 3)).assert_properties();
+    run_checker(build_signing_scope((7, 2), 2, 2)).assert_properties();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nodes_that_lose_state_are_not_named_in_larger_scopes() {
+    for size in [(7, 2), (9, 2), (10, 3)] {
+        run_checker(build_signing_scope(size, 1, 5)).assert_properties();
+    }
+    run_checker(build_signing_scope((4, 1), 2, 4)).assert_properties();
+    let scope = build_signing_scope((7, 2), 2, 3);
+    run_checker(scope).assert_properties();
+    run_checker(SigningScope { byzantine_count: 1, ..scope }).assert_properties();
+}
+
+#[test]
+fn each_signing_mutation_gets_an_honest_node_named() {
+    use SigningMutation::*;
+    let (one_signer, two_signers) =
+        (build_signing_scope((7, 2), 1, 3), build_signing_scope((4, 1), 2, 3));
+    let cases = [
+        (VolatileTimeouts, one_signer),
+        (ReplyWithoutTimeouts, one_signer),
+        (OneReplyFewer, one_signer),
+        (ResumeAfterDetectedLoss, one_signer),
+        (ReportBeforeVote, one_signer),
+        (SignAtViewBound, one_signer),
+        (FaultEndsBelowTimeout, two_signers),
+        (ExtraFault, SigningScope { byzantine_count: 2, ..one_signer }),
+    ];
+    for (mutation, scope) in cases {
+        let checker = run_checker(SigningScope { mutation: Some(mutation), ..scope });
+        println!("{:?}", checker.assert_any_discovery(NO_CONFLICT).into_actions());
+    }
+}
+
+#[test]
+fn a_node_serves_no_stale_ledger() {
+    run_checker(SERVING_SCOPE).assert_properties();
+}
+
+#[test]
+fn each_serving_mutation_serves_a_stale_ledger() {
+    use ServingMutation::*;
+    for mutation in [ServeAtHighestCertificate, ServeAfterCommitInView, ReuseNonce] {
+        let checker = run_checker(ServingScope { mutation: Some(mutation), ..SERVING_SCOPE });
+        println!("{:?}", checker.assert_any_discovery(NO_STALE_READ).into_actions());
+    }
+}
