@@ -9,7 +9,7 @@ use nuvale_types::{
     SignedStatement, Timeout, View,
 };
 
-use crate::Report;
+use crate::{PollReply, Report};
 
 /// The most blocks in one answer to [`Message::FetchCommitted`].
 pub const MAX_PAGE_BLOCKS: usize = 96;
@@ -80,12 +80,12 @@ pub enum Message {
     EpochEnded,
 
     /// R1.
-    RecoveryRequest {
+    Poll {
         nonce: Digest,
     },
-    /// R1: the sender's highest certificate and the newest statements that it holds from the asker.
-    RecoveryReply {
-        nonce: Digest,
+    /// R1: has the sender's highest certificate and the newest statements that it holds from the asker.
+    PollReply {
+        reply: PollReply,
         certificate: Option<Arc<Certificate>>,
         statements: Vec<SignedStatement>,
     },

@@ -24,12 +24,6 @@ pub(crate) enum Timer {
     PageRetry,
     /// The last certificate gets a log record of its own.
     CertificateRecord,
-    /// R3: `REJOIN_TIMEOUT`.
-    Rejoin,
-    /// R3: the rejoin record is sent again.
-    RejoinRecord,
-    /// R3: a committed rejoin record ends its view.
-    RejoinViewEnd,
     /// The next divergent statement is compared with the log.
     DivergenceCheck,
 }

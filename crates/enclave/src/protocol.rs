@@ -28,9 +28,10 @@ pub struct Counter {
 }
 
 impl Counter {
-    /// The view of the highest timeout, if that is of `epoch`. Otherwise view 0, which has none.
-    pub fn get_timeout_view(&self, epoch: Epoch) -> View {
-        if self.timeout.0 == epoch { self.timeout.1 } else { View(0) }
+    /// The view of the highest timeout, if that is of `epoch`.
+    pub fn find_timeout_view(&self, epoch: Epoch) -> Option<View> {
+        let (timeout_epoch, view) = self.timeout;
+        (timeout_epoch == epoch && view > View(0)).then_some(view)
     }
 }
 

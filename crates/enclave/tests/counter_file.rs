@@ -121,5 +121,5 @@ fn the_highest_timeout_is_durable_and_restricts_no_signature() {
     assert!(matches!(report, Response::Signed { .. }), "{report:?}");
     let counter = read_counter(directory.path());
     assert_eq!((counter.view, counter.timeout), (View(2), (Epoch(1), View(4))));
-    assert_eq!([0, 1].map(|epoch| counter.get_timeout_view(Epoch(epoch))), [View(0), View(4)]);
+    assert_eq!([0, 1].map(|epoch| counter.find_timeout_view(Epoch(epoch))), [None, Some(View(4))]);
 }

@@ -38,8 +38,8 @@ impl Coverage {
                 return self.record_event(format!("evidence: {:?}", evidence.kind));
             }
             Output::LoadBlocks { .. } => "evidence: stored blocks loaded",
-            Output::Append(LogRecord::LastVote(_)) => "recovery: last vote logged",
-            Output::CallEnclave(_, Request::DeclareLostState) => "recovery: lost state detected",
+            Output::Append(LogRecord::LastVote(_)) => "rejoin: last vote logged",
+            Output::CallEnclave(_, Request::DeclareLostState) => "rejoin: lost state detected",
             Output::CallEnclave(_, Request::Vote { headers, vote_count })
                 if headers.len() > *vote_count as usize =>
             {

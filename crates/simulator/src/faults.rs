@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuvale_consensus::{Input, Message, Status};
 use nuvale_types::{Epoch, View};
 
-use crate::host::{Backup, Disk, Event};
+use crate::host::Event;
 use crate::network::Impairment;
 use crate::random::Random;
 use crate::{HostIndex, Simulation, Violation};
@@ -71,9 +71,8 @@ impl Simulation {
         }
         let mut is_at_boundary = false;
         for _ in 0..self.environment.scenario.fault_count {
-            for host in &mut self.hosts {
-                host.backups.push(host.take_backup());
-            }
+            (0..self.hosts.len()).for_each(|index| self.back_up_host(index));
+            self.read_random_submission()?;
             let submission_count = self.environment.random.draw_index(0..5);
             self.run_load(if is_at_boundary { submission_count % 2 } else { submission_count })?;
             let fault = self.environment.random.choose_item(&self.environment.scenario.faults);
@@ -81,6 +80,7 @@ impl Simulation {
                 (*fault.expect("the scenario enables a fault"), self.find_newest_view());
             self.inject_fault(fault)?;
             self.run_load(submission_count)?;
+            self.read_random_submission()?;
             is_at_boundary = self.wait_for_next_fault(view)?;
         }
         Ok(())
@@ -108,7 +108,7 @@ impl Simulation {
     }
 
     /// About the duration of one step of the protocol.
-    fn get_step_duration(&self) -> Duration {
+    pub(crate) fn get_step_duration(&self) -> Duration {
         let scenario = &self.environment.scenario;
         Duration::from_millis(1).max(scenario.network_delay + scenario.fsync_delay)
     }
@@ -149,7 +149,7 @@ impl Simulation {
             Fault::RollingRestart => self.restart_in_turn(index)?,
             Fault::LongOutage => self.run_long_outage(index)?,
             Fault::ConfigurationChange => self.change_configuration(),
-            Fault::StateLoss => self.lose_state(index, duration),
+            Fault::StateLoss => self.lose_state(index, duration)?,
             Fault::Twins => self.split_twins(duration)?,
             Fault::WrongFields => self.start_forging()?,
             Fault::Behaviors => self.start_behaviors()?,
@@ -253,37 +253,6 @@ impl Simulation {
         self.run_load(submission_count)?;
         self.hosts[index].start_at = Some(self.environment.now);
         Ok(())
-    }
-
-    /// R4: the node counts as a fault until it votes in a view above all in which it has signed.
-    fn lose_state(&mut self, index: HostIndex, downtime: Duration) {
-        let (environment, host) = (&mut self.environment, &mut self.hosts[index]);
-        let faulty_count =
-            environment.scenario.byzantine_count + environment.checker.count_recovering_nodes();
-        if faulty_count >= environment.scenario.get_max_faulty() {
-            return;
-        }
-        host.cut_power(downtime, environment);
-        let random = &mut environment.random;
-        let empty = Backup { disk: Disk::default(), counter: None };
-        let is_wipe = random.draw_bool(0.4);
-        let backup =
-            random.choose_item(&host.backups).filter(|_| !is_wipe).unwrap_or(&empty).clone();
-        let (lost, has_lost_data, has_lost_counter) = random.choose_from([
-            ("data", true, false),
-            ("counter", false, true),
-            ("both", true, true),
-        ]);
-        tracing::debug!(lost, is_wipe, "lost state");
-        if has_lost_data {
-            host.disk = backup.disk;
-        }
-        if has_lost_counter {
-            host.enclave.stored_counter = backup.counter;
-        }
-        let manner = if is_wipe { "wiped" } else { "rolled back" };
-        environment.coverage.record_event(format!("state loss: {lost} {manner}"));
-        environment.checker.record_state_loss(&host.identity, has_lost_data, has_lost_counter);
     }
 
     /// Delays the enclave's responses to the host's later requests on the counter lane.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nuvale_consensus::{Envelope, Message, Report, Vote};
 use nuvale_types::{
     Block, BlockId, Certificate, Committee, Digest, Header, Justification, Signature,
-    SignedStatement, Statement, Timeout,
+    SignedStatement, Statement, Timeout, View,
 };
 
 use crate::Packet;
@@ -136,7 +136,9 @@ impl Forgery<'_> {
                 alter_list(digests, self.random);
             }
             Message::PageEnd { certificate } => *certificate = None,
-            Message::RecoveryReply { certificate, statements, .. } => {
+            Message::PollReply { reply, certificate, statements } => {
+                reply.highest_view = Some(self.random.choose_from([View(0), View(u64::MAX)]));
+                reply.is_starting = true;
                 *certificate = None;
                 statements.clear();
             }
@@ -145,7 +147,7 @@ impl Forgery<'_> {
                 (evidence.node_id, evidence.first.node_id, evidence.second.node_id) =
                     (node_id, node_id, node_id);
             }
-            Message::RecoveryRequest { .. } | Message::RecoveryProof(_) | Message::EpochEnded => {}
+            Message::Poll { .. } | Message::RecoveryProof(_) | Message::EpochEnded => {}
         }
     }
 

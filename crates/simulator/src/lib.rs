@@ -16,9 +16,11 @@ mod liveness;
 mod network;
 mod operators;
 mod random;
+mod reads;
 mod runner;
 mod scenario;
 mod simulation;
+mod state_loss;
 
 pub use checker::Violation;
 pub use clients::Acknowledgement;
@@ -30,3 +32,4 @@ pub use operators::Change;
 pub use runner::{Summary, run_scenario, run_scenarios};
 pub use scenario::{Defect, Scenario};
 pub use simulation::Simulation;
+pub use state_loss::StatePart;

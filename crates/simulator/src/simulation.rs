@@ -14,6 +14,7 @@ use crate::identity::Identity;
 use crate::network::Network;
 use crate::operators::Operators;
 use crate::random::Random;
+use crate::reads::Reads;
 use crate::{Acknowledgement, Coverage, HostIndex, Packet, Scenario, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +33,7 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     pub(crate) operators: Operators,
+    pub(crate) reads: Reads,
 }
 
 impl Simulation {
@@ -57,6 +59,7 @@ impl Simulation {
             network: Network::default(),
             clients: Clients::default(),
             operators: Operators::default(),
+            reads: Reads::default(),
         }
     }
 
@@ -169,9 +172,10 @@ impl Simulation {
         }
         for acknowledgement in self.environment.acknowledgements.drain(..) {
             self.environment.checker.check_acknowledgement(&acknowledgement)?;
+            self.reads.record_acknowledged_size(acknowledgement.certificate.checkpoint().size);
             self.clients.acknowledgements.push(acknowledgement);
         }
-        Ok(())
+        self.read_after_start(index)
     }
 
     pub(crate) fn heal_network(&mut self) {

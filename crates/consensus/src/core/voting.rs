@@ -23,6 +23,8 @@ pub(super) struct EnclaveState {
     is_counter_request_in_flight: bool,
     /// The votes that the request in flight asks for.
     requested_votes: Vec<QueuedVote>,
+    /// The highest timeout that the counter has or was asked to record.
+    requested_timeout: (Epoch, View),
 }
 
 impl EnclaveState {
@@ -32,7 +34,13 @@ impl EnclaveState {
             is_proposal_in_flight: false,
             is_counter_request_in_flight: false,
             requested_votes: Vec::new(),
+            requested_timeout: counter.timeout,
         }
+    }
+
+    fn send_counter_request(&mut self, request: Request, outbox: &mut Outbox) {
+        self.is_counter_request_in_flight = true;
+        outbox.push(Output::CallEnclave(EnclaveLane::Counter, request));
     }
 }
 
@@ -140,8 +148,20 @@ impl Core {
             None
         };
         if let Some(request) = request {
-            self.enclave.is_counter_request_in_flight = true;
-            outbox.push(Output::CallEnclave(EnclaveLane::Counter, request));
+            self.enclave.send_counter_request(request, outbox);
+        }
+    }
+
+    /// V1: has the counter record a timeout for `view`. Like a signature, that waits for the epoch's
+    /// proof, or a restart could return to an epoch whose timeouts the counter has replaced.
+    pub fn request_timeout_record(&mut self, view: Option<View>, outbox: &mut Outbox) {
+        let epoch = self.config.epoch();
+        if let Some(view) = view.filter(|view| (epoch, *view) > self.enclave.requested_timeout)
+            && !self.enclave.is_counter_request_in_flight
+            && self.log.is_epoch_end_durable()
+        {
+            self.enclave.requested_timeout = (epoch, view);
+            self.enclave.send_counter_request(Request::RecordTimeout { epoch, view }, outbox);
         }
     }
 

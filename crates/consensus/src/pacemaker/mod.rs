@@ -6,6 +6,7 @@ mod watchdog;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use nuvale_enclave::Counter;
 use nuvale_types::{NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::timeouts::Timeouts;
@@ -29,10 +30,10 @@ const SLOW_VIEWS_PER_DOUBLING: u32 = 3;
 pub(crate) struct Participation {
     pub has_view_started: bool,
     pub is_proposing: bool,
-    /// R1, R3.
-    pub may_sign: bool,
+    /// R1, R3: it may not sign in this view.
+    pub must_hand_over: bool,
     /// R3.
-    pub has_rejoined: bool,
+    pub may_report: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +42,10 @@ pub(crate) struct Pacemaker {
     host_key: SigningKey,
     view: View,
     timeouts: Timeouts,
+    /// The view of this node's highest timeout, which may not be durable and sent yet.
+    requested_timeout: Option<View>,
+    /// R3: whether a rejoin record ends the current view.
+    is_view_ended_by_record: bool,
     watchdog: Watchdog,
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
@@ -67,6 +72,8 @@ impl Pacemaker {
             host_key,
             view,
             timeouts: Timeouts::default(),
+            requested_timeout: None,
+            is_view_ended_by_record: false,
             watchdog: Watchdog::new(now),
             excluded_leaders: BTreeSet::new(),
             is_shutting_down: false,
@@ -102,6 +109,10 @@ impl Pacemaker {
             && !self.is_leader_unusable(self.view, &environment.peers);
         self.short_view_count =
             MAX_SHORT_VIEW_COUNT.min(self.count_short_views(now) + u32::from(is_short));
+        // Such a view counts as one that lasted, so that no node can raise the timers with records.
+        if std::mem::take(&mut self.is_view_ended_by_record) {
+            self.short_view_count = 0;
+        }
         self.view_entered_at = now;
         if chain.has_committed_in(self.view) {
             self.failed_view_count = 0;
@@ -197,7 +208,7 @@ impl Pacemaker {
         self.watchdog.record_ordering_delay(delay, limit, now);
     }
 
-    /// Sends a timeout if the leader has failed. `has_stale_batch` receives the time from which a
+    /// Requests a timeout if the leader has failed. `has_stale_batch` receives the time from which a
     /// batch's age counts, the view timeout and the environment.
     pub fn check_leader(
         &mut self,
@@ -210,7 +221,7 @@ impl Pacemaker {
         if self.config.is_leader_of(view) {
             self.check_own_leadership(participation, chain, environment);
         }
-        if !participation.has_rejoined {
+        if !participation.may_report {
             return self.watchdog.restart(now);
         }
         if participation.is_proposing {
@@ -220,13 +231,13 @@ impl Pacemaker {
         if self.is_leader_unusable(view, &environment.peers)
             || self.timeouts.has_timed_out(self.config.committee.get_leader(view), view)
         {
-            self.send_timeout(view, environment);
+            self.request_timeout(view, environment);
         }
         let timeout = self.get_view_timeout(chain, now);
         let is_silent =
             environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout);
         self.watchdog.has_timer_expired |= is_silent;
-        if self.timeouts.has_timed_out(self.config.node_id, view) {
+        if self.requested_timeout >= Some(view) {
             return;
         }
         let is_scan_due =
@@ -243,7 +254,7 @@ impl Pacemaker {
         let is_slow = self.watchdog.is_leader_slow();
         if is_silent || has_stale_batch || is_slow {
             tracing::info!(%view, is_silent, has_stale_batch, is_slow, "the leader timed out");
-            self.send_timeout(view, environment);
+            self.request_timeout(view, environment);
         }
     }
 
@@ -256,42 +267,63 @@ impl Pacemaker {
     ) {
         let has_lost_pipeline = !participation.is_proposing
             && (participation.has_view_started || chain.has_committed_in(self.view));
-        // If all leaders are rejoining, views would otherwise pass at network speed. A restart
-        // forgets the views in which a node signed nothing, and each then costs a timeout to repeat.
-        let is_rejoining = !participation.may_sign
+        // If all leaders are rejoining, views would otherwise pass at network speed.
+        let is_rejoining = participation.must_hand_over
             && environment.now() >= self.handed_over_at + self.config.settings.max_view_timeout;
         if is_rejoining {
             self.handed_over_at = environment.now();
         }
         // Once only, for the same reason: all nodes may be stopping.
         if std::mem::take(&mut self.is_shutting_down) || has_lost_pipeline || is_rejoining {
-            self.send_timeout(self.view, environment);
+            self.request_timeout(self.view, environment);
         }
     }
 
     /// Asks to leave `view`, and the views after it whose leaders are known to be unusable. The node
     /// keeps voting until a quorum agrees.
-    pub fn send_timeout(&mut self, mut view: View, environment: &mut Environment) {
-        let EpochConfig { committee, node_id, is_voter, .. } = &self.config;
-        if !is_voter || self.timeouts.has_timed_out(*node_id, view) {
+    pub fn request_timeout(&mut self, mut view: View, environment: &mut Environment) {
+        if !self.config.is_voter || self.requested_timeout >= Some(view) {
             return;
         }
-        for _ in 0..committee.quorums().node_count {
+        for _ in 0..self.config.quorums().node_count {
             if !self.is_leader_unusable(view.next(), &environment.peers) {
                 break;
             }
             view = view.next();
         }
-        self.timeouts
-            .send_own(Timeout::sign(committee, *node_id, view, &self.host_key), environment);
+        self.requested_timeout = Some(view);
+        environment.timers.wake_now();
+    }
+
+    /// R3: a committed rejoin record ends the current view, and those up to `last_view`.
+    pub fn handle_rejoin_record(&mut self, last_view: View, environment: &mut Environment) {
+        self.is_view_ended_by_record = true;
+        self.request_timeout(last_view, environment);
+    }
+
+    pub fn get_requested_timeout(&self) -> Option<View> {
+        self.requested_timeout
+    }
+
+    /// V1: a timeout leaves the node only once it is durable, because R1 relies on it.
+    pub fn send_recorded_timeout(&mut self, counter: &Counter, environment: &mut Environment) {
+        let EpochConfig { committee, node_id, is_voter, .. } = &self.config;
+        if let Some(view) = counter.find_timeout_view(committee.epoch())
+            && *is_voter
+            && !self.timeouts.has_timed_out(*node_id, view)
+        {
+            let timeout = Timeout::sign(committee, *node_id, view, &self.host_key);
+            self.timeouts.send_own(timeout, environment);
+        }
     }
 
     /// V1: whether evidence names the leader of `view`, or it is disconnected while a quorum is not.
     fn is_leader_unusable(&self, view: View, peers: &ConnectedPeers) -> bool {
         let leader_id = self.config.committee.get_leader(view);
+        let voters = peers.iter().filter(|peer| self.config.committee.get_voter(*peer).is_ok());
         let is_disconnected = leader_id != self.config.node_id
             && !peers.contains(leader_id)
-            && peers.iter().len() + 1 >= self.config.quorums().quorum;
+            && voters.count() + 1 >= self.config.quorums().quorum;
         is_disconnected || self.excluded_leaders.contains(&leader_id)
     }
 
@@ -301,7 +333,7 @@ impl Pacemaker {
         // More timeouts than faulty nodes: an honest node has asked to leave.
         if let Some(view) = self.timeouts.find_view_with_timeouts(quorums.max_faulty + 1, self.view)
         {
-            self.send_timeout(view, environment);
+            self.request_timeout(view, environment);
         }
         let next_view =
             self.timeouts.find_view_with_timeouts(quorums.quorum, self.view).map(View::next);

@@ -163,7 +163,7 @@ impl Replica {
         self.enter_view(full_block.id.view);
         if full_block.id.view == self.core.view() {
             if !self.core.queue_vote(&full_block, received_at) {
-                self.recovery.request_new_view();
+                self.rejoin.request_new_view();
             }
             let pool = self.availability.pool();
             let mut batches = full_block

@@ -29,7 +29,7 @@ impl Replica {
             proof.verify(committee)?;
             tracing::warn!(epoch = %committee.epoch(), "the operators have ended this epoch");
             self.recovery_proofs.insert(committee.epoch(), proof);
-            self.recovery.restart();
+            self.rejoin.restart();
         }
         Ok(())
     }

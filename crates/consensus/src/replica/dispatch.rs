@@ -20,12 +20,12 @@ impl Replica {
             Input::Connection { peer, is_connected } => {
                 self.environment.peers.set_connected(peer, is_connected);
                 if is_connected {
-                    self.send_recovery_request(peer);
                     self.send_all_evidence(peer);
                 }
             }
             Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
             Input::EnclaveResponse(lane, response) => {
+                self.rejoin.handle_enclave_response(self.config.epoch(), &response);
                 if let Some(event) = self.core.handle_enclave_response(lane, response) {
                     self.apply_enclave_event(event);
                 }
@@ -56,9 +56,6 @@ impl Replica {
                 }
             }
             _ if epoch == own_epoch => self.handle_message(sender, message)?,
-            Message::RecoveryReply { nonce, .. } => {
-                self.handle_recovery_reply(sender, nonce, None, &[])?
-            }
             Message::EpochEnded => {}
             _ => self.environment.outbox.send(sender, Message::EpochEnded),
         }
@@ -100,15 +97,16 @@ impl Replica {
             }
             Message::QueryBatches(_) => {}
             Message::HaveBatches(digests) => {
+                self.config.committee.get_voter(sender)?;
                 if let Some(proposer) = &mut self.proposer {
                     proposer.record_holder(sender, &digests, self.availability.pool());
                 }
             }
             Message::CommittedBlock(block) => self.handle_page_block(sender, block)?,
             Message::PageEnd { certificate } => self.handle_page_end(sender, certificate)?,
-            Message::RecoveryRequest { nonce } => self.answer_recovery_request(sender, nonce),
-            Message::RecoveryReply { nonce, certificate, statements } => {
-                self.handle_recovery_reply(sender, nonce, certificate, &statements)?;
+            Message::Poll { nonce } => self.answer_poll(sender, nonce),
+            Message::PollReply { reply, certificate, statements } => {
+                self.handle_poll_reply(sender, reply, certificate, &statements)?;
             }
             Message::RecoveryProof(proof) => self.handle_recovery_proof(proof)?,
             Message::DivergentStatement(signed) => self.handle_divergent_statement(signed)?,
@@ -125,7 +123,9 @@ impl Replica {
     fn handle_batch_fetch(&mut self, peer: NodeId, digests: &[Digest]) {
         let (chain, pool) = (self.core.chain(), self.availability.pool());
         let batches = serve_batches(peer, digests, chain, pool, &mut self.environment.outbox);
-        if let Some(proposer) = &mut self.proposer {
+        if let Some(proposer) = &mut self.proposer
+            && self.config.committee.get_voter(peer).is_ok()
+        {
             batches
                 .iter()
                 .for_each(|batch| proposer.record_fetch(batch, peer, self.environment.now()));
@@ -138,7 +138,6 @@ impl Replica {
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
             EnclaveEvent::Voted { votes, received_at } => {
                 self.pacemaker.record_vote(received_at, self.environment.now());
-                self.recovery.record_vote();
                 self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
                 // The only error is that a new epoch has taken this node's vote away.
                 let _ = self.handle_votes(self.config.node_id, &votes);

@@ -141,14 +141,14 @@ impl Replica {
         // S1: the leader validates and votes as any other node does.
         if let Err(error) = self.handle_proposal(self.config.node_id, block) {
             tracing::error!(%error, "own proposal is invalid: check that the enclave has this node's key");
-            self.pacemaker.send_timeout(id.view, &mut self.environment);
+            self.pacemaker.request_timeout(id.view, &mut self.environment);
         }
     }
 
     /// E4: a leader whose enclave has restarted must end its view.
     pub(super) fn handle_refused_proposal(&mut self) {
         if self.proposer.take_if(|proposer| proposer.is_awaiting_signature()).is_some() {
-            self.pacemaker.send_timeout(self.core.view(), &mut self.environment);
+            self.pacemaker.request_timeout(self.core.view(), &mut self.environment);
         }
     }
 }

@@ -8,7 +8,7 @@ mod dispatch;
 mod early_messages;
 mod evidence;
 mod leading;
-mod recovery;
+mod rejoin;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,6 @@ use nuvale_types::{Digest, Epoch, EpochProof, NodeId, SigningKey, VerifiedEviden
 
 use self::early_messages::EarlyMessages;
 use self::evidence::{DivergenceChecks, EvidenceLog};
-use self::recovery::Recovery;
 use crate::availability::{Availability, Demand};
 use crate::certificate_records::CertificateRecords;
 use crate::core::{Chain, Core, SigningPermission};
@@ -27,6 +26,7 @@ use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
+use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
 use crate::witness::Witness;
 use crate::{Envelope, Input, NodeState, Output, Settings, SettingsOverrides, Status, Timestamp};
@@ -55,7 +55,7 @@ pub struct Replica {
     repeater: Repeater,
     certificate_records: CertificateRecords,
     next_epoch_messages: EarlyMessages,
-    recovery: Recovery,
+    rejoin: Rejoin,
     /// C5: verified proofs by the epoch that they end.
     recovery_proofs: BTreeMap<Epoch, Arc<EpochProof>>,
     evidence: EvidenceLog,
@@ -84,7 +84,7 @@ impl Replica {
             repeater: Repeater::default(),
             certificate_records: CertificateRecords::default(),
             next_epoch_messages: EarlyMessages::default(),
-            recovery: Recovery::new(options.nonce_seed),
+            rejoin: Rejoin::new(options.nonce_seed),
             recovery_proofs: BTreeMap::new(),
             evidence: EvidenceLog::new(evidence),
             witness: Witness::default(),
@@ -113,9 +113,13 @@ impl Replica {
         self.environment.timers.reset(tick_at);
         self.validate_blocks();
         self.commit_recovery_block();
-        self.advance_recovery();
+        self.advance_rejoin();
         self.advance_pacemaker();
         self.advance_leader_change();
+        self.core.request_timeout_record(
+            self.pacemaker.get_requested_timeout(),
+            &mut self.environment.outbox,
+        );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.advance_proposer();
         self.request_missing_data();
@@ -175,9 +179,9 @@ impl Replica {
 
     fn get_signing_permission(&self) -> SigningPermission {
         SigningPermission {
-            must_declare_loss: self.recovery.must_declare_loss,
-            may_sign: !self.is_epoch_terminated() && self.recovery.may_sign_in(self.core.view()),
-            may_report: self.recovery.has_rejoined(),
+            must_declare_loss: self.rejoin.has_detected_lost_state(),
+            may_sign: !self.is_epoch_terminated() && self.rejoin.may_sign_in(self.core.view()),
+            may_report: self.rejoin.may_report(),
         }
     }
 
@@ -186,8 +190,8 @@ impl Replica {
         let participation = Participation {
             has_view_started: self.core.has_view_started(),
             is_proposing: self.proposer.is_some(),
-            may_sign: self.recovery.may_sign_in(view),
-            has_rejoined: self.recovery.has_rejoined(),
+            must_hand_over: self.rejoin.must_hand_over(view),
+            may_report: self.rejoin.may_report(),
         };
         self.pacemaker.check_leader(
             participation,
@@ -202,6 +206,7 @@ impl Replica {
                 )
             },
         );
+        self.pacemaker.send_recorded_timeout(self.core.counter(), &mut self.environment);
         if let Some(view) = self.pacemaker.poll_next_view(&mut self.environment) {
             self.enter_view(view);
             // The new leader may be unusable too.
@@ -260,7 +265,7 @@ impl Replica {
         (self.proposer, self.repeater) = (None, Repeater::default());
         (self.witness, self.divergence_checks) = Default::default();
         self.update_excluded_leaders();
-        self.carry_recovery_into_epoch();
+        self.rejoin.enter_epoch();
         for (sender, message) in std::mem::take(&mut self.next_epoch_messages).into_messages() {
             self.handle_input(
                 now,
@@ -274,7 +279,7 @@ impl Replica {
     fn handle_enclave_restart(&mut self, counter: Counter) {
         let now = self.environment.now();
         self.core.reset_enclave(counter);
-        self.recovery.restart();
+        self.rejoin.restart_signing();
         self.enter_view(self.core.get_first_view());
         self.core.restart_view(now);
         self.pacemaker.handle_enclave_restart(now);

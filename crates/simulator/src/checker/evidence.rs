@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use nuvale_consensus::{Envelope, Message};
 use nuvale_types::{Epoch, Evidence, NodeId, SignedStatement, Statement, VerifiedEvidence};
 
-use super::{Checker, CounterLoss, Violation};
+use super::{Checker, Violation};
 use crate::host::Host;
 use crate::identity::{Identity, find_enclave_id};
 
@@ -63,7 +63,7 @@ impl Checker {
     fn may_conflict(&self, epoch: Epoch, node_id: NodeId) -> bool {
         find_enclave_id(self.get_committee(epoch), node_id).is_some_and(|enclave_id| {
             self.broken_enclaves.contains(&enclave_id)
-                || self.lost_counters.get(&enclave_id) == Some(&CounterLoss::Undetected)
+                || self.state_losses.has_resumed_old_counter(enclave_id)
         })
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_execution::{Commit, ExecutedBlock};
-use nuvale_types::{BlockId, Digest, EpochProof, StreamKey};
+use nuvale_types::merkle::Frontier;
+use nuvale_types::{BlockId, Checkpoint, Digest, EpochProof, StreamKey};
 
 use super::{Checker, Violation};
 use crate::Acknowledgement;
@@ -81,6 +82,15 @@ impl Checker {
             first_position.0 + submission.entry_count() <= certificate.checkpoint().size;
         let is_new = self.ledger.check_leaves(first_position.0, submission.leaf_hashes())?;
         (is_covered && !is_new).then_some(()).ok_or(Violation::ForkedLedger(first_position.0))
+    }
+
+    /// P2: a read shows a prefix of the one ledger.
+    pub fn check_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Violation> {
+        let mut frontier = Frontier::default();
+        let prefix = self.ledger.leaf_hashes.get(..checkpoint.size as usize);
+        frontier.push_leaves(prefix.unwrap_or_default());
+        let is_prefix = frontier.compute_checkpoint() == checkpoint;
+        is_prefix.then_some(()).ok_or(Violation::ForkedLedger(checkpoint.size))
     }
 
     pub fn check_entry_count(&self, expected: u64) -> Result<(), Violation> {

@@ -3,20 +3,21 @@
 mod certificates;
 mod evidence;
 mod ledger;
+mod rejoin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nuvale_consensus::{Envelope, Message, Output, Timestamp};
-use nuvale_enclave::{Request, Response};
+use nuvale_enclave::Response;
 use nuvale_types::{
     BlockId, Committee, Digest, Epoch, EpochChain, Header, Height, NodeId, Statement, VerifyError,
-    View,
 };
 
 use self::certificates::Votes;
 pub(crate) use self::evidence::Observations;
 use self::ledger::Ledger;
+use self::rejoin::StateLosses;
 use crate::identity::{EnclaveId, Identity};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +40,14 @@ pub enum Violation {
     FalseEvidence(NodeId),
     #[error("R2: node {0} declared lost state, and its counter is intact")]
     FalseStateLoss(NodeId),
+    #[error("R2: node {0} signed without recording a rollback that a peer had shown it")]
+    UndetectedRollback(NodeId),
+    #[error("R4: node {node_id} signed {statement:?} after a loss of state that covers its view")]
+    SignedInForgottenView { node_id: NodeId, statement: Statement },
+    #[error(
+        "R1: node {node_id} served {served_size} entries, and {expected_size} were acknowledged before its start"
+    )]
+    StaleRead { node_id: NodeId, served_size: u64, expected_size: u64 },
     #[error(
         "node {node_id} has no evidence on node {signer_id}, whose conflicting statements an honest node saw"
     )]
@@ -53,16 +62,6 @@ pub enum Violation {
     Panic(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum CounterLoss {
-    /// The enclave recorded the loss before it signed again.
-    Detected,
-    /// The enclave has neither recorded the loss nor signed.
-    Pending,
-    /// R4: the enclave signed without recording the loss, so evidence may name it.
-    Undetected,
-}
-
 pub(crate) struct Checker {
     epochs: EpochChain,
     /// Every header that a host has validated, by digest.
@@ -70,13 +69,7 @@ pub(crate) struct Checker {
     votes: Votes,
     ledger: Ledger,
     broken_enclaves: BTreeSet<EnclaveId>,
-    /// Each enclave whose counter was rolled back or wiped.
-    lost_counters: BTreeMap<EnclaveId, CounterLoss>,
-    /// Each node whose data directory was rolled back or wiped.
-    lost_logs: BTreeSet<EnclaveId>,
-    highest_signed_views: BTreeMap<EnclaveId, (Epoch, View)>,
-    /// R4: each node that lost state, until it votes in a view above this one.
-    recovering: BTreeMap<EnclaveId, (Epoch, View)>,
+    state_losses: StateLosses,
     /// The epoch and signer of each conflict, and the honest nodes that saw it.
     expected_evidence: BTreeMap<(Epoch, NodeId), BTreeSet<EnclaveId>>,
     /// When an honest node last did more than an idle one does.
@@ -91,10 +84,7 @@ impl Checker {
             votes: Votes::default(),
             ledger: Ledger::default(),
             broken_enclaves: BTreeSet::new(),
-            lost_counters: BTreeMap::new(),
-            lost_logs: BTreeSet::new(),
-            highest_signed_views: BTreeMap::new(),
-            recovering: BTreeMap::new(),
+            state_losses: StateLosses::default(),
             expected_evidence: BTreeMap::new(),
             last_activity_at: Timestamp::ZERO,
         }
@@ -125,15 +115,10 @@ impl Checker {
                 _,
                 Envelope { message: Message::Heartbeat { .. } | Message::Timeouts(_), .. },
             ) => {}
-            Output::CallEnclave(_, Request::DeclareLostState)
-                if !self.lost_counters.contains_key(&identity.get_enclave_id()) =>
-            {
-                return Err(Violation::FalseStateLoss(identity.node_id()));
-            }
             _ if identity.is_listed(self.get_newest_committee()) => self.last_activity_at = now,
             _ => {}
         }
-        Ok(())
+        self.state_losses.check_output(identity, output)
     }
 
     /// Takes the signatures that leave an enclave.
@@ -143,14 +128,12 @@ impl Checker {
         response: &Response,
     ) -> Result<(), Violation> {
         let Response::Signed { epoch, statements } = response else { return Ok(()) };
-        let enclave_id = identity.get_enclave_id();
-        self.resolve_pending_loss(identity, CounterLoss::Undetected);
+        let is_intact = !self.broken_enclaves.contains(&identity.get_enclave_id());
         for (statement, _) in statements {
-            let view = (*epoch, statement.view());
-            let highest_view = self.highest_signed_views.entry(enclave_id).or_default();
-            *highest_view = view.max(*highest_view);
+            if is_intact {
+                self.state_losses.check_statement(identity, *epoch, statement)?;
+            }
             if let Statement::Vote(block) = statement {
-                self.recovering.retain(|id, signed_view| *id != enclave_id || view <= *signed_view);
                 self.check_vote(identity.node_id(), block.digest)?;
             }
         }
@@ -160,46 +143,5 @@ impl Checker {
     pub fn record_broken_enclave(&mut self, identity: &Identity) -> Result<(), Violation> {
         self.broken_enclaves.insert(identity.get_enclave_id());
         self.check_all_votes()
-    }
-
-    pub fn record_state_loss(
-        &mut self,
-        identity: &Identity,
-        has_lost_data: bool,
-        has_lost_counter: bool,
-    ) {
-        let enclave_id = identity.get_enclave_id();
-        let signed_view = self.highest_signed_views.get(&enclave_id).copied();
-        self.recovering.insert(enclave_id, signed_view.unwrap_or_default());
-        if has_lost_counter {
-            let loss = self.lost_counters.entry(enclave_id).or_insert(CounterLoss::Pending);
-            *loss = CounterLoss::Pending.max(*loss);
-        }
-        if has_lost_data {
-            self.lost_logs.insert(enclave_id);
-            self.expected_evidence.values_mut().for_each(|observers| {
-                observers.remove(&enclave_id);
-            });
-        }
-    }
-
-    pub fn has_lost_data(&self, identity: &Identity) -> bool {
-        self.lost_logs.contains(&identity.get_enclave_id())
-    }
-
-    pub fn record_detected_loss(&mut self, identity: &Identity) {
-        self.resolve_pending_loss(identity, CounterLoss::Detected);
-    }
-
-    fn resolve_pending_loss(&mut self, identity: &Identity, outcome: CounterLoss) {
-        if let Some(loss @ CounterLoss::Pending) =
-            self.lost_counters.get_mut(&identity.get_enclave_id())
-        {
-            *loss = outcome;
-        }
-    }
-
-    pub fn count_recovering_nodes(&self) -> usize {
-        self.recovering.len()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveLane, Envelope, Input, MAX_PAGE_BLOCKS, Message, Output, Recipients,
+    EnclaveLane, Envelope, Input, MAX_PAGE_BLOCKS, Message, NodeState, Output, Recipients,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
@@ -104,12 +104,14 @@ impl Host {
     fn deliver_input(&mut self, input: Input, environment: &mut Environment) {
         tracing::trace!(?input);
         let (clock, is_byzantine) = (environment.now + self.clock_offset, self.is_byzantine);
-        let process = self.get_process();
+        let process = self.process.as_mut().expect("the process is running");
         if let Input::Message { sender, envelope } = &input
             && !is_byzantine
             && envelope.epoch == process.machine.replica().committed_state().committee().epoch()
         {
             process.observations.observe_message(*sender, envelope, &environment.checker);
+            let committee = process.machine.replica().committed_state().committee();
+            self.enclave.observe_message(self.identity.node_id(), &envelope.message, committee);
         }
         process.machine.get_state_machine().handle_input(clock, input);
         let advance_at = environment.now + environment.random.draw_jitter(ADVANCE_DELAY);
@@ -126,6 +128,8 @@ impl Host {
         while let Some(process) = &mut self.process {
             let Some(output) = process.machine.get_state_machine().poll_output() else {
                 environment.checker.expect_evidence(&self.identity, &mut process.observations);
+                process.is_serving =
+                    process.machine.replica().get_status().state != NodeState::CatchingUp;
                 break;
             };
             self.perform_output(output, environment)?;
@@ -142,6 +146,9 @@ impl Host {
         if !self.is_byzantine {
             environment.coverage.record_output(&output);
             environment.checker.check_output(&self.identity, &output, environment.now)?;
+            if let Output::CallEnclave(_, request) = &output {
+                self.enclave.check_request(self.identity.node_id(), request)?;
+            }
         }
         match output {
             Output::Send(recipients, envelope) => {

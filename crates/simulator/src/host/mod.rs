@@ -5,14 +5,15 @@ mod driver;
 mod enclave;
 mod ingress;
 mod machine;
+mod read;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveLane, Input, NodeState, Recipients, Replica, ReplicaOptions, SettingsOverrides,
-    StateMachine, Status, Timestamp,
+    EnclaveLane, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides, StateMachine,
+    Status, Timestamp,
 };
 use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::CommittedState;
@@ -80,6 +81,8 @@ struct Process {
     /// The number of records that the log had at the start.
     initial_record_count: usize,
     is_syncing_log: bool,
+    /// R1, as of the last time that every commit of the replica was applied.
+    is_serving: bool,
     connections: BTreeMap<NodeId, ConnectionId>,
     server: Server,
     observations: Observations,
@@ -150,7 +153,7 @@ impl Host {
 
     /// R1.
     pub fn is_serving(&self) -> bool {
-        self.find_status().is_some_and(|status| status.state != NodeState::CatchingUp)
+        self.process.as_ref().is_some_and(|process| process.is_serving)
     }
 
     /// The committee whose keys the transport accepts, if the process is running.
@@ -228,6 +231,7 @@ impl Host {
             index,
             initial_record_count: self.disk.get_record_count(),
             is_syncing_log: false,
+            is_serving: false,
             connections: BTreeMap::new(),
             observations: Observations::default(),
         });

@@ -24,11 +24,11 @@ fn a_vote_that_is_signed_in_an_ended_epoch_does_not_prevent_reports() -> Result<
 
     // The view ends before the node has voted in it, and every later view needs its report.
     simulation.corrupt_host(3)?;
-    simulation.stop_host(3);
     simulation.set_packet_filter(|_, _, packet| {
-        !matches!(packet.find_message(), Some(Message::Heartbeat { .. }))
+        !matches!(packet.find_message(), Some(Message::Heartbeat { .. } | Message::Report(_)))
     });
     simulation.run_for(Duration::from_millis(500))?;
+    simulation.stop_host(3);
     assert!(simulation.get_status(FIRST_LEADER).view > View(1));
     simulation.run_liveness_phase()
 }

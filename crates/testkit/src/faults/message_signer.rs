@@ -50,7 +50,7 @@ impl MessageSigner {
             Message::ViewStart(signed) | Message::DivergentStatement(signed) => {
                 self.sign_statement(signed);
             }
-            Message::RecoveryReply { statements, .. } => {
+            Message::PollReply { statements, .. } => {
                 statements.iter_mut().for_each(|signed| self.sign_statement(signed));
             }
             Message::Evidence(evidence) => {

@@ -46,9 +46,7 @@ async fn send_and_await_answer(node: &NodeIdentity, signer: &MessageSigner, byte
         connect_tls(&node.peer_address, &signer.host_key, node.host_key, b"nuvale-peer/1").await;
     let nonce = Digest::hash_parts(&[bytes]);
     let exchange = async {
-        stream
-            .write_all(&[bytes, &encode_message(Message::RecoveryRequest { nonce })].concat())
-            .await?;
+        stream.write_all(&[bytes, &encode_message(Message::Poll { nonce })].concat()).await?;
         stream.flush().await?;
         loop {
             let mut frame = vec![0; stream.read_u32_le().await? as usize];

@@ -1,0 +1,294 @@
+//! One node of seven, with `f = 2`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_enclave::LastVote;
+use nuvale_types::fixtures::{build_committee, derive_host_key, sign_statement};
+use nuvale_types::{BlockId, RejoinRecord, Signature};
+
+use super::record::{VIEW_END_BURST_COUNT, VIEW_END_INTERVAL};
+use super::*;
+use crate::environment::Environment;
+use crate::{ReplicaOptions, SettingsOverrides};
+
+const NODE_ID: NodeId = NodeId(0);
+const STANDBY_ID: NodeId = NodeId(9);
+/// Node 3 leads it, and node 4 the next.
+const VIEW: View = View(10);
+
+struct TestNode {
+    rejoin: Rejoin,
+    surroundings: Surroundings,
+    poll_nonce: Digest,
+    record_nonce: Option<Digest>,
+}
+
+struct Surroundings {
+    config: EpochConfig,
+    environment: Environment,
+    view: View,
+    counter: Counter,
+    own_statements: Vec<SignedStatement>,
+}
+
+impl Surroundings {
+    fn build_context(&self) -> Context<'_> {
+        Context {
+            now: self.environment.now(),
+            config: &self.config,
+            view: self.view,
+            counter: &self.counter,
+            peers: &self.environment.peers,
+            committed_height: Height(0),
+            certified_height: Height(0),
+            is_far_behind: false,
+            has_committed_in_view: true,
+        }
+    }
+}
+
+fn build_block_id(view: View, height: u64) -> BlockId {
+    BlockId { view, height: Height(height), digest: Digest::ZERO }
+}
+
+impl TestNode {
+    /// A node that last voted at height 5 of [`VIEW`], and has polled nodes 1 to 6.
+    fn start(node_id: NodeId) -> Self {
+        let options = ReplicaOptions {
+            node_id,
+            host_key: derive_host_key(node_id),
+            nonce_seed: Digest::ZERO,
+            overrides: SettingsOverrides::default(),
+        };
+        let mut environment = Environment::new(node_id, Epoch(0), Duration::from_secs(1000));
+        (1..7).for_each(|peer| environment.peers.set_connected(NodeId(peer), true));
+        let last_vote = LastVote { block: build_block_id(VIEW, 5), prepared_height: Height(0) };
+        let surroundings = Surroundings {
+            config: EpochConfig::new(Arc::new(build_committee(7, 1)), &options),
+            environment,
+            view: VIEW,
+            counter: Counter { view: VIEW, last_vote: Some(last_vote), ..Counter::default() },
+            own_statements: Vec::new(),
+        };
+        let rejoin = Rejoin::new(options.nonce_seed);
+        let mut node = Self { rejoin, surroundings, poll_nonce: Digest::ZERO, record_nonce: None };
+        assert_eq!(node.advance(Duration::ZERO).len(), 6);
+        node
+    }
+
+    fn start_with_replies() -> Self {
+        let mut node = Self::start(NODE_ID);
+        (1..5).for_each(|peer| node.deliver_reply(NodeId(peer), VIEW, false));
+        node
+    }
+
+    fn advance(&mut self, elapsed: Duration) -> Vec<Event> {
+        let Surroundings { environment, .. } = &mut self.surroundings;
+        environment.timers.set_time(environment.now() + elapsed);
+        let list_own_statements = || self.surroundings.own_statements.clone();
+        let events = self.rejoin.advance(&self.surroundings.build_context(), list_own_statements);
+        for event in &events {
+            match *event {
+                Event::SendPoll { nonce, .. } => self.poll_nonce = nonce,
+                Event::SubmitRecord { nonce } => self.record_nonce = Some(nonce),
+            }
+        }
+        events
+    }
+
+    fn deliver_reply(&mut self, sender: NodeId, view: View, is_starting: bool) {
+        let reply = PollReply { nonce: self.poll_nonce, highest_view: Some(view), is_starting };
+        self.rejoin.handle_poll_reply(&self.surroundings.build_context(), sender, reply);
+        self.advance(Duration::ZERO);
+    }
+
+    fn commit_record(&mut self, node_id: NodeId, nonce: Digest) -> Option<View> {
+        let record =
+            ControlRecord::Rejoin(RejoinRecord { node_id, nonce, signature: Signature::ZERO });
+        self.rejoin.handle_commit(&self.surroundings.build_context(), std::iter::once(&record))
+    }
+
+    fn commit_own_record(&mut self) -> Option<View> {
+        self.commit_record(NODE_ID, self.record_nonce.expect("the node has sent a record"))
+    }
+
+    fn sign_vote(&mut self, view: View) {
+        let statements = vec![(Statement::Vote(build_block_id(view, 9)), Signature::ZERO)];
+        self.rejoin
+            .handle_enclave_response(Epoch(0), &Response::Signed { epoch: Epoch(0), statements });
+    }
+
+    fn show_lost_vote(&mut self, view: View) {
+        let statement = Statement::Vote(build_block_id(view, 6));
+        let signed = sign_statement(&self.surroundings.config.committee, NODE_ID, statement);
+        self.surroundings.own_statements = vec![signed];
+        self.advance(Duration::ZERO);
+    }
+
+    fn find_lowest_signing_view(&self) -> Option<u64> {
+        (1..100).find(|view| self.rejoin.may_sign_in(View(*view)))
+    }
+
+    fn get_state(&self) -> NodeState {
+        self.rejoin.get_node_state(true)
+    }
+
+    fn get_rejoin_timeout(&self) -> Duration {
+        self.surroundings.config.settings.rejoin_timeout
+    }
+}
+
+#[test]
+fn the_view_bound_is_the_fourth_lowest_reply() {
+    let mut node = TestNode::start(NODE_ID);
+    let replies =
+        [(10, None), (12, None), (u64::MAX, None), (10, None), (10, Some(13)), (0, Some(11))];
+    for (peer, (view, expected)) in (1..).zip(replies) {
+        node.deliver_reply(NodeId(peer), View(view), false);
+        assert_eq!(node.find_lowest_signing_view(), expected, "after the reply of node {peer}");
+    }
+}
+
+#[test]
+fn replies_count_once_and_only_from_voters_with_this_nonce() {
+    let mut node = TestNode::start(NODE_ID);
+    for sender in [NodeId(1), NodeId(2), NodeId(3), NodeId(3), STANDBY_ID] {
+        node.deliver_reply(sender, VIEW, false);
+    }
+    let nonce = std::mem::replace(&mut node.poll_nonce, Digest::ZERO);
+    node.deliver_reply(NodeId(4), VIEW, false);
+    assert_eq!(node.find_lowest_signing_view(), None);
+    node.poll_nonce = nonce;
+    node.deliver_reply(NodeId(4), VIEW, false);
+    assert_eq!(node.find_lowest_signing_view(), Some(11));
+}
+
+#[test]
+fn a_standby_node_does_not_count_itself() {
+    let mut node = TestNode::start(STANDBY_ID);
+    (1..5).for_each(|peer| node.deliver_reply(NodeId(peer), VIEW, false));
+    assert_eq!(node.record_nonce, None);
+    node.deliver_reply(NodeId(5), VIEW, false);
+    assert_eq!(node.commit_record(STANDBY_ID, node.record_nonce.unwrap()), None);
+    assert_eq!(node.rejoin.get_node_state(false), NodeState::Standby);
+}
+
+#[test]
+fn a_reply_covers_the_durable_timeout_unless_state_is_lost() {
+    let mut node = TestNode::start(NODE_ID);
+    let cases = [
+        ((0, 9), false, Some(10)),
+        ((0, 12), false, Some(13)),
+        ((0, 12), true, None),
+        ((1, 1), false, None),
+    ];
+    for ((epoch, view), has_lost_state, expected) in cases {
+        let counter = &mut node.surroundings.counter;
+        (counter.timeout, counter.has_lost_state) = ((Epoch(epoch), View(view)), has_lost_state);
+        let reply = node.rejoin.answer_poll(&node.surroundings.build_context(), Digest::ZERO);
+        assert_eq!(reply.highest_view, expected.map(View));
+    }
+}
+
+#[test]
+fn a_node_serves_after_its_record_and_reports_after_its_vote() {
+    let mut node = TestNode::start_with_replies();
+    node.commit_record(NODE_ID, build_rejoin_nonce(View(0), Digest::ZERO));
+    node.commit_record(NodeId(1), build_rejoin_nonce(View(0), node.record_nonce.unwrap()));
+    assert_eq!(node.get_state(), NodeState::CatchingUp);
+    assert_eq!(node.commit_own_record(), Some(VIEW));
+    assert_eq!((node.get_state(), node.rejoin.may_report()), (NodeState::Rejoining, false));
+
+    node.surroundings.view = VIEW.next();
+    node.sign_vote(VIEW.next());
+    assert_eq!(node.advance(Duration::from_secs(5)), []);
+    assert_eq!((node.get_state(), node.rejoin.may_report()), (NodeState::Active, true));
+
+    node.rejoin.restart_signing();
+    assert_eq!((node.get_state(), node.find_lowest_signing_view()), (NodeState::Rejoining, None));
+}
+
+#[test]
+fn a_node_resumes_only_while_the_others_commit_nothing() {
+    let mut node = TestNode::start_with_replies();
+    let timeout = node.get_rejoin_timeout();
+    for _ in 0..5 {
+        node.advance(timeout / 2);
+        node.commit_own_record();
+    }
+    assert!(!node.rejoin.may_report());
+    node.advance(timeout);
+    assert_eq!((node.rejoin.may_report(), node.find_lowest_signing_view()), (true, Some(1)));
+}
+
+#[test]
+fn a_node_resumes_at_once_if_the_others_are_starting_too() {
+    for (starting_count, expected) in [(1, false), (2, true)] {
+        let mut node = TestNode::start(NODE_ID);
+        for peer in 1..7 {
+            assert!(!node.rejoin.may_report(), "node {peer} is connected and has not replied");
+            node.deliver_reply(NodeId(peer), VIEW, peer <= starting_count);
+        }
+        assert_eq!(node.rejoin.may_report(), expected, "starting_count {starting_count}");
+    }
+}
+
+#[test]
+fn lost_state_prevents_and_ends_resuming() {
+    let mut wiped = TestNode::start_with_replies();
+    wiped.surroundings.counter.has_lost_state = true;
+    wiped.advance(10 * wiped.get_rejoin_timeout());
+    assert_eq!((wiped.rejoin.may_report(), wiped.find_lowest_signing_view()), (false, Some(11)));
+
+    let mut restored = TestNode::start_with_replies();
+    restored.advance(restored.get_rejoin_timeout());
+    restored.show_lost_vote(View(12));
+    restored.advance(10 * restored.get_rejoin_timeout());
+    assert!(restored.rejoin.has_detected_lost_state() && !restored.rejoin.may_report());
+    assert_eq!(restored.find_lowest_signing_view(), Some(13));
+}
+
+#[test]
+fn a_new_epoch_needs_a_new_poll_unless_the_record_committed_before() {
+    for (is_committed, expected) in [(false, None), (true, Some(1))] {
+        let mut node = TestNode::start_with_replies();
+        node.sign_vote(VIEW.next());
+        if is_committed {
+            node.commit_own_record();
+        }
+        node.rejoin.enter_epoch();
+        assert_eq!(node.find_lowest_signing_view(), expected);
+    }
+}
+
+#[test]
+fn a_record_ends_only_the_view_that_it_names_and_skips_its_signer() {
+    let mut node = TestNode::start_with_replies();
+    let build_nonce = |view| build_rejoin_nonce(View(view), Digest::ZERO);
+    for (signer, view) in [(NodeId(4), 9), (NodeId(4), 11), (STANDBY_ID, 10)] {
+        assert_eq!(node.commit_record(signer, build_nonce(view)), None);
+    }
+    assert_eq!(node.commit_record(NodeId(4), build_nonce(10)), Some(View(11)));
+    for view in [10, 12] {
+        node.surroundings.view = View(view);
+        assert_eq!(node.commit_record(NodeId(4), build_nonce(10)), None);
+    }
+}
+
+#[test]
+fn each_node_has_its_own_budget_of_views() {
+    let mut node = TestNode::start_with_replies();
+    let count_ended_views = |node: &mut TestNode, signer| {
+        let is_view_ended = |_: &u32| {
+            let view = node.surroundings.view.next();
+            node.surroundings.view = view;
+            node.commit_record(signer, build_rejoin_nonce(view, Digest::ZERO)).is_some()
+        };
+        (0..100).filter(is_view_ended).count() as u32
+    };
+    assert_eq!(count_ended_views(&mut node, NodeId(1)), VIEW_END_BURST_COUNT);
+    assert_eq!(count_ended_views(&mut node, NodeId(2)), VIEW_END_BURST_COUNT);
+    node.advance(2 * VIEW_END_INTERVAL);
+    assert_eq!(count_ended_views(&mut node, NodeId(1)), 1);
+}
