@@ -45,6 +45,7 @@ pub struct Metrics {
     pub sent_bytes: Counter,
     pub socket_writes: Counter,
     pub dropped_frames: Counter,
+    pub forwarded_frames: Counter,
     pub enclave_connected: Gauge,
     last_step_uptime_us: AtomicU64,
 }
@@ -100,6 +101,10 @@ impl Metrics {
             dropped_frames: register_counter(
                 "peer_dropped_frames",
                 "Frames dropped because a peer's queue was full",
+            ),
+            forwarded_frames: register_counter(
+                "peer_forwarded_frames",
+                "Frames that peers gave this node to relay",
             ),
             enclave_connected,
             last_step_uptime_us: AtomicU64::new(0),

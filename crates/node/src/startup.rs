@@ -168,6 +168,7 @@ pub async fn run_node(
         membership: membership.clone(),
         peers: peers.clone(),
         repairs: Box::new(stored_blocks.clone()),
+        forwarded_frames: metrics.forwarded_frames.clone(),
         events: events.clone(),
     });
     let connector = Connector {

@@ -16,7 +16,9 @@ use crate::{
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
     pub format_version: u8,
-    /// Enables the enclave's test switch (E6).
+    /// Enables the enclave's test switch (E6), with which `nuvale fault` breaks enclaves. It is off
+    /// because any host could then sign anything. Turn it on only for a ledger that tests faults: see
+    /// `journal/fault-injection.md`.
     pub test_ledger: bool,
     pub commit_rule: CommitRule,
     /// The number of broken enclaves that the ledger tolerates.
@@ -41,7 +43,9 @@ pub struct Configuration {
 pub enum CommitRule {
     /// Rule S4.
     Hybrid,
-    /// A majority of votes. One broken enclave can fork such a ledger, so it is for tests only.
+    /// A majority of votes, which commits 1 to 2 ms sooner at the peak. It is off because one broken
+    /// enclave can fork such a ledger. Use it only as the baseline of a measurement or to show that
+    /// fork: see `journal/latency.md`.
     EnclaveOnly,
 }
 

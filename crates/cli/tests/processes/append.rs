@@ -20,10 +20,9 @@ async fn check_files_round_trip(cluster: &TestCluster, paths: &[PathBuf]) {
 }
 
 #[tokio::test]
-async fn iso20022_messages_read_back_byte_for_byte() {
-    let Some(data_directory) = std::env::var_os("NUVALE_TEST_DATA") else {
-        return eprintln!("skipped: NUVALE_TEST_DATA is not set");
-    };
+#[ignore = "needs the directory that NUVALE_TEST_DATA names"]
+async fn iso20022_test_data_reads_back_byte_for_byte() {
+    let data_directory = std::env::var_os("NUVALE_TEST_DATA").expect("NUVALE_TEST_DATA is not set");
     let entries = fs::read_dir(PathBuf::from(data_directory).join("iso20022")).unwrap();
     let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     check_files_round_trip(&TestCluster::start(7).await, &paths).await;

@@ -16,6 +16,7 @@ mod init;
 mod read;
 mod reconfiguration;
 mod recovery;
+mod relays;
 mod storage;
 mod support;
 mod verify;

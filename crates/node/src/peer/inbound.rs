@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use nuvale_consensus::{Envelope, Input};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Batch, Committee, Epoch, Height, NodeId, VerifiedBatch, VerifyError};
+use prometheus_client::metrics::counter::Counter;
 use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio_util::codec::FramedRead;
@@ -45,6 +46,7 @@ pub struct Inbound {
     pub peers: Arc<Peers>,
     pub repairs: Box<dyn RepairHandler>,
     pub events: EventSender,
+    pub forwarded_frames: Counter,
 }
 
 #[derive(Default)]
@@ -133,8 +135,9 @@ fn process_frames(
             Frame::RelayMessage(body) if decode::<Envelope>(body)?.message.is_relayable() => {
                 inbound.peers.forward_frame(&Frame::Message(body.clone()), Urgency::Immediate);
             }
-            _ => {}
+            _ => continue,
         }
+        inbound.forwarded_frames.inc();
     }
     let mut decoded = Vec::with_capacity(frames.len());
     decoded.extend(

@@ -26,9 +26,7 @@ fn parse_checkpoint(size: &Value, root: &Value) -> Option<Checkpoint> {
 }
 
 fn check_cases(file_name: &str, verify: fn(&Value) -> Option<()>) {
-    let Some(data_directory) = std::env::var_os("NUVALE_TEST_DATA") else {
-        return eprintln!("skipped: NUVALE_TEST_DATA is not set");
-    };
+    let data_directory = std::env::var_os("NUVALE_TEST_DATA").expect("NUVALE_TEST_DATA is not set");
     let path = Path::new(&data_directory).join("merkle").join(file_name);
     let text = std::fs::read_to_string(path).unwrap();
     assert_eq!(text.lines().count(), 98);
@@ -40,7 +38,8 @@ fn check_cases(file_name: &str, verify: fn(&Value) -> Option<()>) {
 }
 
 #[test]
-fn inclusion_cases_match() {
+#[ignore = "needs the directory that NUVALE_TEST_DATA names"]
+fn inclusion_matches_the_test_data() {
     check_cases("inclusion.jsonl", |case| {
         let checkpoint = parse_checkpoint(&case["treeSize"], &case["root"])?;
         let index = case["leafIdx"].as_u64().unwrap();
@@ -50,7 +49,8 @@ fn inclusion_cases_match() {
 }
 
 #[test]
-fn consistency_cases_match() {
+#[ignore = "needs the directory that NUVALE_TEST_DATA names"]
+fn consistency_matches_the_test_data() {
     check_cases("consistency.jsonl", |case| {
         let old = parse_checkpoint(&case["size1"], &case["root1"])?;
         let new = parse_checkpoint(&case["size2"], &case["root2"])?;

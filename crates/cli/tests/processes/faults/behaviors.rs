@@ -52,7 +52,7 @@ async fn check_recovery(cluster: &mut TestCluster, expected: &ExpectedEvidence) 
 }
 
 async fn check_faults(faults: &[(u16, &str)]) {
-    let mut cluster = start_cluster(CommitRule::Hybrid, 8, 400).await;
+    let mut cluster = start_cluster(CommitRule::Hybrid, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
     let leader = cluster.find_leader().await.unwrap();
     let faults: Vec<_> =

@@ -1,16 +1,14 @@
 //! The same equivocation forks an `enclave-only` ledger, and only names the leader of a hybrid one.
 
+use futures::future::{join_all, try_join_all};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 use serde_json::{Value, json};
 
 use super::evidence::ExpectedEvidence;
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{set_behavior, start_cluster};
+use super::{open_writer, set_behavior, start_cluster};
 use crate::support::TestCluster;
-
-/// The leader waits half of this for a second submission to order differently.
-const VIEW_TIMEOUT_MS: u32 = 4000;
 
 async fn break_leader(cluster: &TestCluster) -> NodeId {
     let leader = cluster.find_leader().await.unwrap();
@@ -18,15 +16,22 @@ async fn break_leader(cluster: &TestCluster) -> NodeId {
     leader
 }
 
-/// Two members append at once, through one node of each half. Returns their receipts.
-async fn append_in_both_halves(cluster: &TestCluster) -> Vec<Value> {
+/// Breaks the leader. Two members then append at once, through one node of each half. Returns the
+/// leader and their receipts.
+async fn append_in_both_halves(cluster: &TestCluster) -> (NodeId, Vec<Value>) {
     let followers = cluster.find_followers().await;
-    let append = |member_id: u32, node_id: NodeId| {
-        let arguments = format!("append --node {node_id} --timeout 60s --lines -");
-        cluster.invoke_as_member(member_id, &arguments).with_input("instruction").read_json()
+    let routes = [(1, followers[0]), (2, followers[5])];
+    // The leader waits only half a view timer for a second submission to order differently, so
+    // both calls are opened before.
+    let writers =
+        join_all(routes.map(|(member_id, node_id)| open_writer(cluster, member_id, node_id))).await;
+    let leader = break_leader(cluster).await;
+    try_join_all(writers.iter().map(|writer| writer.append("instruction".into()))).await.unwrap();
+    let fetch_receipt = |(member_id, node_id)| {
+        let arguments = format!("receipt --node {node_id} --timeout 60s --stream 0 --sequence 0");
+        cluster.invoke_as_member(member_id, &arguments).read_json()
     };
-    let receipts = tokio::join!(append(1, followers[0]), append(2, followers[5]));
-    [receipts.0, receipts.1].concat()
+    (leader, join_all(routes.map(fetch_receipt)).await.concat())
 }
 
 /// The leaf hashes that a client of one node of each half reads, once it has `size` of them.
@@ -43,9 +48,9 @@ async fn read_both_halves(cluster: &TestCluster, leader: NodeId, size: u64) -> V
 
 #[tokio::test]
 async fn enclave_only_clients_see_different_entries_at_one_position() {
-    let cluster = start_cluster(CommitRule::EnclaveOnly, 3, VIEW_TIMEOUT_MS).await;
-    let leader = break_leader(&cluster).await;
-    cluster.verify_lines(&append_in_both_halves(&cluster).await).await;
+    let cluster = start_cluster(CommitRule::EnclaveOnly, 3).await;
+    let (leader, receipts) = append_in_both_halves(&cluster).await;
+    cluster.verify_lines(&receipts).await;
     let ledgers = read_both_halves(&cluster, leader, 3).await;
     assert_eq!(ledgers[0][0], ledgers[1][0]);
     assert_ne!(ledgers[0][1], ledgers[1][1]);
@@ -53,10 +58,9 @@ async fn enclave_only_clients_see_different_entries_at_one_position() {
 
 #[tokio::test]
 async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
-    let cluster = start_cluster(CommitRule::EnclaveOnly, 3, VIEW_TIMEOUT_MS).await;
-    let leader = break_leader(&cluster).await;
+    let cluster = start_cluster(CommitRule::EnclaveOnly, 3).await;
+    let (leader, receipts) = append_in_both_halves(&cluster).await;
     let followers = cluster.find_followers().await;
-    let receipts = append_in_both_halves(&cluster).await;
     read_both_halves(&cluster, leader, 3).await;
     let [left, right] = [followers[0], followers[5]];
     let evidence_file = cluster.get_directory().path().join("evidence.jsonl");
@@ -83,16 +87,16 @@ async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
 
 #[tokio::test]
 async fn hybrid_clients_see_the_same_entries() {
-    let cluster = start_cluster(CommitRule::Hybrid, 3, VIEW_TIMEOUT_MS).await;
-    let leader = break_leader(&cluster).await;
-    cluster.verify_lines(&append_in_both_halves(&cluster).await).await;
+    let cluster = start_cluster(CommitRule::Hybrid, 3).await;
+    let (leader, receipts) = append_in_both_halves(&cluster).await;
+    cluster.verify_lines(&receipts).await;
     let ledgers = read_both_halves(&cluster, leader, 3).await;
     assert_eq!(ledgers[0], ledgers[1]);
 }
 
 #[tokio::test]
 async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
-    let cluster = start_cluster(CommitRule::Hybrid, 1, 400).await;
+    let cluster = start_cluster(CommitRule::Hybrid, 1).await;
     let leader = break_leader(&cluster).await;
     assert_eq!(cluster.append_lines(0, "instruction").await[0]["position"], 1);
     let expected = ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
@@ -101,7 +105,7 @@ async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
 
 #[tokio::test]
 async fn check_reports_p2_for_an_enclave_only_ledger() {
-    let cluster = start_cluster(CommitRule::EnclaveOnly, 8, VIEW_TIMEOUT_MS).await;
+    let cluster = start_cluster(CommitRule::EnclaveOnly, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape { timeout_s: 3, ..LoadShape::LIGHT }).await;
     break_leader(&cluster).await;
     let (_, check) = load.finish(&cluster).await;

@@ -8,36 +8,30 @@ use std::fs;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::find_newest_status;
-use nuvale_client::{ClientOptions, CommittedEntry, StreamWriter};
-use nuvale_types::{CommitRule, EvidenceKind, MemberId, NodeId, StreamId};
+use nuvale_client::{CommittedEntry, StreamWriter, find_newest_status};
+use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, set_behavior, start_cluster};
-use crate::support::{TIMEOUT, TestCluster};
+use super::{get_successor, open_writer, set_behavior, start_cluster};
+use crate::support::TestCluster;
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
-const BURST_MEMBER_COUNT: u32 = 8;
+const BURST_MEMBER_COUNT: u32 = 4;
 
 struct Scenario {
     member_count: u32,
-    view_timeout_ms: u32,
     load: LoadShape,
     /// What each of `BURST_MEMBER_COUNT` members appends at once as the fault begins.
     burst_entry_count: usize,
+    /// The first batch that reaches the broken leader starts its delay. A light load would end that
+    /// delay before the burst arrives, so it only builds the committed prefix.
+    is_load_concurrent: bool,
 }
 
-async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> StreamWriter {
-    let key_file = cluster.get_directory().get_member_key_file(MemberId(member_id));
-    let options =
-        ClientOptions { pinned_node: Some(node_id), timeout: TIMEOUT, ..Default::default() };
-    let client = cluster.create_client(&key_file, options).unwrap();
-    client.open_stream(StreamId(0), Default::default()).await.unwrap()
-}
-
+/// The entries are short, so that all reach the leader within its delay on a machine with 2 cores.
 async fn append_burst(writers: &[StreamWriter], entry_count: usize) -> Vec<CommittedEntry> {
-    let build_payloads = || (0..entry_count).map(|index| Bytes::from(format!("{index:0200}")));
+    let build_payloads = || (0..entry_count).map(|index| Bytes::from(index.to_string()));
     let pending = writers.iter().flat_map(|writer| writer.append_many(build_payloads()));
     try_join_all(pending).await.unwrap()
 }
@@ -53,9 +47,11 @@ fn find_highest_uncommitted_count(cluster: &TestCluster, node_ids: &[NodeId]) ->
 }
 
 async fn run_scenario(scenario: Scenario) {
-    let cluster =
-        start_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms).await;
+    let cluster = start_cluster(CommitRule::Hybrid, scenario.member_count).await;
     let load = RecordedLoad::start(&cluster, scenario.load).await;
+    if !scenario.is_load_concurrent {
+        load.wait_until_sent().await;
+    }
     let reports = cluster.get_operator_client().get_status().await;
     let before = find_newest_status(&reports).unwrap();
     let [leader, vote_hider, honest_node] =
@@ -87,14 +83,24 @@ async fn run_scenario(scenario: Scenario) {
 #[tokio::test]
 async fn committed_prefix_is_rebuilt_after_a_burst() {
     let load = LoadShape::LIGHT;
-    run_scenario(Scenario { member_count: 8, view_timeout_ms: 750, load, burst_entry_count: 1000 })
-        .await;
+    run_scenario(Scenario {
+        member_count: 8,
+        load,
+        burst_entry_count: 2000,
+        is_load_concurrent: false,
+    })
+    .await;
 }
 
 #[tokio::test]
 #[ignore = "needs a release build and about 16 cores"]
 async fn committed_prefix_is_rebuilt_at_peak_load() {
     let load = LoadShape { rate: 150_000, duration_s: 8, ..LoadShape::LIGHT };
-    run_scenario(Scenario { member_count: 400, view_timeout_ms: 120, load, burst_entry_count: 1 })
-        .await;
+    run_scenario(Scenario {
+        member_count: 400,
+        load,
+        burst_entry_count: 1,
+        is_load_concurrent: true,
+    })
+    .await;
 }

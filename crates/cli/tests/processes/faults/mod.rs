@@ -6,21 +6,15 @@ mod evidence;
 mod leader_change;
 pub mod recorded_load;
 
-use std::fs;
-
+use nuvale_client::{ClientOptions, StreamWriter};
 use nuvale_testkit::local_cluster::ClusterSpecification;
-use nuvale_types::{CommitRule, NodeId};
+use nuvale_types::{CommitRule, MemberId, NodeId, StreamId};
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const NODE_COUNT: u16 = 7;
 
-/// A long view timer keeps a busy machine from replacing a leader before its fault takes effect.
-async fn start_cluster(
-    commit_rule: CommitRule,
-    member_count: u32,
-    view_timeout_ms: u32,
-) -> TestCluster {
+async fn start_cluster(commit_rule: CommitRule, member_count: u32) -> TestCluster {
     let specification = ClusterSpecification {
         node_count: NODE_COUNT,
         member_count,
@@ -29,10 +23,6 @@ async fn start_cluster(
         ..Default::default()
     };
     let mut cluster = TestCluster::create_from(specification).await;
-    let settings = format!("[tuning]\nmin_view_timeout_ms = {view_timeout_ms}\n");
-    for node_id in cluster.list_nodes() {
-        fs::write(cluster.get_directory().get_settings_file(node_id), &settings).unwrap();
-    }
     cluster.start_and_wait().await;
     // Position 0 is committed before any fault.
     cluster.append_lines(0, "before the fault").await;
@@ -42,6 +32,14 @@ async fn start_cluster(
 /// The node that leads `view_count` views after `leader`.
 fn get_successor(leader: NodeId, view_count: u16) -> NodeId {
     NodeId((leader.0 + view_count) % NODE_COUNT)
+}
+
+async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> StreamWriter {
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(member_id));
+    let options =
+        ClientOptions { pinned_node: Some(node_id), timeout: TIMEOUT, ..Default::default() };
+    let client = cluster.create_client(&key_file, options).unwrap();
+    client.open_stream(StreamId(0), Default::default()).await.unwrap()
 }
 
 async fn set_behavior(cluster: &TestCluster, node_id: NodeId, behavior: &str) {

@@ -63,6 +63,10 @@ impl RecordedLoad {
         Self { bench, history_file, report_file }
     }
 
+    pub async fn wait_until_sent(&self) {
+        wait_until("the load has ended", async || self.bench.is_finished()).await;
+    }
+
     /// Returns the outcomes of `bench` and of `check`.
     pub async fn finish(self, cluster: &TestCluster) -> (Outcome, Outcome) {
         let bench = self.bench.await.unwrap();

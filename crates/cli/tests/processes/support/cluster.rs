@@ -1,5 +1,6 @@
 //! A local test ledger and the commands that address it.
 
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
@@ -9,21 +10,31 @@ use std::{fs, thread};
 use nuvale_testkit::local_cluster::{ClusterSpecification, LocalCluster, StatePart};
 use nuvale_types::{MemberId, NodeId};
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{EXECUTABLE, Invocation, TIMEOUT};
 
-const CORES_PER_CLUSTER: usize = 4;
-const MAX_CONCURRENT_CLUSTERS: usize = 6;
+/// Nodes run with their default timers, which a crowded machine would miss.
+const CORES_PER_PERMIT: usize = 4;
+const NODES_PER_PERMIT: u16 = 7;
+const MAX_PERMIT_COUNT: usize = 6;
 const PRINTED_LOG_LINES: usize = 40;
 
-/// Waits until the machine has room for another cluster.
+/// Waits until the machine has room for another cluster of up to 7 nodes.
 pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
-    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    acquire_permits(NODES_PER_PERMIT).await
+}
+
+async fn acquire_permits(node_count: u16) -> SemaphorePermit<'static> {
+    static PERMIT_COUNT: LazyLock<usize> = LazyLock::new(|| {
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
-        Semaphore::new((core_count / CORES_PER_CLUSTER).clamp(1, MAX_CONCURRENT_CLUSTERS))
+        (core_count / CORES_PER_PERMIT).clamp(1, MAX_PERMIT_COUNT)
     });
-    PERMITS.acquire().await.unwrap()
+    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*PERMIT_COUNT));
+    let permit_count = usize::from(node_count.div_ceil(NODES_PER_PERMIT)).min(*PERMIT_COUNT);
+    PERMITS.acquire_many(permit_count as u32).await.unwrap()
 }
 
 /// Prints the ends of the node logs if the test fails.
@@ -45,7 +56,7 @@ impl TestCluster {
     }
 
     pub async fn create_from(specification: ClusterSpecification) -> Self {
-        let permit = acquire_cluster_permit().await;
+        let permit = acquire_permits(specification.node_count).await;
         let cluster = LocalCluster::create_temporary(EXECUTABLE, specification).unwrap();
         Self { cluster, _permit: permit }
     }
@@ -73,6 +84,25 @@ impl TestCluster {
     pub async fn find_followers(&self) -> Vec<NodeId> {
         let leader = self.find_leader().await.unwrap();
         self.list_running_nodes().into_iter().filter(|&node_id| node_id != leader).collect()
+    }
+
+    /// Returns the status line, headers and body of a GET request to the node's monitoring port.
+    pub async fn request_monitor(&self, node_id: NodeId, path: &str) -> String {
+        let client_address = &self.get_genesis().nodes[usize::from(node_id.0)].client_address;
+        let mut address: SocketAddr = client_address.parse().unwrap();
+        address.set_port(address.port() + 1);
+        let (mut socket, mut response) =
+            (TcpStream::connect(address).await.unwrap(), String::new());
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        socket.read_to_string(&mut response).await.unwrap();
+        response
+    }
+
+    /// `name` includes the labels, if the metric has any.
+    pub async fn read_metric(&self, node_id: NodeId, name: &str) -> f64 {
+        let response = self.request_monitor(node_id, "/metrics").await;
+        let value = response.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("node {node_id} has no metric {name}")).parse().unwrap()
     }
 
     /// Runs a command that takes `--cluster-dir`.

@@ -1,0 +1,33 @@
+//! A cluster that is large enough to relay batches and to send votes through its leader by default.
+
+use std::collections::BTreeSet;
+
+use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_types::NodeId;
+
+use crate::faults::recorded_load::{LoadShape, RecordedLoad};
+use crate::support::TestCluster;
+
+const NODE_COUNT: u16 = 20;
+
+#[tokio::test]
+async fn a_cluster_with_relays_commits_with_relays_and_the_leader_down() {
+    let specification =
+        ClusterSpecification { node_count: NODE_COUNT, member_count: 8, ..Default::default() };
+    let mut cluster = TestCluster::create_from(specification).await;
+    cluster.start_and_wait().await;
+    let load = RecordedLoad::start(&cluster, LoadShape { rate: 100, ..LoadShape::LIGHT }).await;
+    // Nodes 0 to 4 are each the preferred relay of one group for the others of them.
+    let leader = cluster.find_leader().await.unwrap();
+    let killed = BTreeSet::from([leader, NodeId(1), NodeId(2), NodeId(3)]);
+    cluster.kill_nodes(&Vec::from_iter(killed)).unwrap();
+    // A batch of this size leaves through another node than its origin.
+    let receipts = cluster.append_lines(0, &("x".repeat(60_000) + "\n").repeat(8)).await;
+    cluster.verify_lines(&receipts).await;
+    load.finish_and_check(&cluster).await;
+    let mut forwarded_count = 0.0;
+    for node_id in cluster.list_running_nodes() {
+        forwarded_count += cluster.read_metric(node_id, "nuvale_peer_forwarded_frames_total").await;
+    }
+    assert!(forwarded_count > 0.0);
+}
