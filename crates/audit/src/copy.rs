@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
 use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
-use nuvale_types::Batch;
+use nuvale_types::{Batch, VerifiedVotes};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
 
 use crate::pipeline::{Pipeline, get_item_bytes};
@@ -123,10 +123,10 @@ impl LedgerCopy {
         }
     }
 
-    fn apply_item(&mut self, CheckedItem { item, record }: CheckedItem) -> Result<(), Finding> {
+    fn apply_item(&mut self, CheckedItem { item, record, votes }: CheckedItem) -> Result<(), Finding> {
         self.fraction = item.fraction;
         match (record, &item.content) {
-            (Some(Ok(record)), _) => self.apply_record(record, &item),
+            (Some(Ok(record)), _) => self.apply_record(record, votes, &item),
             (Some(Err(error)), content) => {
                 let position = match content {
                     Content::Block(stored) => self.locate_defect(Some(stored)),
@@ -153,11 +153,11 @@ impl LedgerCopy {
         }
     }
 
-    fn apply_record(&mut self, record: LogRecord, item: &Item) -> Result<(), Finding> {
+    fn apply_record(&mut self, record: LogRecord, votes: VerifiedVotes, item: &Item) -> Result<(), Finding> {
         self.remember_record(&record, item.offset);
         self.uncommitted_bytes += get_item_bytes(item);
 
-        match self.replay.push_verified_record(record) {
+        match self.replay.push_record_with(record, votes) {
             Ok(Some(commit)) => {
                 self.committed_blocks.extend(commit.blocks);
                 self.uncommitted_bytes = 0;

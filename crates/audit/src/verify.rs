@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::{FullBlock, LogRecord};
+use nuvale_execution::LogRecord;
 use nuvale_storage::StoredBlock;
-use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
 use nuvale_types::{
-    Batch, BatchHeader, Block, Committee, EpochChain, SignatureBatch, SignedStatement, Statement,
-    VerifyError,
+    Batch, BatchHeader, BlockId, Committee, EpochChain, NodeSignature, SignatureBatch,
+    SignedStatement, Statement, VerifiedVotes, VerifyError,
 };
 
 use crate::source::{Content, Item};
@@ -16,29 +15,45 @@ pub(crate) struct CheckedItem {
     pub item: Item,
     /// Absent if the item is no record. [`VerifyError::UnknownEpoch`] may be temporary.
     pub record: Option<Result<LogRecord, VerifyError>>,
+    /// The votes of the record's certificate or justification.
+    pub votes: VerifiedVotes,
 }
 
 /// Verifies the signatures of all `items` together, or item by item if any is invalid.
 pub(crate) fn check_items(items: Vec<Item>, epochs: &EpochChain) -> Vec<CheckedItem> {
-    let mut signatures = SignatureBatch::default();
-    let mut check_item = |item: Item| {
-        let record = hash_record(&item.content).map(|record| {
-            let record = record?;
-            queue_verification(&record, epochs, &mut signatures).map(|()| record)
-        });
-        CheckedItem { item, record }
+    let hash_item = |item: Item| {
+        let record = hash_record(&item.content);
+        CheckedItem { item, record, votes: VerifiedVotes::default() }
     };
-    let mut checked: Vec<_> = items.into_iter().map(&mut check_item).collect();
-    if signatures.verify().is_err() {
-        for result in checked.iter_mut().filter_map(|checked| checked.record.as_mut()) {
-            if let Ok(record) = result
-                && let Err(error) = verify_record(record, epochs)
-            {
-                *result = Err(error);
+    let mut checked: Vec<_> = items.into_iter().map(hash_item).collect();
+    if verify_items(&mut checked, epochs).is_err() {
+        for item in &mut checked {
+            if let Err(error) = verify_items(std::slice::from_mut(item), epochs) {
+                item.record = Some(Err(error));
             }
         }
     }
     checked
+}
+
+fn verify_items(items: &mut [CheckedItem], epochs: &EpochChain) -> Result<(), VerifyError> {
+    let (mut signatures, mut vote_lists, mut outputs) =
+        (SignatureBatch::default(), Vec::new(), Vec::new());
+    for CheckedItem { record, votes, .. } in items {
+        let Some(Ok(record)) = record else { continue };
+        let Some(epoch) = record.find_epoch() else { continue };
+        let committee = &**epochs.get_committee(epoch)?;
+        queue_verification(record, committee, &mut signatures)?;
+        if let Some((block, signed)) = find_votes(record) {
+            vote_lists.push((committee, block, signed));
+            outputs.push(votes);
+        }
+    }
+    signatures.verify()?;
+    for (output, votes) in outputs.into_iter().zip(VerifiedVotes::verify_all(&vote_lists)?) {
+        *output = votes;
+    }
+    Ok(())
 }
 
 fn hash_record(content: &Content) -> Option<Result<LogRecord, VerifyError>> {
@@ -52,59 +67,49 @@ fn hash_record(content: &Content) -> Option<Result<LogRecord, VerifyError>> {
     }
 }
 
-fn verify_record(record: &LogRecord, epochs: &EpochChain) -> Result<(), VerifyError> {
-    let mut signatures = SignatureBatch::default();
-    queue_verification(record, epochs, &mut signatures)?;
-    signatures.verify()
-}
-
+/// Checks the record's content, and queues every signature that [`find_votes`] does not return.
 fn queue_verification<'key>(
     record: &LogRecord,
-    epochs: &'key EpochChain,
+    committee: &'key Committee,
     signatures: &mut SignatureBatch<'key>,
 ) -> Result<(), VerifyError> {
-    let Some(epoch) = record.find_epoch() else { return Ok(()) };
-    let committee = epochs.get_committee(epoch)?;
     match record {
-        LogRecord::Block(block) if block.block.header.is_recovery() => {
-            return validate_recovery_block(block);
-        }
         LogRecord::Block(block) => {
-            validate_block(block, committee)?;
-            block
-                .batches
-                .iter()
-                .try_for_each(|batch| batch.queue_verification(committee, signatures))?;
+            block.validate_content(committee)?;
+            // C5: operators sign this block's certificate, which the replay verifies.
+            if block.block.header.is_recovery() {
+                return Ok(());
+            }
+            for batch in &block.batches {
+                batch.queue_verification(committee, signatures)?;
+            }
         }
-        LogRecord::Certificate(certificate) => _ = certificate.get_claim(committee)?,
-        LogRecord::LastVote(_) => {}
+        LogRecord::Certificate(certificate) => return certificate.get_claim(committee).map(drop),
+        LogRecord::LastVote(_) => return Ok(()),
     }
-    list_statements(record, committee).iter().try_for_each(|signed| {
-        let message = signed.statement.encode_signed_bytes(committee.ledger_id(), epoch);
+    let statements = list_statements(record, committee).into_iter();
+    for signed in statements.filter(|signed| !matches!(signed.statement, Statement::Vote(_))) {
+        let message = signed.statement.encode_signed_bytes(committee.ledger_id(), committee.epoch());
         let key = &committee.get_voter(signed.node_id)?.enclave_key;
-        signatures.push(key, &message, &signed.signature)
-    })
+        signatures.push(key, &message, &signed.signature)?;
+    }
+    Ok(())
 }
 
-fn validate_block(full_block: &FullBlock, committee: &Committee) -> Result<(), VerifyError> {
-    let block = &full_block.block;
-    block.header.validate(committee)?;
-    VerifyError::check_limit("the batch count", full_block.batches.len(), MAX_BLOCK_BATCHES)?;
-    VerifyError::check_limit("the block's length", full_block.get_batch_bytes(), MAX_BLOCK_BYTES)?;
-    block.justification.iter().try_for_each(|signers| signers.validate_signers(committee))
-}
-
-/// C5: operators sign this block's certificate, which the replay verifies.
-fn validate_recovery_block(full_block: &FullBlock) -> Result<(), VerifyError> {
-    match &full_block.batches[..] {
-        [batch]
-            if batch.submissions().is_empty()
-                && *full_block.block
-                    == Block::from_recovery_header(full_block.block.header, batch) =>
-        {
-            Ok(())
+/// The nodes' votes in the record's certificate or justification, and the block that they are for.
+fn find_votes(record: &LogRecord) -> Option<(BlockId, &[NodeSignature])> {
+    match record {
+        LogRecord::Block(full_block) => {
+            let justification = full_block.block.justification.as_ref()?;
+            match justification.get_statement(&full_block.block.header) {
+                Statement::Vote(block) => Some((block, justification.signatures())),
+                _ => None,
+            }
         }
-        _ => Err(VerifyError::InvalidBlock("view 0 has only recovery blocks")),
+        LogRecord::Certificate(certificate) if !certificate.header.is_recovery() => {
+            Some((certificate.header.compute_id(), &certificate.votes))
+        }
+        _ => None,
     }
 }
 

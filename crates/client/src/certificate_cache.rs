@@ -87,7 +87,7 @@ impl CertificateCache {
         let known = self.by_header_and_vote_count.lock().get(&key);
         if let Some(known) = known.filter(|known| !known.header.is_recovery()) {
             let committee = self.epochs.get_committee(certificate.header.epoch)?;
-            return certificate.verify_remaining(committee, |vote| known.votes.contains(vote));
+            return certificate.verify_with(committee, &mut (&known).into());
         }
         let verified = self.epochs.verify_certificate(certificate)?;
         self.by_header_and_vote_count.lock().insert(key, verified.clone());

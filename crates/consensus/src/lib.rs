@@ -28,7 +28,7 @@ pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
 pub use input::Input;
 pub use message::{Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveLane, Output, Recipients};
-pub use rebuild::{RebuildError, RebuiltChain, get_min_survivor_count};
+pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};
 pub use settings::{Settings, SettingsOverrides, VoteRouting, stretch_interval};

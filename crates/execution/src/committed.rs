@@ -38,7 +38,7 @@ impl Commit {
 }
 
 /// The head of every stream. Its size is bounded by `max_streams_per_member`.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StreamTable {
     heads: HashMap<StreamKey, StreamHead>,
     stream_counts: HashMap<MemberId, usize>,

@@ -1,15 +1,20 @@
 //! Builds valid chains without running consensus, for the tests of every crate.
 
+mod branch;
+mod tampering;
+
 use std::sync::Arc;
 
 use nuvale_types::fixtures::{
     build_certificate, collect_signatures, sign_statement, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, Block, Committee, ControlRecord, FORMAT_VERSION, Header, Justification,
+    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, FORMAT_VERSION, Header, Justification,
     NodeId, Statement, StreamKey, Submission, View,
 };
 
+pub use self::branch::Branch;
+pub use self::tampering::Tampering;
 use crate::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
 
 /// Commits one block at a time in view 1, with the keys of `nuvale_types::fixtures`.
@@ -58,36 +63,12 @@ impl ChainBuilder {
     /// Like [`ChainBuilder::commit_batches`], and claims that `execution` is the batches' effect.
     pub fn commit_execution(&mut self, batches: Vec<Arc<Batch>>, execution: Execution) -> Commit {
         let (committee, parent) = (self.state.committee().clone(), self.state.tip());
-        let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
-        let header = Header {
-            format_version: FORMAT_VERSION,
-            ledger_id: committee.ledger_id(),
-            epoch: committee.epoch(),
-            view: View(1),
-            height: parent.height.next(),
-            parent: parent.digest,
-            batch_list_digest: Header::hash_batch_list(&batch_digests),
-            checkpoint: execution.checkpoint,
-            prepared: parent,
-            timestamp_ms: 0,
-        };
-        let id = header.compute_id();
-        let justify =
-            if parent.height.0 == 0 { Justification::ViewStarts } else { Justification::Votes };
-        let statement = justify(Vec::new()).get_statement(&header);
-        let justification =
-            Some(justify(collect_signatures(&committee, statement, committee.quorums().quorum)));
-        let proposal_signature =
-            sign_statement(&committee, committee.get_leader(id.view), Statement::Proposal(id))
-                .signature;
-        let block = Arc::new(Block { header, batch_digests, proposal_signature, justification });
-
+        let header = build_header(&committee, parent, &batches, execution.checkpoint);
+        let parent = self.state.certificate().map(|certificate| &certificate.header);
+        let full_block = sign_block(&committee, header, parent, batches);
         let certificate = build_certificate(&committee, header, committee.quorums().fast_quorum);
         let commit = Commit {
-            blocks: vec![Arc::new(ExecutedBlock {
-                full_block: Arc::new(FullBlock { id, block, batches }),
-                execution,
-            })],
+            blocks: vec![Arc::new(ExecutedBlock { full_block, execution })],
             certificate: certificate.verify(&committee).expect("the fixture is valid"),
         };
         self.state.apply_commit(&commit);
@@ -99,4 +80,48 @@ impl ChainBuilder {
         let batch = self.build_batch(vec![self.sign_next_submission(stream, payloads)], Vec::new());
         self.commit_batches(vec![batch])
     }
+}
+
+/// A header of view 1 whose `prepared` is its parent.
+fn build_header(
+    committee: &Committee,
+    parent: BlockRef,
+    batches: &[Arc<Batch>],
+    checkpoint: Checkpoint,
+) -> Header {
+    let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
+    Header {
+        format_version: FORMAT_VERSION,
+        ledger_id: committee.ledger_id(),
+        epoch: committee.epoch(),
+        view: View(1),
+        height: parent.height.next(),
+        parent: parent.digest,
+        batch_list_digest: Header::hash_batch_list(&batch_digests),
+        checkpoint,
+        prepared: parent,
+        timestamp_ms: 0,
+    }
+}
+
+/// Adds the leader's signature, and the justification that `header` needs after `parent`.
+fn sign_block(
+    committee: &Committee,
+    header: Header,
+    parent: Option<&Header>,
+    batches: Vec<Arc<Batch>>,
+) -> Arc<FullBlock> {
+    let justify = |kind: fn(_) -> Justification| {
+        let statement = kind(Vec::new()).get_statement(&header);
+        kind(collect_signatures(committee, statement, committee.quorums().quorum))
+    };
+    let justification = match parent.filter(|parent| (parent.epoch, parent.view) == (header.epoch, header.view)) {
+        None => Some(justify(Justification::ViewStarts)),
+        Some(parent) => (parent.prepared != header.prepared).then(|| justify(Justification::Votes)),
+    };
+    let id = header.compute_id();
+    let proposal = sign_statement(committee, committee.get_leader(id.view), Statement::Proposal(id));
+    let batch_digests = batches.iter().map(|batch| batch.digest()).collect();
+    let block = Block { header, batch_digests, proposal_signature: proposal.signature, justification };
+    Arc::new(FullBlock { id, block: block.into(), batches })
 }

@@ -1,4 +1,4 @@
-//! Deterministic execution of blocks, and replay of a node's log. Nothing here performs I/O.
+//! Validation and deterministic execution of blocks, and replay of a node's log. Nothing here performs I/O.
 //!
 //! Consensus, storage, the audit and the simulator all derive the ledger with this code.
 
@@ -7,7 +7,9 @@ mod execute;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod replay;
+mod validate;
 
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use replay::{LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
+pub use validate::{Ancestry, check_justification_kind, check_vote_rules, validate_block};

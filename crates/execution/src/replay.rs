@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use nuvale_types::{
     Batch, Block, Certificate, Checkpoint, Digest, Epoch, Header, Height, Justification,
-    VerifiedCertificate, VerifyError, VoteProof,
+    VerifiedCertificate, VerifiedVotes, VerifyError, VoteProof,
 };
 
-use crate::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
+use crate::{Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, validate_block};
 
 /// How many heights below the committed tip a restart must replay. It exceeds twice
 /// `PIPELINE_WINDOW`, so that the chain of a recent vote survives the restart (V2).
@@ -74,18 +74,41 @@ impl Replay {
     }
 
     /// Returns the commit that `record` completes, if any. Verifies that commit's certificate and
-    /// checkpoints, but no proposal or member signature.
+    /// validates its blocks, but verifies no proposal or member signature.
     pub fn push_record(&mut self, record: LogRecord) -> Result<Option<Commit>, VerifyError> {
-        self.push(record, false)
+        self.push_record_with(record, VerifiedVotes::default())
     }
 
-    /// Like [`Replay::push_record`], if the caller has verified the nodes' signatures in the record's
-    /// certificate or justification.
-    pub fn push_verified_record(
+    /// Like [`Replay::push_record`], and does not verify `known_votes` again.
+    pub fn push_record_with(
         &mut self,
         record: LogRecord,
+        mut known_votes: VerifiedVotes,
     ) -> Result<Option<Commit>, VerifyError> {
-        self.push(record, true)
+        let Some(epoch) = record.find_epoch() else { return Ok(None) };
+        // An epoch proof is logged before anything of the epoch that it starts (C3).
+        self.state.epochs().get_committee(epoch)?;
+        if epoch != self.state.committee().epoch() {
+            return Ok(None);
+        }
+        let certificate = match record {
+            LogRecord::Block(block) => self.push_block(block),
+            LogRecord::Certificate(certificate) => Some(Arc::unwrap_or_clone(certificate)),
+            LogRecord::LastVote(proof) => {
+                self.last_vote = Some(proof);
+                None
+            }
+        };
+        let Some(certificate) = certificate else { return Ok(None) };
+        let (_, claimed) = certificate.get_claim(self.state.committee())?;
+        if claimed.height <= self.state.tip().height && self.state.certificate().is_some() {
+            return Ok(None);
+        }
+        let certificate = match certificate.header.is_recovery() {
+            true => certificate.verify(self.state.committee()),
+            false => certificate.verify_with(self.state.committee(), &mut known_votes),
+        };
+        self.commit(certificate?).map(Some)
     }
 
     /// Executes `batches` in place of the block `header`, whose parent is the tip or above it.
@@ -107,41 +130,6 @@ impl Replay {
         let highest =
             lowest.rev().find(|block| self.execute_chain(block.id.height, block.id.digest).is_ok());
         highest.map_or(self.state.tip().checkpoint, |block| block.block.header.checkpoint)
-    }
-
-    fn push(
-        &mut self,
-        record: LogRecord,
-        mut is_verified: bool,
-    ) -> Result<Option<Commit>, VerifyError> {
-        let Some(epoch) = record.find_epoch() else { return Ok(None) };
-        // An epoch proof is logged before anything of the epoch that it starts (C3).
-        self.state.epochs().get_committee(epoch)?;
-        if epoch != self.state.committee().epoch() {
-            return Ok(None);
-        }
-        let certificate = match record {
-            LogRecord::Block(block) => {
-                // A justification signs its own block's view, whatever the view of `prepared` is.
-                let view = block.id.view;
-                self.push_block(block).inspect(|formed| is_verified &= formed.header.view == view)
-            }
-            LogRecord::Certificate(certificate) => Some(Arc::unwrap_or_clone(certificate)),
-            LogRecord::LastVote(proof) => {
-                self.last_vote = Some(proof);
-                None
-            }
-        };
-        let Some(certificate) = certificate else { return Ok(None) };
-        let (_, claimed) = certificate.get_claim(self.state.committee())?;
-        if claimed.height <= self.state.tip().height && self.state.certificate().is_some() {
-            return Ok(None);
-        }
-        let certificate = match is_verified && !certificate.header.is_recovery() {
-            true => certificate.verify_remaining(self.state.committee(), |_| true),
-            false => certificate.verify(self.state.committee()),
-        };
-        self.commit(certificate?).map(Some)
     }
 
     /// Returns the certificate that the block's justification forms with its `prepared` header.
@@ -175,7 +163,7 @@ impl Replay {
         Ok(commit)
     }
 
-    /// Executes the blocks above the tip up to the one with `height` and `digest`.
+    /// Validates the blocks above the tip up to the one with `height` and `digest`.
     fn execute_chain(
         &self,
         height: Height,
@@ -198,14 +186,16 @@ impl Replay {
 
         let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::with_capacity(path.len());
         for full_block in path.into_iter().rev() {
-            let ancestors: Vec<_> = blocks.iter().rev().map(|block| &block.execution).collect();
-            let execution = self.state.execute(&ancestors, &full_block.batches);
-            if execution.checkpoint != full_block.block.header.checkpoint {
-                return Err(VerifyError::InvalidBlock(
-                    "execution does not give the header's checkpoint",
-                ));
-            }
-            blocks.push(Arc::new(ExecutedBlock { full_block, execution }));
+            let ancestry = Ancestry {
+                state: &self.state,
+                uncommitted: blocks.iter().rev().map(|block| &**block).collect(),
+                find_committed: &|height, digest| {
+                    self.recent_blocks.get(&(height, digest)).map(|block| &**block)
+                },
+                is_certified: true,
+            };
+            let executed = validate_block(&ancestry, full_block)?;
+            blocks.push(executed);
         }
         Ok(blocks)
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::votes::check_order;
 use crate::{
     BlockId, BlockRef, Checkpoint, Committee, Header, NodeId, Signature, SignedStatement,
-    Statement, VerifyError,
+    Statement, VerifiedVotes, VerifyError,
 };
 
 #[derive(
@@ -47,10 +48,23 @@ impl Certificate {
     /// Verifies the votes of nodes (S4), or those of operators on a recovery block (C5).
     pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, VerifyError> {
         if !self.header.is_recovery() {
-            return self.verify_remaining(committee, |_| false);
+            return self.verify_with(committee, &mut VerifiedVotes::default());
         }
         self.verify_operator_votes(committee)?;
         let (path, committed) = self.get_claim(committee)?;
+        Ok(VerifiedCertificate { certificate: Arc::new(self), path, committed })
+    }
+
+    /// Verifies the votes of nodes that `known_votes` lacks, and adds them to it.
+    pub fn verify_with(
+        self,
+        committee: &Committee,
+        known_votes: &mut VerifiedVotes,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        self.header.validate(committee)?;
+        check_order(&self.votes)?;
+        let (path, committed) = self.get_claim(committee)?;
+        known_votes.verify(committee, self.header.compute_id(), &self.votes)?;
         Ok(VerifiedCertificate { certificate: Arc::new(self), path, committed })
     }
 
@@ -151,10 +165,7 @@ impl Justification {
         if actual != required {
             return Err(VerifyError::WrongSignatureCount { actual, required });
         }
-        if !self.signatures().is_sorted_by(|left, right| left.node_id < right.node_id) {
-            return Err(VerifyError::UnorderedSigners);
-        }
-        Ok(())
+        check_order(self.signatures())
     }
 
     pub fn verify(&self, header: &Header, committee: &Committee) -> Result<(), VerifyError> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::votes::check_order;
 use crate::{
     BlockRef, Checkpoint, ClientIdentity, ClientRole, CommitRule, Configuration,
     ConfigurationError, Digest, Domain, Epoch, Height, LedgerId, MemberId, NodeId, NodeIdentity,
@@ -136,19 +137,23 @@ impl Committee {
         statement: &Statement,
         signatures: &[NodeSignature],
     ) -> Result<(), VerifyError> {
-        if !signatures.is_sorted_by(|left, right| left.node_id < right.node_id) {
-            return Err(VerifyError::UnorderedSigners);
-        }
-        let message = statement.encode_signed_bytes(self.ledger_id, self.epoch);
         let mut batch = SignatureBatch::default();
-        for signed in signatures {
-            batch.push(
-                &self.get_voter(signed.node_id)?.enclave_key,
-                &message,
-                &signed.signature,
-            )?;
-        }
+        self.queue_signatures(statement, signatures, &mut batch)?;
         batch.verify()
+    }
+
+    /// Like [`Committee::verify_signatures`], and leaves the verification to `batch`.
+    pub(crate) fn queue_signatures<'key>(
+        &'key self,
+        statement: &Statement,
+        signatures: &[NodeSignature],
+        batch: &mut SignatureBatch<'key>,
+    ) -> Result<(), VerifyError> {
+        check_order(signatures)?;
+        let message = statement.encode_signed_bytes(self.ledger_id, self.epoch);
+        signatures.iter().try_for_each(|signed| {
+            batch.push(&self.get_voter(signed.node_id)?.enclave_key, &message, &signed.signature)
+        })
     }
 
     /// C1: verifies that a quorum of distinct operators, in ascending order, signed `message`.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
-    AuditorId, Digest, Domain, FORMAT_VERSION, MemberId, NodeId, OperatorId, PublicKey, Quorums,
+    AuditorId, Digest, Domain, Epoch, FORMAT_VERSION, MemberId, NodeId, OperatorId, PublicKey, Quorums,
 };
 
 /// The content of `cluster.toml` for epoch 0, and of a configuration record for later epochs.
@@ -116,6 +116,13 @@ pub enum ConfigurationError {
     InvalidAddress(String),
     #[error("commit_rule = \"enclave-only\" needs test_ledger = true")]
     UnsafeCommitRule,
+    #[error(
+        "{party} was removed after epoch {epoch}, and the ledger's history still names it by that \
+         ID; give the new party an unused ID"
+    )]
+    ReusedId { party: String, epoch: Epoch },
+    #[error("a key of {party} belonged to {former_party} in epoch {epoch}; generate a new key")]
+    ReusedKey { party: String, former_party: String, epoch: Epoch },
 }
 
 impl Configuration {

@@ -9,7 +9,7 @@ use crate::encoding::encode;
 use crate::leaf::hash_configuration_leaf;
 use crate::merkle::verify_inclusion;
 use crate::{
-    Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Digest, Domain, Epoch,
+    BlockRef, Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Digest, Domain, Epoch,
     LedgerId, OperatorId, RecoveryPlan, Signature, SigningKey, VerifiedCertificate, VerifyError,
 };
 
@@ -175,6 +175,11 @@ impl EpochChain {
         self.committees.last().expect("the chain starts at genesis")
     }
 
+    /// Oldest first.
+    pub(crate) fn iter_committees(&self) -> impl DoubleEndedIterator<Item = &Arc<Committee>> {
+        self.committees.iter()
+    }
+
     /// The proof at index `e` ends epoch `e`.
     pub fn proofs(&self) -> &[Arc<EpochProof>] {
         &self.proofs
@@ -184,6 +189,16 @@ impl EpochChain {
     pub fn find_recovery_proof(&self, epoch: Epoch) -> Option<&Arc<EpochProof>> {
         let proof = self.proofs.get(usize::try_from(epoch.0).ok()?)?;
         proof.certificate.header.is_recovery().then_some(proof)
+    }
+
+    /// The last committed block of `epoch` apart from a recovery block, if the epoch has ended.
+    pub fn find_last_proposed_block(&self, epoch: Epoch) -> Option<BlockRef> {
+        let index = usize::try_from(epoch.0).ok()?;
+        let certificate = &self.proofs.get(index)?.certificate;
+        Some(match certificate.header.is_recovery() {
+            true => certificate.header.prepared,
+            false => certificate.get_claim(&self.committees[index]).expect("it is verified").1,
+        })
     }
 
     pub fn get_committee(&self, epoch: Epoch) -> Result<&Arc<Committee>, VerifyError> {

@@ -1,4 +1,4 @@
-use crate::{ConfigurationError, Epoch, LedgerId, MemberId, NodeId, OperatorId};
+use crate::{ConfigurationError, Epoch, Height, LedgerId, MemberId, NodeId, OperatorId};
 
 /// Why bytes from a peer, a client or a disk were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +35,8 @@ pub enum VerifyError {
     InvalidProof(&'static str),
     #[error("invalid block: {0}")]
     InvalidBlock(&'static str),
+    #[error("the ancestor at height {0} is unknown")]
+    UnknownAncestor(Height),
     #[error("invalid report: {0}")]
     InvalidReport(&'static str),
     #[error("invalid evidence: {0}")]

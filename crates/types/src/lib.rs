@@ -16,6 +16,7 @@ mod error;
 mod evidence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod identities;
 mod ids;
 mod leaf;
 pub mod limits;
@@ -27,6 +28,7 @@ mod recovery;
 mod signature;
 mod statement;
 mod submission;
+mod votes;
 
 pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
 pub use block::{Block, BlockId, BlockRef, Checkpoint, FORMAT_VERSION, Header, VoteProof};
@@ -51,3 +53,4 @@ pub use recovery::RecoveryPlan;
 pub use signature::{PublicKey, Signature, SignatureBatch, SigningKey};
 pub use statement::{SignedStatement, Statement, Timeout};
 pub use submission::{StreamHead, Submission, SubmissionHeader, VerifiedSubmission};
+pub use votes::VerifiedVotes;

@@ -8,7 +8,7 @@ use nuvale_types::{Epoch, Height, VerifyError};
 
 use super::Ledger;
 use crate::index::{BlockRow, TableId};
-use crate::log::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, check_batches};
+use crate::log::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent};
 use crate::{Damage, LogOffset, StorageError};
 
 impl Ledger {
@@ -60,7 +60,7 @@ impl Ledger {
         {
             return Ok(());
         }
-        check_batches(full_block)?;
+        full_block.check_batch_list()?;
         block.verify_proposal(committee)?;
         block
             .justification

@@ -20,7 +20,7 @@ pub(crate) use catalog::Catalog;
 pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};
 pub(crate) use record::{
-    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, check_batches, locate_batches,
+    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, locate_batches,
 };
 pub use salvage::DamagedBlock;
 pub(crate) use segment::{LogId, SegmentDirectory};

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::encoding::{decode, decode_prefix, encode_into};
-use nuvale_types::{Batch, Block, Header, VerifyError};
+use nuvale_types::{Batch, Block, VerifyError};
 
 use super::segment::{LogId, SEGMENT_HEADER_BYTES};
 use crate::file::compute_checksum;
@@ -264,17 +264,8 @@ impl StoredBlock {
         let batches = self.batches.into_iter().map(|batch| Batch::decode(batch).map(Arc::new));
         let batches = batches.collect::<Result<_, _>>()?;
         let block = FullBlock { id: self.block.header.compute_id(), block: self.block, batches };
-        check_batches(&block).map(|()| block)
+        block.check_batch_list().map(|()| block)
     }
-}
-
-/// Checks that the header of `block` names exactly its batches.
-pub(crate) fn check_batches(block: &FullBlock) -> Result<(), VerifyError> {
-    let Block { header, batch_digests, .. } = &*block.block;
-    let is_match =
-        block.batches.iter().map(|batch| batch.digest()).eq(batch_digests.iter().copied())
-            && header.batch_list_digest == Header::hash_batch_list(batch_digests);
-    is_match.then_some(()).ok_or(VerifyError::InvalidBlock("the batches do not match the header"))
 }
 
 #[cfg(test)]

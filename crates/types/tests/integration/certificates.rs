@@ -43,7 +43,7 @@ fn a_majority_commits_only_under_the_enclave_only_rule() {
 fn repeated_and_unknown_voters_are_rejected() {
     let mut certificate = build_certificate(&COMMITTEE, build_chain(1, 0)[0], 5);
     certificate.votes.push(certificate.votes[4]);
-    let result = certificate.clone().verify_remaining(&COMMITTEE, |_| true);
+    let result = certificate.clone().verify(&COMMITTEE);
     assert_eq!(result, Err(VerifyError::UnorderedSigners));
 
     let vote = Statement::Vote(certificate.header.compute_id());
@@ -94,4 +94,25 @@ fn five_votes_give_a_receipt_only_from_a_later_header() {
     let child = build_header(&COMMITTEE, header.compute_ref(), 0);
     receipt.certificate = Arc::new(build_certificate(&COMMITTEE, child, 5));
     assert_eq!(receipt.verify(&build_epochs()).unwrap().path(), CommitPath::TwoRounds);
+}
+
+#[test]
+fn known_votes_excuse_only_the_same_signature_on_the_same_block() {
+    let [header, other_header] = [0, 1].map(|index| build_chain(2, 0)[index]);
+    let (certificate, mut known) = (build_certificate(&COMMITTEE, header, 6), VerifiedVotes::default());
+    known.verify(&COMMITTEE, header.compute_id(), &certificate.votes[..5]).unwrap();
+    assert!(known.contains(&certificate.votes[4]) && !known.contains(&certificate.votes[5]));
+
+    let mut forged = certificate.clone();
+    forged.votes[5].signature = forged.votes[4].signature;
+    let moved = Certificate { header: other_header, votes: certificate.votes[..5].to_vec() };
+    for invalid in [forged, moved] {
+        assert_eq!(invalid.verify_with(&COMMITTEE, &mut known), Err(VerifyError::InvalidSignature));
+    }
+    let other_ledger = build_committee(7, 4);
+    let result = known.verify(&other_ledger, header.compute_id(), &certificate.votes[..5]);
+    assert_eq!(result, Err(VerifyError::InvalidSignature));
+
+    certificate.clone().verify_with(&COMMITTEE, &mut known).unwrap();
+    assert!(known.contains(&certificate.votes[5]));
 }

@@ -1,0 +1,79 @@
+use nuvale_types::{Epoch, Height, NodeId, VerifyError, View};
+
+/// Why the survivors' reports do not determine a chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RebuildError {
+    #[error("node {node_id} is not a voting node of epoch {epoch}; leave it out")]
+    NotVoter { node_id: NodeId, epoch: Epoch },
+    #[error(
+        "there are {actual} survivors, expected at least {required}: the other nodes alone could \
+         have acknowledged entries that no survivor holds"
+    )]
+    TooFewSurvivors { actual: usize, required: usize },
+    #[error(
+        "the committed chain of node {0} conflicts with that of another survivor: the ledger has \
+         forked, so more than max_faulty enclaves are broken"
+    )]
+    ConflictingCommits(NodeId),
+    #[error("node {node_id} reports an invalid block at height {height}: {error}")]
+    InvalidBlock { node_id: NodeId, height: Height, error: VerifyError },
+    #[error(
+        "node {node_id} reports that it committed the configuration record at height {height}, and \
+         omits the epoch that the record starts"
+    )]
+    HiddenEpoch { node_id: NodeId, height: Height },
+    #[error(
+        "node {node_id} reports stream heads with which the certified block at height {height} \
+         does not give its checkpoint"
+    )]
+    FalseStreamHeads { node_id: NodeId, height: Height },
+    #[error(
+        "node {node_id} reports other stream heads at height {height} than nodes {others:?}, which \
+         are more than the {max_faulty_count} whose reports may be false"
+    )]
+    OutnumberedStreamHeads {
+        node_id: NodeId,
+        height: Height,
+        others: Vec<u16>,
+        max_faulty_count: usize,
+    },
+    #[error(
+        "the groups of nodes {groups:?} report different stream heads at height {height}, and the \
+         reports do not show which are true; leave out none of them: start the survivors so that \
+         the others catch up, stop them, and export all reports again"
+    )]
+    DisputedStreamHeads { height: Height, groups: Vec<Vec<u16>> },
+    #[error(
+        "no report has the committed header at height {0}, so every report that reaches that \
+         height is incomplete"
+    )]
+    MissingHeader(Height),
+    #[error("node {node_id} proposed two blocks at height {height} of view {view}")]
+    EquivocatingLeader { node_id: NodeId, view: View, height: Height },
+    #[error(
+        "the survivors' data is ambiguous: node {leader_id} proposed two blocks at height {height} \
+         of view {view}, which nodes {first_holders:?} and {second_holders:?} hold, and either \
+         may have been acknowledged"
+    )]
+    Ambiguous {
+        leader_id: NodeId,
+        view: View,
+        height: Height,
+        first_holders: Vec<u16>,
+        second_holders: Vec<u16>,
+    },
+}
+
+impl RebuildError {
+    /// The survivor that the error shows to be faulty. A rebuild without its report is safe.
+    pub fn find_faulty_survivor(&self) -> Option<NodeId> {
+        match *self {
+            Self::InvalidBlock { node_id, .. }
+            | Self::HiddenEpoch { node_id, .. }
+            | Self::FalseStreamHeads { node_id, .. }
+            | Self::OutnumberedStreamHeads { node_id, .. }
+            | Self::EquivocatingLeader { node_id, .. } => Some(node_id),
+            _ => None,
+        }
+    }
+}

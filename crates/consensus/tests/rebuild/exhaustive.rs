@@ -1,0 +1,264 @@
+//! C6 on every small case. A case is the survivors' reports. Its executions are all votes of the lost
+//! nodes that could have produced those reports, where each broken enclave votes for every block.
+//!
+//! ```text
+//! view 1:  genesis - A - B - C - D      `prepared` of B, C, X and Y is A, that of D is C,
+//!                     \- X - Y          and that of Z is X
+//!                         \- Z
+//! view 2:  one block on A, B or X
+//! ```
+
+use std::collections::BTreeMap;
+
+use nuvale_consensus::{RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_execution::fixtures::{Branch, Tampering};
+use nuvale_execution::{LogRecord, Recovered};
+use nuvale_types::fixtures::{build_certificate, build_committee};
+use nuvale_types::{Committee, Digest, NodeId, View};
+use rayon::prelude::*;
+
+use crate::get_tip;
+
+/// A set of blocks. Bit `index` stands for the tip of `Tree::branches[index]`.
+type BlockSet = u16;
+
+const GENESIS: usize = 0;
+const B: usize = 2;
+const C: usize = 3;
+const X: usize = 5;
+const FIRST_OF_VIEW_2: usize = 8;
+/// Leads view 1.
+const LEADER: NodeId = NodeId(1);
+
+struct Tree {
+    committee: Committee,
+    branches: Vec<Branch>,
+    /// Each block with its ancestors.
+    chains: Vec<BlockSet>,
+    prepared_indexes: Vec<usize>,
+}
+
+/// What one node did.
+#[derive(Clone)]
+struct Log {
+    last_vote: usize,
+    held: BlockSet,
+    /// The blocks for which the log has a one-round certificate.
+    certified: BlockSet,
+    report: Recovered,
+}
+
+fn iter_indexes(set: BlockSet) -> impl Iterator<Item = usize> {
+    (0..BlockSet::BITS as usize).filter(move |index| set & 1 << index != 0)
+}
+
+/// Every multiset of `size` indexes below `count`.
+fn list_multisets(count: usize, size: usize) -> Vec<Vec<usize>> {
+    (0..size).fold(vec![Vec::new()], |multisets, _| {
+        let extend = |multiset: &Vec<usize>| {
+            let indexes = multiset.last().copied().unwrap_or(0)..count;
+            indexes.map(|index| [&multiset[..], &[index]].concat()).collect::<Vec<_>>()
+        };
+        multisets.iter().flat_map(extend).collect()
+    })
+}
+
+impl Tree {
+    fn new(node_count: u16) -> Self {
+        let committee = build_committee(node_count, 1);
+        let genesis = Branch::new(committee.clone());
+        let a = genesis.add_entries(&["a"]);
+        let (b, x) = (a.add_entries(&["b"]), a.add_entries(&["x"]));
+        let (c, y, z) = (b.add_pipelined_entry("c"), x.add_pipelined_entry("y"), x.add_entries(&["z"]));
+        let d = c.add_entries(&["d"]);
+        let view_2 = [&a, &b, &x].map(|base| base.enter_view(View(2)).add_entries(&["later"]));
+        let branches: Vec<_> = [genesis, a, b, c, d, x, y, z].into_iter().chain(view_2).collect();
+        let mut tree = Self { committee, branches, chains: Vec::new(), prepared_indexes: Vec::new() };
+        for branch in &tree.branches {
+            let indexes = branch.iter_full_blocks().map(|block| tree.find_index(block.id.digest));
+            let chain = indexes.fold(1 << GENESIS, |chain, index| chain | 1 << index);
+            let prepared = branch.find_tip_header().map(|header| tree.find_index(header.prepared.digest));
+            tree.chains.push(chain);
+            tree.prepared_indexes.push(prepared.unwrap_or(GENESIS));
+        }
+        tree
+    }
+
+    fn find_index(&self, digest: Digest) -> usize {
+        self.branches.iter().position(|branch| branch.get_tip().digest == digest).unwrap()
+    }
+
+    /// A node may also have logged a block of the other branch, or the certificate of its vote.
+    fn list_logs(&self) -> Vec<Log> {
+        let plain = (0..self.branches.len()).map(|vote| (vote, vote, false));
+        let others = [(B, X, false), (X, B, false), (B, B, true), (C, C, true), (X, X, true)];
+        let build_log = |(last_vote, other, is_certified): (usize, usize, bool)| {
+            let mut replay = self.branches[last_vote].start_replay();
+            let tip = self.branches[other].iter_full_blocks().last();
+            let record = tip.map(|tip| match is_certified {
+                true => {
+                    let count = self.committee.quorums().fast_quorum;
+                    LogRecord::Certificate(build_certificate(&self.committee, tip.block.header, count).into())
+                }
+                false => LogRecord::Block(tip),
+            });
+            record.into_iter().for_each(|record| drop(replay.push_record(record).unwrap()));
+            let held = self.chains[last_vote] | self.chains[other];
+            let certified = BlockSet::from(is_certified) << last_vote;
+            Log { last_vote, held, certified, report: replay.finish() }
+        };
+        plain.chain(others).map(build_log).collect()
+    }
+
+    /// The blocks that the honest nodes' `last_votes` can commit, or `None` if these votes cannot have
+    /// produced the blocks `held` and the certificates `certified`.
+    fn find_committable(&self, last_votes: &[usize], held: BlockSet, certified: BlockSet) -> Option<BlockSet> {
+        let quorums = self.committee.quorums();
+        let count_votes = |block: usize| {
+            let voters = last_votes.iter().filter(|vote| self.chains[**vote] & 1 << block != 0);
+            quorums.max_faulty + voters.count()
+        };
+        let existing = last_votes.iter().fold(held, |set, vote| set | self.chains[*vote]);
+        let get_committed = |block: usize| match count_votes(block) {
+            count if count >= quorums.fast_quorum => self.chains[block],
+            count if count >= quorums.quorum => self.chains[self.prepared_indexes[block]],
+            _ => 0,
+        };
+        let committable = iter_indexes(existing).fold(0, |set, block| set | get_committed(block));
+        let is_justified = |block: usize| match block {
+            // V4 and V5: a view has one base, which extends every commit of earlier views.
+            FIRST_OF_VIEW_2.. => {
+                (existing >> FIRST_OF_VIEW_2).count_ones() == 1 && committable & !self.chains[block] == 0
+            }
+            _ => {
+                let prepared = self.prepared_indexes[block];
+                prepared == GENESIS || count_votes(prepared) >= quorums.quorum
+            }
+        };
+        let is_possible = iter_indexes(existing).all(is_justified)
+            && iter_indexes(certified).all(|block| count_votes(block) >= quorums.fast_quorum);
+        is_possible.then_some(committable)
+    }
+
+    /// The blocks that are acknowledged in some execution, or `None` if no execution gives the logs.
+    fn find_acknowledged(&self, honest: &[&Log], faulty: Option<&Log>) -> Option<BlockSet> {
+        let logs = || honest.iter().copied().chain(faulty);
+        let held = logs().fold(0, |set, log| set | log.held);
+        let certified = logs().fold(0, |set, log| set | log.certified);
+        let quorums = self.committee.quorums();
+        let lost_count = quorums.node_count - quorums.max_faulty - honest.len();
+        let executions = list_multisets(self.branches.len(), lost_count).into_iter().filter_map(|mut votes| {
+            votes.extend(honest.iter().map(|log| log.last_vote));
+            self.find_committable(&votes, held, certified)
+        });
+        executions.reduce(|all, committable| all | committable)
+    }
+
+    /// Follows the manual: leaves out each report that the rebuild names, and repeats it.
+    fn check_case(&self, case: &Case<'_>) -> &'static str {
+        // The honest survivors are never the leader, which equivocates.
+        let honest_ids = (0..).map(NodeId).filter(|id| *id != LEADER && !case.faulty_ids.contains(id));
+        let mut survivors: BTreeMap<_, _> =
+            honest_ids.zip(case.honest.iter().map(|log| log.report.clone())).collect();
+        survivors.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_report.clone())));
+        let (mut outcome, description) = ("planned", &case.description);
+        let chain = loop {
+            match RebuiltChain::new(&survivors) {
+                Ok(chain) => break chain,
+                Err(RebuildError::Ambiguous { .. }) => return "ambiguous",
+                Err(RebuildError::DisputedStreamHeads { .. }) if case.has_false_heads => {
+                    return "disputed";
+                }
+                Err(error) => {
+                    let named = error.find_faulty_survivor().filter(|id| case.faulty_ids.contains(id));
+                    survivors.remove(&named.unwrap_or_else(|| panic!("{description}: {error}")));
+                    outcome = "planned without a named report";
+                }
+            }
+        };
+        let kept = self.chains[self.find_index(get_tip(&chain).digest)];
+        assert_eq!(case.acknowledged & !kept, 0, "{description}: the plan drops these blocks");
+        outcome
+    }
+}
+
+struct Case<'log> {
+    honest: &'log [&'log Log],
+    faulty_ids: &'log [NodeId],
+    faulty_report: &'log Recovered,
+    has_false_heads: bool,
+    acknowledged: BlockSet,
+    description: String,
+}
+
+/// The distinct reports that tampering with `log` gives, the true one included.
+fn list_tampered_reports(log: &Log) -> Vec<(Option<Tampering>, Recovered)> {
+    let mut reports = vec![(None, log.report.clone())];
+    for tampering in Tampering::ALL {
+        let report = tampering.apply(log.report.clone());
+        let is_known = reports.iter().any(|(_, known)| {
+            (known.state.encode(), &known.recent_blocks, &known.uncommitted_blocks)
+                == (report.state.encode(), &report.recent_blocks, &report.uncommitted_blocks)
+        });
+        reports.extend((!is_known).then_some((Some(tampering), report)));
+    }
+    reports
+}
+
+/// The fewest honest survivors, with the same false report from each of `faulty_ids`.
+fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str, usize> {
+    let tree = Tree::new(node_count);
+    let logs = tree.list_logs();
+    let mut faulty_logs: Vec<_> = logs.iter().map(|log| (log, list_tampered_reports(log))).collect();
+    if faulty_ids.is_empty() {
+        faulty_logs.truncate(1);
+    }
+    let check_survivors = |indexes: Vec<usize>| {
+        let honest: Vec<_> = indexes.iter().map(|index| &logs[*index]).collect();
+        let mut outcomes = Vec::new();
+        for (faulty_index, (faulty, reports)) in faulty_logs.iter().enumerate() {
+            let Some(acknowledged) = tree.find_acknowledged(&honest, Some(faulty)) else { continue };
+            outcomes.extend(reports.iter().map(|(tampering, faulty_report)| {
+                tree.check_case(&Case {
+                    honest: &honest,
+                    faulty_ids,
+                    faulty_report,
+                    has_false_heads: *tampering == Some(Tampering::OmitStreamHeads),
+                    acknowledged,
+                    description: format!("logs {indexes:?} and {faulty_index} with {tampering:?}"),
+                })
+            }));
+        }
+        outcomes
+    };
+    let cases = list_multisets(logs.len(), get_min_survivor_count(&tree.committee));
+    let mut counts = BTreeMap::new();
+    for outcome in cases.into_par_iter().flat_map_iter(check_survivors).collect::<Vec<_>>() {
+        *counts.entry(outcome).or_default() += 1;
+    }
+    eprintln!("{node_count} nodes, faulty survivors {faulty_ids:?}: {counts:?}");
+    counts
+}
+
+#[test]
+fn honest_survivors_keep_every_acknowledged_block() {
+    for node_count in [4, 7] {
+        assert!(check_cases(node_count, &[])["planned"] > 0);
+    }
+}
+
+#[test]
+fn a_false_report_of_the_leader_drops_no_block_and_blames_no_other() {
+    assert!(check_cases(4, &[LEADER])["planned without a named report"] > 0);
+    assert!(check_cases(7, &[LEADER])["planned without a named report"] > 0);
+}
+
+#[test]
+fn a_false_report_of_a_follower_drops_no_block_and_blames_no_other() {
+    assert!(check_cases(7, &[NodeId(6)])["ambiguous"] > 0);
+}
+
+#[test]
+fn two_equal_false_reports_among_five_drop_no_block_and_blame_no_other() {
+    assert!(check_cases(7, &[LEADER, NodeId(6)])["disputed"] > 0);
+}

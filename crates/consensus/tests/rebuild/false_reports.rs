@@ -1,0 +1,130 @@
+//! A false report drops no acknowledged block, and gets no honest survivor left out.
+
+use std::collections::BTreeMap;
+
+use nuvale_consensus::{RebuildError, RebuiltChain};
+use nuvale_execution::fixtures::{Branch, Tampering};
+use nuvale_execution::{CommittedState, LogRecord, Recovered};
+use nuvale_types::encoding::encode;
+use nuvale_types::fixtures::*;
+use nuvale_types::merkle::Frontier;
+use nuvale_types::*;
+
+use crate::{build_branch, get_tip, rebuild_chain};
+
+/// The report of a node that has logged a one-round certificate for the tip of `branch`.
+fn commit_branch(branch: &Branch) -> Recovered {
+    let certificate = build_certificate(&build_committee(7, 1), *branch.find_tip_header().unwrap(), 6);
+    let mut replay = branch.start_replay();
+    replay.push_record(LogRecord::Certificate(certificate.into())).unwrap();
+    replay.finish()
+}
+
+#[test]
+fn a_report_that_omits_a_parent_cannot_displace_an_acknowledged_block() {
+    let acknowledged = build_branch(&["a", "acknowledged"]).replay_log();
+    let conflicting = build_branch(&["a", "x"]).add_pipelined_entry("y").replay_log();
+    let tampered = Tampering::OmitAncestors.apply(conflicting.clone());
+    let reports = [conflicting, tampered, acknowledged.clone(), acknowledged];
+    let mut survivors: BTreeMap<_, _> = (0..).map(NodeId).zip(reports).collect();
+
+    let error = RebuiltChain::new(&survivors).unwrap_err();
+    assert_eq!(error.find_faulty_survivor(), Some(NodeId(1)), "{error}");
+    survivors.remove(&NodeId(1));
+    let tip = get_tip(&RebuiltChain::new(&survivors).unwrap());
+    assert_eq!(tip, build_branch(&["a", "acknowledged"]).get_tip());
+}
+
+#[test]
+fn a_report_without_recent_headers_invalidates_no_other_report() {
+    let complete = build_branch(&["a", "b", "c", "acknowledged", "e"]);
+    let lagging = build_branch(&["a", "b"]).replay_log();
+    let tampered = Tampering::OmitAllBlocks.apply(complete.replay_log());
+    let reports = [complete.replay_log(), lagging.clone(), lagging, tampered];
+    assert_eq!(get_tip(&rebuild_chain(reports).unwrap()), complete.get_tip());
+}
+
+#[test]
+fn false_stream_heads_are_attributed_only_with_proof_or_enough_other_reports() {
+    let complete = build_branch(&["a", "b", "c", "acknowledged", "e"]);
+    let (honest, lagging) = (complete.replay_log(), build_branch(&[]).replay_log());
+    let tampered = Tampering::OmitStreamHeads.apply(honest.clone());
+
+    let reports = [honest.clone(), honest.clone(), lagging.clone(), tampered.clone()];
+    let error = rebuild_chain(reports).unwrap_err();
+    assert!(matches!(error, RebuildError::OutnumberedStreamHeads { node_id: NodeId(3), .. }));
+
+    let reports = [honest.clone(), lagging.clone(), lagging.clone(), tampered.clone()];
+    let groups = vec![vec![0], vec![3]];
+    let error = rebuild_chain(reports).unwrap_err();
+    assert_eq!(error, RebuildError::DisputedStreamHeads { height: Height(3), groups });
+
+    let reports = [commit_branch(&complete), lagging.clone(), lagging, tampered];
+    let error = rebuild_chain(reports).unwrap_err();
+    assert_eq!(error, RebuildError::FalseStreamHeads { node_id: NodeId(3), height: Height(4) });
+}
+
+/// No node could execute the block, so operators would have signed a plan that ends nothing.
+#[test]
+fn a_block_that_is_valid_only_with_false_stream_heads_enters_no_plan() {
+    let committed = build_branch(&["a", "b"]);
+    let mut tampered = Tampering::OmitStreamHeads.apply(commit_branch(&committed));
+    let mut forged = build_branch(&[]);
+    forged.state = tampered.state.clone();
+    tampered.uncommitted_blocks = forged.add_entries(&["a"]).iter_full_blocks().collect();
+
+    let honest = committed.replay_log();
+    let error = rebuild_chain([honest.clone(), tampered, honest.clone(), honest]).unwrap_err();
+    assert_eq!(error.find_faulty_survivor(), Some(NodeId(1)), "{error}");
+}
+
+#[test]
+fn a_report_cannot_hide_that_its_certificate_ends_the_epoch() {
+    let committee = build_committee(7, 1);
+    let record = sign_configuration_record(&committee, build_configuration(9, 2));
+    let first = build_branch(&["a"]);
+    let sealed = first.add_control_record(ControlRecord::Configuration(record.into()));
+    let ended = commit_branch(&sealed).state;
+    let no_proofs: Vec<EpochProof> = Vec::new();
+    let certificate = ended.certificate().map(|certificate| certificate.as_shared());
+    let heads: Vec<_> = ended.streams().iter_heads().collect();
+    let frontier: &Frontier = ended.frontier();
+    let encoded = encode(&(no_proofs, certificate, frontier, heads));
+    let state = CommittedState::decode(committee, &encoded).unwrap();
+
+    let (honest, lagging) = (sealed.replay_log(), first.replay_log());
+    let tampered = Recovered { state, ..build_branch(&[]).replay_log() };
+    let error = rebuild_chain([honest, lagging.clone(), lagging, tampered]).unwrap_err();
+    assert_eq!(error, RebuildError::HiddenEpoch { node_id: NodeId(3), height: Height(2) });
+}
+
+#[test]
+fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
+    let complete = build_branch(&["a", "b", "c", "d", "e"]);
+    let all_blocks: Vec<_> = complete.iter_full_blocks().collect();
+    let lagging = build_branch(&["a", "b", "c"]).replay_log();
+    let with_committed = Recovered { uncommitted_blocks: all_blocks.clone(), ..complete.replay_log() };
+    for tampering in [Tampering::OmitJustifications, Tampering::ForgeProposalSignatures] {
+        let tampered = tampering.apply(lagging.clone());
+        let reports = [tampered, lagging.clone(), lagging.clone(), with_committed.clone()];
+        let carried = rebuild_chain(reports).unwrap().list_carried_blocks();
+        assert_eq!((&carried.blocks[..], carried.lagging_survivors), (&all_blocks[1..], vec![]));
+    }
+
+    let reports = [build_branch(&[]).replay_log(), lagging, complete.replay_log()];
+    let carried = rebuild_chain(reports).unwrap().list_carried_blocks();
+    assert_eq!((&carried.blocks[..], carried.lagging_survivors), (&all_blocks[1..], vec![NodeId(0)]));
+}
+
+#[test]
+fn a_plan_carries_the_end_of_an_epoch_that_only_one_survivor_has_left() {
+    let record = sign_configuration_record(&build_committee(7, 1), build_configuration(7, 2));
+    let sealed = build_branch(&["a"]).add_control_record(ControlRecord::Configuration(record.into()));
+    let lagging = build_branch(&[]).replay_log();
+    let reports = [sealed.replay_log(), lagging.clone(), lagging, commit_branch(&sealed)];
+    let chain = rebuild_chain(reports).unwrap();
+    assert_eq!(chain.epochs().current().epoch(), Epoch(1));
+    let carried = chain.list_carried_blocks();
+    assert_eq!(carried.blocks, Vec::from_iter(sealed.iter_full_blocks()));
+    assert_eq!(carried.lagging_survivors, []);
+}
