@@ -149,6 +149,7 @@ impl Network {
             }
             Output::Commit(commit) => return self.record_commit(sender, &commit),
             Output::StoreEvidence(evidence) => return assert_eq!(evidence.node_id, FAULTY_NODE_ID),
+            Output::StoreEpochs(_) => panic!("no operator has signed a recovery plan"),
             Output::ServePage { recipient, epoch, .. } => {
                 let envelope = Envelope { epoch, message: Message::PageEnd { certificate: None } };
                 return self

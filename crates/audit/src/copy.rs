@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
 use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
-use nuvale_types::{Batch, VerifiedVotes};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
+use nuvale_types::{Batch, VerifiedVotes};
 
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
@@ -123,7 +123,10 @@ impl LedgerCopy {
         }
     }
 
-    fn apply_item(&mut self, CheckedItem { item, record, votes }: CheckedItem) -> Result<(), Finding> {
+    fn apply_item(
+        &mut self,
+        CheckedItem { item, record, votes }: CheckedItem,
+    ) -> Result<(), Finding> {
         self.fraction = item.fraction;
         match (record, &item.content) {
             (Some(Ok(record)), _) => self.apply_record(record, votes, &item),
@@ -153,7 +156,12 @@ impl LedgerCopy {
         }
     }
 
-    fn apply_record(&mut self, record: LogRecord, votes: VerifiedVotes, item: &Item) -> Result<(), Finding> {
+    fn apply_record(
+        &mut self,
+        record: LogRecord,
+        votes: VerifiedVotes,
+        item: &Item,
+    ) -> Result<(), Finding> {
         self.remember_record(&record, item.offset);
         self.uncommitted_bytes += get_item_bytes(item);
 

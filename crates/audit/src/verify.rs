@@ -89,7 +89,8 @@ fn queue_verification<'key>(
     }
     let statements = list_statements(record, committee).into_iter();
     for signed in statements.filter(|signed| !matches!(signed.statement, Statement::Vote(_))) {
-        let message = signed.statement.encode_signed_bytes(committee.ledger_id(), committee.epoch());
+        let message =
+            signed.statement.encode_signed_bytes(committee.ledger_id(), committee.epoch());
         let key = &committee.get_voter(signed.node_id)?.enclave_key;
         signatures.push(key, &message, &signed.signature)?;
     }

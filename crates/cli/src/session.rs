@@ -69,7 +69,8 @@ impl Session {
         Ok(session)
     }
 
-    fn load(options: &ClientOptions) -> anyhow::Result<Self> {
+    /// Contacts no node, and accepts a key without a client role.
+    pub fn load(options: &ClientOptions) -> anyhow::Result<Self> {
         let mut epochs = options.cluster.load_epochs()?;
         let key = options.load_key()?;
         let checkpoint_file =

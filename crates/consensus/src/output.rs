@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
-use nuvale_types::{Batch, Epoch, Height, NodeId, VerifiedEvidence};
+use nuvale_types::{Batch, Epoch, EpochChain, Height, NodeId, VerifiedEvidence};
 
 use crate::{Envelope, Message};
 
@@ -36,6 +36,9 @@ pub enum Output {
     /// Make these blocks readable and acknowledge their entries. They were appended earlier.
     Commit(Commit),
     StoreEvidence(VerifiedEvidence),
+    /// C5: the last proof is a recovery proof from a peer. Make the proofs durable before any later
+    /// output, and pass them to `Replica::install_recovery_plans` at every later start.
+    StoreEpochs(Box<EpochChain>),
     /// Answer a `Message::FetchCommitted` from storage.
     ServePage {
         recipient: NodeId,

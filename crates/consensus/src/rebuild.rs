@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, Recovered};
 use nuvale_types::{
-    Batch, BlockRef, Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch, EpochChain,
-    Height, NodeId, RecoveryPlan,
+    Batch, BlockRef, Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch,
+    EpochChain, Height, NodeId, RecoveryPlan,
 };
 
 pub use self::error::RebuildError;

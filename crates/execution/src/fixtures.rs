@@ -9,8 +9,8 @@ use nuvale_types::fixtures::{
     build_certificate, collect_signatures, sign_statement, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, FORMAT_VERSION, Header, Justification,
-    NodeId, Statement, StreamKey, Submission, View,
+    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, FORMAT_VERSION,
+    Header, Justification, NodeId, Statement, StreamKey, Submission, View,
 };
 
 pub use self::branch::Branch;
@@ -115,13 +115,17 @@ fn sign_block(
         let statement = kind(Vec::new()).get_statement(&header);
         kind(collect_signatures(committee, statement, committee.quorums().quorum))
     };
-    let justification = match parent.filter(|parent| (parent.epoch, parent.view) == (header.epoch, header.view)) {
+    let justification = match parent
+        .filter(|parent| (parent.epoch, parent.view) == (header.epoch, header.view))
+    {
         None => Some(justify(Justification::ViewStarts)),
         Some(parent) => (parent.prepared != header.prepared).then(|| justify(Justification::Votes)),
     };
     let id = header.compute_id();
-    let proposal = sign_statement(committee, committee.get_leader(id.view), Statement::Proposal(id));
+    let proposal =
+        sign_statement(committee, committee.get_leader(id.view), Statement::Proposal(id));
     let batch_digests = batches.iter().map(|batch| batch.digest()).collect();
-    let block = Block { header, batch_digests, proposal_signature: proposal.signature, justification };
+    let block =
+        Block { header, batch_digests, proposal_signature: proposal.signature, justification };
     Arc::new(FullBlock { id, block: block.into(), batches })
 }

@@ -3,6 +3,7 @@
 //! Consensus, storage, the audit and the simulator all derive the ledger with this code.
 
 mod committed;
+mod encoding;
 mod execute;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
@@ -12,4 +13,6 @@ mod validate;
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use replay::{LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
-pub use validate::{Ancestry, check_justification_kind, check_vote_rules, validate_block};
+pub use validate::{
+    Ancestry, check_batch_vote_rules, check_justification_kind, check_vote_rules, validate_block,
+};

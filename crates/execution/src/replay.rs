@@ -8,7 +8,9 @@ use nuvale_types::{
     VerifiedCertificate, VerifiedVotes, VerifyError, VoteProof,
 };
 
-use crate::{Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, validate_block};
+use crate::{
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, validate_block,
+};
 
 /// How many heights below the committed tip a restart must replay. It exceeds twice
 /// `PIPELINE_WINDOW`, so that the chain of a recent vote survives the restart (V2).

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
 use nuvale_types::{
-    Block, BlockRef, Committee, Digest, Header, Height, Justification, VerifiedBatch, VerifyError,
+    Batch, Block, BlockRef, Committee, ControlRecord, Digest, EpochChain, Header, Height,
+    Justification, VerifiedBatch, VerifyError,
 };
 
 use crate::{CommittedState, ExecutedBlock, FullBlock};
@@ -79,9 +80,17 @@ pub fn validate_block(
 /// S2: checks the rules that bind new votes only, on a block that has passed [`validate_block`].
 /// A node keeps a block that fails them, and commits it if a certificate covers it.
 pub fn check_vote_rules(ancestry: &Ancestry<'_>, block: &ExecutedBlock) -> Result<(), VerifyError> {
-    let inherited_seal = ancestry.uncommitted.first().and_then(|parent| parent.execution.seal.as_ref());
-    if let (Some(seal), None) = (&block.execution.seal, inherited_seal) {
-        ancestry.state.epochs().check_identities(&seal.record.change.configuration)?;
+    let check_batch = |batch: &Arc<Batch>| check_batch_vote_rules(ancestry.state.epochs(), batch);
+    block.full_block.batches.iter().try_for_each(check_batch)
+}
+
+/// The part of [`check_vote_rules`] that a batch alone decides. No block may propose a batch that
+/// fails it.
+pub fn check_batch_vote_rules(epochs: &EpochChain, batch: &Batch) -> Result<(), VerifyError> {
+    for record in &batch.header().control_records {
+        if let ControlRecord::Configuration(record) = record {
+            epochs.check_identities(&record.change.configuration)?;
+        }
     }
     Ok(())
 }
@@ -119,12 +128,13 @@ fn is_prepared_valid(
 /// justification that its header needs. `parent` is `None` for the epoch's genesis block.
 pub fn check_justification_kind(block: &Block, parent: Option<&Header>) -> Result<(), VerifyError> {
     let header = &block.header;
-    let is_expected = match (parent.filter(|parent| parent.view == header.view), &block.justification) {
-        (None, Some(Justification::ViewStarts(_))) => true,
-        (Some(parent), Some(Justification::Votes(_))) => parent.prepared != header.prepared,
-        (Some(parent), None) => parent.prepared == header.prepared,
-        _ => false,
-    };
+    let is_expected =
+        match (parent.filter(|parent| parent.view == header.view), &block.justification) {
+            (None, Some(Justification::ViewStarts(_))) => true,
+            (Some(parent), Some(Justification::Votes(_))) => parent.prepared != header.prepared,
+            (Some(parent), None) => parent.prepared == header.prepared,
+            _ => false,
+        };
     let error = VerifyError::InvalidBlock("the justification does not match the view and prepared");
     is_expected.then_some(()).ok_or(error)
 }

@@ -86,7 +86,10 @@ fn an_inconsistent_log_is_an_error() {
     let cases = [
         (vec![log_block(&left[1]), log_certificate(&left[1])], "missing from the log"),
         ([log_commits(&left[..1]), log_commits(&right)].concat(), "does not extend"),
-        (vec![LogRecord::Block(replaced_batches.into()), log_certificate(&left[0])], "do not match"),
+        (
+            vec![LogRecord::Block(replaced_batches.into()), log_certificate(&left[0])],
+            "do not match",
+        ),
         (vec![log_block(&left[0]), LogRecord::Certificate(Arc::new(forged))], "signature"),
     ];
     for (records, expected) in cases {

@@ -134,9 +134,14 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
 
 /// Creates the file, or replaces it, atomically and durably.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_file_with_mode(path, 0o644, content)
+}
+
+/// Like [`replace_file`], with the permissions `mode`.
+pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     let suffix = const_hex::encode(generate_random_bytes::<4>());
     let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
-    write_new_file(&temporary_path, 0o644, content)?;
+    write_new_file(&temporary_path, mode, content)?;
     fs::rename(&temporary_path, path)?;
     File::open(get_parent_directory(path)?)?.sync_all()
 }

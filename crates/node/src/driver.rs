@@ -1,9 +1,11 @@
 //! The consensus thread: feeds events to the replica and performs its outputs.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
+use nuvale_api::files::replace_json_file;
 use nuvale_consensus::{Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_execution::Commit;
 use nuvale_storage::{EvidenceStore, LogWriter};
@@ -31,6 +33,7 @@ pub struct Driver {
     pub peers: Arc<Peers>,
     pub commits: Sender<Commit>,
     pub evidence: Arc<Mutex<EvidenceStore>>,
+    pub received_epoch_file: PathBuf,
     pub stored_blocks: StoredBlocks,
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
@@ -128,6 +131,9 @@ impl Driver {
                 Output::Commit(commit) => drop(self.commits.send(commit)),
                 Output::StoreEvidence(evidence) => {
                     self.evidence.lock().insert(&evidence)?;
+                }
+                Output::StoreEpochs(epochs) => {
+                    replace_json_file(&self.received_epoch_file, &epochs.proofs())?;
                 }
                 Output::ServePage { recipient, epoch, from_height, block_count } => {
                     self.stored_blocks.serve_page(recipient, epoch, from_height, block_count);

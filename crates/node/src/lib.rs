@@ -23,6 +23,7 @@ mod metrics;
 mod monitor;
 mod peer;
 mod progress;
+mod recovery_files;
 mod settings;
 mod startup;
 mod stored_blocks;

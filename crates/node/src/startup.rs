@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
+use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{Input, Replica, ReplicaOptions, StateMachine, TestSwitch};
 use nuvale_storage::Storage;
@@ -27,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::monitor::{Monitor, SnapshotSources, serve_monitor};
 use crate::peer::{Connector, Inbound, Peers, run_peers};
 use crate::progress::{CommittedSize, SharedStatus};
+use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::settings::NodeSettings;
 use crate::stored_blocks::StoredBlocks;
 use crate::timings::Timings;
@@ -41,6 +43,8 @@ pub type FaultInjector = fn(Replica, TestSwitch) -> Box<dyn StateMachine>;
 pub struct NodeOptions {
     /// The genesis, and any later epochs that the operator has saved. The ledger may have more.
     pub known_epochs: EpochChain,
+    /// `cluster.toml`. The blocks of installed recovery plans are beside it.
+    pub cluster_file: PathBuf,
     pub node_id: NodeId,
     pub host_key: SigningKey,
     pub data_directory: PathBuf,
@@ -58,7 +62,9 @@ pub async fn run_node(
     options: NodeOptions,
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<()> {
-    let NodeOptions { node_id, host_key, settings, known_epochs, .. } = options;
+    let NodeOptions { node_id, host_key, settings, mut known_epochs, .. } = options;
+    let received_epoch_file = get_received_epoch_file(&options.data_directory);
+    extend_from_file(&mut known_epochs, &received_epoch_file)?;
     let genesis = known_epochs.get_committee(Epoch(0))?;
     let fault_injector = options.fault_injector.filter(|_| genesis.configuration().test_ledger);
     let (events, event_receiver) = create_event_queue();
@@ -113,7 +119,9 @@ pub async fn run_node(
     };
     let mut replica =
         Replica::new(replica_options, recovered, counter, evidence.list(), clock.read_time());
-    replica.add_recovery_proofs(&known_epochs);
+    let carried_blocks =
+        read_carried_blocks(&options.cluster_file, &known_epochs, committee.epoch())?;
+    replica.install_recovery_plans(&known_epochs, carried_blocks);
     let status = SharedStatus::new(replica.get_status());
     let replica = match fault_injector {
         Some(inject_faults) => inject_faults(replica, enclave.build_test_switch()),
@@ -137,6 +145,7 @@ pub async fn run_node(
         peers: peers.clone(),
         commits,
         evidence: evidence.clone(),
+        received_epoch_file,
         stored_blocks: stored_blocks.clone(),
         status: status.clone(),
         committed_size: committed_size.clone(),

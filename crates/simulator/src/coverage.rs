@@ -34,6 +34,7 @@ impl Coverage {
             Output::Commit(commit) => {
                 return self.record_event(format!("commit: {:?}", commit.certificate.path()));
             }
+            Output::StoreEpochs(_) => "disaster: proof from a peer",
             Output::StoreEvidence(evidence) => {
                 return self.record_event(format!("evidence: {:?}", evidence.kind));
             }

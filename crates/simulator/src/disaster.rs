@@ -1,13 +1,21 @@
-//! C6: whenever a disaster strikes, the rebuilt chain has every block that votes can commit.
+//! Disasters (C5, C6): all but a few nodes lose their disks, and the operators recover the ledger.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use nuvale_consensus::{RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
-use nuvale_types::{NodeId, RecoveryPlan};
+use nuvale_execution::fixtures::Tampering;
+use nuvale_types::fixtures::derive_operator_key;
+use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
 
-use crate::host::Host;
-use crate::{Simulation, Violation};
+use crate::host::{Host, InstalledPlans};
+use crate::{HostIndex, Simulation, Violation};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A survivor needs no peer for the blocks that a plan carries, so this covers only its disk.
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the disaster recovery of one set of survivors would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,63 +27,206 @@ pub enum RecoveryOutcome {
     Refused,
 }
 
-impl Simulation {
-    /// Plans a recovery from what is durable now, for several sets of survivors. Each set has the
-    /// fewest complete logs that the assumptions allow, alone or with the log of a Byzantine or
-    /// rolled-back host.
-    pub fn check_disaster_recovery(&self) -> Result<Vec<RecoveryOutcome>, Violation> {
-        let checker = &self.environment.checker;
-        let committee = checker.get_newest_committee();
-        let is_voter = |host: &&Host| {
-            host.identity.is_listed(committee)
-                && committee.get_voter(host.identity.node_id()).is_ok()
-        };
-        let (incomplete, complete): (Vec<_>, Vec<_>) = (self.hosts.iter().filter(is_voter))
-            .partition(|host| host.is_byzantine || checker.has_lost_data(&host.identity));
-        let [incomplete, complete] =
-            [incomplete, complete].map(|hosts| self.replay_durable_logs(&hosts));
+/// The reports of the fewest honest survivors that C6 allows, and of at most one faulty survivor.
+struct Reports {
+    by_node: BTreeMap<NodeId, Recovered>,
+    faulty_id: Option<NodeId>,
+}
 
+/// The roles that a disaster gives the hosts. All others are lost.
+struct Survivors {
+    honest: Vec<HostIndex>,
+    /// A Byzantine or rolled-back host, or an honest one that keeps running after its export.
+    faulty: Option<HostIndex>,
+    /// The faulty survivor, if it keeps running. It learns of the plan from its peers.
+    running: Option<HostIndex>,
+}
+
+impl Simulation {
+    /// Plans a recovery from what is durable now, for several sets of survivors, and installs none.
+    pub fn check_disaster_recovery(&mut self) -> Result<Vec<RecoveryOutcome>, Violation> {
+        let committee = self.environment.checker.get_newest_committee().clone();
+        let (faulty, honest) = self.partition_voters(&committee);
         let mut outcomes = Vec::new();
-        for window in complete.windows(get_min_survivor_count(committee)) {
-            for extra in incomplete.iter().map(Some).chain([None]) {
-                let survivors: BTreeMap<_, _> = extra.into_iter().chain(window).cloned().collect();
-                outcomes.extend(self.check_survivors(&survivors)?);
+        for window in honest.windows(get_min_survivor_count(&committee)) {
+            for faulty in faulty.iter().copied().map(Some).chain([None]) {
+                let survivors = Survivors { honest: window.to_vec(), faulty, running: None };
+                let Some(mut reports) = self.export_reports(&survivors) else { continue };
+                outcomes.push(self.rebuild_chain(&mut reports)?.1);
             }
         }
         Ok(outcomes)
     }
 
-    fn replay_durable_logs(&self, hosts: &[&Host]) -> Vec<(NodeId, Recovered)> {
-        let replay_log = |host: &&Host| {
-            let mut disk = host.disk.clone();
-            disk.discard_unsynced();
-            let (recovered, ..) = disk.replay_log(&self.environment.genesis).ok()?;
-            Some((host.identity.node_id(), recovered))
+    /// Destroys all but a few nodes, installs the operators' plan, and runs until the new epoch
+    /// commits. If the operators get no plan, the nodes turn out to be intact.
+    pub(crate) fn run_disaster(&mut self) -> Result<(), Violation> {
+        let Some(survivors) = self.choose_survivors() else { return Ok(()) };
+        if let Some(index) = survivors.running {
+            self.block_links(&[index].into(), false);
+            self.schedule_healing(Duration::from_secs(10));
+            let submission_count = self.environment.random.draw_index(0..12);
+            self.run_load(submission_count)?;
+        }
+        let running = survivors.running;
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            if Some(index) != running {
+                host.cut_power(Duration::ZERO, &mut self.environment);
+            }
+        }
+        let Some(mut reports) = self.export_reports(&survivors) else { return Ok(()) };
+        let (chain, outcome) = self.rebuild_chain(&mut reports)?;
+        self.environment.coverage.record_event(format!("disaster: {outcome:?}"));
+        // A pending change needs a second recovery, which is a later disaster here.
+        let Some(chain) = chain.filter(|chain| chain.find_pending_record().is_none()) else {
+            return Ok(());
         };
-        hosts.iter().filter_map(replay_log).collect()
+        let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
+        let plans = InstalledPlans { epochs: self.end_epoch(&chain, &reports)?, blocks };
+        self.end_benign_faults();
+        let committee = plans.epochs.current();
+        for index in 0..self.hosts.len() {
+            if !self.hosts[index].identity.is_listed(committee) {
+                self.stop_host(index);
+            } else if Some(index) != running {
+                self.hosts[index].install_plans(plans.clone());
+            }
+        }
+        let is_served =
+            |index: &HostIndex| !lagging_survivors.contains(&self.hosts[*index].identity.node_id());
+        let served: Vec<_> = survivors.honest.iter().copied().filter(is_served).collect();
+        if let Some(&index) = self.environment.random.choose_item(&served) {
+            self.check_install_without_peers(index, committee)?;
+        }
+        self.wait_until_settled()
+    }
+
+    /// The voters whose logs may lack a block that they voted for, and the others.
+    fn partition_voters(&self, committee: &Committee) -> (Vec<HostIndex>, Vec<HostIndex>) {
+        let is_voter = |host: &Host| {
+            host.identity.is_listed(committee)
+                && committee.get_voter(host.identity.node_id()).is_ok()
+        };
+        let checker = &self.environment.checker;
+        let is_faulty = |host: &Host| host.is_byzantine || checker.has_lost_data(&host.identity);
+        let voters = (0..self.hosts.len()).filter(|index| is_voter(&self.hosts[*index]));
+        voters.partition(|index| is_faulty(&self.hosts[*index]))
+    }
+
+    fn choose_survivors(&mut self) -> Option<Survivors> {
+        let committee = self.environment.checker.get_newest_committee().clone();
+        let (faulty, mut honest) = self.partition_voters(&committee);
+        let random = &mut self.environment.random;
+        random.shuffle_items(&mut honest);
+        let others = honest.split_off(get_min_survivor_count(&committee).min(honest.len()));
+        let faulty = random.choose_item(&faulty).copied().filter(|_| random.draw_bool(0.7));
+        let running = others.first().copied().filter(|_| faulty.is_none() && random.draw_bool(0.8));
+        let is_possible =
+            honest.len() == get_min_survivor_count(&committee) && self.operators.pending.is_none();
+        is_possible.then_some(Survivors { honest, faulty: faulty.or(running), running })
     }
 
     /// Returns `None` if no survivor has reached the epoch from which they were chosen.
-    fn check_survivors(
-        &self,
-        survivors: &BTreeMap<NodeId, Recovered>,
-    ) -> Result<Option<RecoveryOutcome>, Violation> {
+    fn export_reports(&mut self, survivors: &Survivors) -> Option<Reports> {
+        let mut by_node = BTreeMap::new();
+        for &index in survivors.honest.iter().chain(&survivors.faulty) {
+            let (host, environment) = (&self.hosts[index], &mut self.environment);
+            let (mut report, committed, _) =
+                host.take_backup().disk.replay_log(&environment.genesis).ok()?;
+            // Small counts stand for the export's limit, and 0 for a report of version 0.1.0.
+            let committed_count = environment.random.choose_from([0, 2, 192]);
+            report.uncommitted_blocks.splice(0..0, committed.list_last_blocks(committed_count));
+            if host.is_byzantine && environment.random.draw_bool(0.9) {
+                report = environment.random.choose_from(Tampering::ALL).apply(report);
+            }
+            by_node.insert(host.identity.node_id(), report);
+        }
+        let epoch = self.environment.checker.get_newest_committee().epoch();
+        let faulty_id = survivors.faulty.map(|index| self.hosts[index].identity.node_id());
+        let has_epoch = by_node.values().any(|report| report.state.committee().epoch() == epoch);
+        has_epoch.then_some(Reports { by_node, faulty_id })
+    }
+
+    /// Leaves out a report that the rebuild names, and checks that the chain has every block that
+    /// votes can commit.
+    fn rebuild_chain(
+        &mut self,
+        reports: &mut Reports,
+    ) -> Result<(Option<RebuiltChain>, RecoveryOutcome), Violation> {
         let checker = &self.environment.checker;
         let committee = checker.get_newest_committee();
-        if survivors.values().all(|survivor| survivor.state.committee().epoch() < committee.epoch())
-        {
-            return Ok(None);
-        }
-        let chain = match RebuiltChain::new(survivors) {
-            Ok(chain) => chain,
-            Err(RebuildError::Ambiguous { .. }) => return Ok(Some(RecoveryOutcome::Refused)),
-            Err(error) => return Err(Violation::FailedRecovery(error.to_string())),
+        let chain = match RebuiltChain::new(&reports.by_node) {
+            Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
+            Ok(_) | Err(RebuildError::Ambiguous { .. }) => {
+                return Ok((None, RecoveryOutcome::Refused));
+            }
+            Err(RebuildError::DisputedStreamHeads { .. }) if reports.faulty_id.is_some() => {
+                return Ok((None, RecoveryOutcome::Refused));
+            }
+            Err(error) => {
+                let named =
+                    error.find_faulty_survivor().filter(|id| reports.faulty_id == Some(*id));
+                reports.by_node.remove(&named.ok_or(Violation::FailedRecovery(error.to_string()))?);
+                self.environment.coverage.record_event("disaster: a report is named");
+                let has_epoch =
+                    |report: &Recovered| report.state.committee().epoch() == committee.epoch();
+                return match reports.by_node.values().any(has_epoch) {
+                    true => self.rebuild_chain(reports),
+                    false => Ok((None, RecoveryOutcome::Refused)),
+                };
+            }
         };
         let RecoveryPlan { header, .. } = chain.build_plan(committee.configuration().clone());
         let committable = checker.check_rebuilt_tip(header.epoch, header.prepared)?;
-        Ok(Some(match committable.checkpoint.size > chain.get_certified_size() {
+        let outcome = match committable.checkpoint.size > chain.get_certified_size() {
             true => RecoveryOutcome::Uncertified,
             false => RecoveryOutcome::Certified,
-        }))
+        };
+        Ok((Some(chain), outcome))
+    }
+
+    /// Signs the plan that gives each node without a report new keys and a new host.
+    fn end_epoch(
+        &mut self,
+        chain: &RebuiltChain,
+        reports: &Reports,
+    ) -> Result<EpochChain, Violation> {
+        let committee = chain.epochs().current();
+        let mut configuration = committee.configuration().clone();
+        for node in &mut configuration.nodes {
+            if !reports.by_node.contains_key(&node.id) {
+                let identity = self.operators.generate_identity(node.id);
+                *node = identity.public.clone();
+                self.hosts.push(Host::new(identity, &mut self.environment));
+            }
+        }
+        let plan = chain.build_plan(configuration);
+        let operators = committee.configuration().operators.iter();
+        let signatures: Vec<_> = operators
+            .map(|operator| plan.sign(operator.id, &derive_operator_key(operator.id)))
+            .collect();
+        let proof = plan.build_proof(committee, &signatures).expect("the operators are listed");
+        self.environment.checker.record_recovery(Arc::new(proof))
+    }
+
+    /// A survivor that lacks no older block ends the epoch although all other nodes stay down.
+    fn check_install_without_peers(
+        &mut self,
+        index: HostIndex,
+        committee: &Committee,
+    ) -> Result<(), Violation> {
+        self.block_links(&[index].into(), false);
+        self.schedule_healing(INSTALL_TIMEOUT);
+        let has_ended_epoch = |simulation: &Self| {
+            simulation.hosts[index]
+                .find_status()
+                .is_some_and(|status| status.epoch == committee.epoch())
+        };
+        if !self.run_until(POLL_INTERVAL, INSTALL_TIMEOUT, has_ended_epoch)? {
+            let cause = format!("host {index} cannot end the epoch with the plan's blocks");
+            return Err(Violation::FailedRecovery(cause));
+        }
+        self.heal_network();
+        Ok(())
     }
 }

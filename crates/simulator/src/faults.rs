@@ -32,6 +32,8 @@ pub enum Fault {
     ConfigurationChange,
     /// The data directory, the counter or both are rolled back or wiped.
     StateLoss,
+    /// Too many nodes lose their disks for good, and the operators install a recovery plan.
+    Disaster,
     /// Byzantine nodes run twice with one key, on the two sides of a partition.
     Twins,
     /// Byzantine nodes send correctly signed messages with wrong fields.
@@ -150,6 +152,7 @@ impl Simulation {
             Fault::LongOutage => self.run_long_outage(index)?,
             Fault::ConfigurationChange => self.change_configuration(),
             Fault::StateLoss => self.lose_state(index, duration)?,
+            Fault::Disaster => self.run_disaster()?,
             Fault::Twins => self.split_twins(duration)?,
             Fault::WrongFields => self.start_forging()?,
             Fault::Behaviors => self.start_behaviors()?,

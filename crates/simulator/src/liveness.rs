@@ -97,7 +97,7 @@ impl Simulation {
         checker.check_evidence_is_complete(&self.iter_required_hosts().collect::<Vec<_>>())
     }
 
-    fn end_benign_faults(&mut self) {
+    pub(crate) fn end_benign_faults(&mut self) {
         self.heal_network();
         let now = self.environment.now;
         for host in &mut self.hosts {

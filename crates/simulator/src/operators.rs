@@ -1,5 +1,6 @@
 //! Operators who change the configuration (C1). No change lowers `f`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,16 @@ pub(crate) struct Operators {
     /// The record that is not committed yet, and when to send it again.
     pub pending: Option<(Timestamp, Arc<ConfigurationRecord>)>,
     change_count: u16,
+    rekey_counts: BTreeMap<NodeId, u16>,
+}
+
+impl Operators {
+    /// New keys for node `node_id`.
+    pub fn generate_identity(&mut self, node_id: NodeId) -> Identity {
+        let rekey_count = self.rekey_counts.entry(node_id).or_default();
+        *rekey_count += 1;
+        Identity::new(node_id, *rekey_count)
+    }
 }
 
 impl Simulation {
@@ -76,7 +87,7 @@ impl Simulation {
             // The old keys keep running on their machine. The new one may have a copy of its data.
             Change::Rekey => {
                 let node = &mut configuration.nodes[index];
-                let identity = Identity::new(node.id, self.operators.change_count);
+                let identity = self.operators.generate_identity(node.id);
                 let mut host = Host::new(identity, &mut self.environment);
                 let old_host = self.hosts.iter().find(|host| host.identity.public == *node);
                 if let Some(old_host) = old_host.filter(|_| self.environment.random.draw_bool(0.5))

@@ -12,6 +12,8 @@ use crate::random::Random;
 pub(crate) const MEMBER_COUNT: u32 = 4;
 /// Above this many nodes, votes from all to all cost too much to simulate.
 const MAX_NODES_FOR_BOTH_ROUTINGS: u16 = 12;
+/// One seed in this many enables disasters. Each replaces most nodes, which ends other faults.
+const DISASTER_SEED_INTERVAL: u64 = 4;
 
 /// A deliberate error, which shows that the invariants can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +82,9 @@ impl Scenario {
         }
         if byzantine_count < max_faulty && random.draw_bool(0.7) {
             faults.push(Fault::StateLoss);
+        }
+        if seed % DISASTER_SEED_INTERVAL == 1 {
+            faults.push(Fault::Disaster);
         }
         Self {
             vote_routing: random.choose_from([default.vote_routing, VoteRouting::Leader]),

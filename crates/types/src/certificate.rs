@@ -68,23 +68,6 @@ impl Certificate {
         Ok(VerifiedCertificate { certificate: Arc::new(self), path, committed })
     }
 
-    /// Verifies the votes of nodes, and skips each one that the caller has already verified.
-    pub fn verify_remaining(
-        self,
-        committee: &Committee,
-        is_verified: impl Fn(&NodeSignature) -> bool,
-    ) -> Result<VerifiedCertificate, VerifyError> {
-        self.header.validate(committee)?;
-        if !self.votes.is_sorted_by(|left, right| left.node_id < right.node_id) {
-            return Err(VerifyError::UnorderedSigners);
-        }
-        let (path, committed) = self.get_claim(committee)?;
-        let remaining: Vec<_> =
-            self.votes.iter().filter(|vote| !is_verified(vote)).copied().collect();
-        committee.verify_signatures(&Statement::Vote(self.header.compute_id()), &remaining)?;
-        Ok(VerifiedCertificate { certificate: Arc::new(self), path, committed })
-    }
-
     /// S4: what the certificate commits if its votes are valid.
     pub fn get_claim(&self, committee: &Committee) -> Result<(CommitPath, BlockRef), VerifyError> {
         let (actual, required) = (self.votes.len(), committee.quorums().quorum);

@@ -110,6 +110,12 @@ impl Committee {
         self.configuration.iter_all_nodes().find(|node| node.id == node_id)
     }
 
+    /// Whether `key` is that of a client, or the host key of a voting or standby node.
+    pub fn is_key_listed(&self, key: &PublicKey) -> bool {
+        self.find_role(key).is_some()
+            || self.configuration.iter_all_nodes().any(|node| node.host_key == *key)
+    }
+
     pub fn get_member_key(&self, member_id: MemberId) -> Result<&PublicKey, VerifyError> {
         find_key(&self.configuration.members, member_id)
             .ok_or(VerifyError::UnknownMember(member_id))

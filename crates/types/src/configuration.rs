@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
-    AuditorId, Digest, Domain, Epoch, FORMAT_VERSION, MemberId, NodeId, OperatorId, PublicKey, Quorums,
+    AuditorId, Digest, Domain, Epoch, FORMAT_VERSION, MemberId, NodeId, OperatorId, PublicKey,
+    Quorums,
 };
 
 /// The content of `cluster.toml` for epoch 0, and of a configuration record for later epochs.

@@ -9,8 +9,9 @@ use crate::encoding::encode;
 use crate::leaf::hash_configuration_leaf;
 use crate::merkle::verify_inclusion;
 use crate::{
-    BlockRef, Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Digest, Domain, Epoch,
-    LedgerId, OperatorId, RecoveryPlan, Signature, SigningKey, VerifiedCertificate, VerifyError,
+    BlockRef, Certificate, Checkpoint, Committee, Configuration, ConfigurationError, Digest,
+    Domain, Epoch, LedgerId, OperatorId, RecoveryPlan, Signature, SigningKey, VerifiedCertificate,
+    VerifyError,
 };
 
 /// What operators sign.

@@ -34,7 +34,10 @@ impl fmt::Display for KeyHolder {
 
 fn iter_keys(configuration: &Configuration) -> impl Iterator<Item = (KeyHolder, &PublicKey)> {
     let nodes = configuration.iter_all_nodes().flat_map(|node| {
-        [(KeyHolder::Host(node.id), &node.host_key), (KeyHolder::Enclave(node.id), &node.enclave_key)]
+        [
+            (KeyHolder::Host(node.id), &node.host_key),
+            (KeyHolder::Enclave(node.id), &node.enclave_key),
+        ]
     });
     nodes.chain(configuration.iter_clients().map(|(role, key)| match role {
         ClientRole::Member(id) => (KeyHolder::Member(id), key),
@@ -60,9 +63,16 @@ impl EpochChain {
             for (holder, key) in iter_keys(committee.configuration()) {
                 // The first match of a returning party has its last key.
                 match (added.remove(&holder), holder) {
-                    (Some(added_key), _) if added_key == key => _ = added_keys.remove(key.as_bytes()),
+                    (Some(added_key), _) if added_key == key => {
+                        _ = added_keys.remove(key.as_bytes())
+                    }
                     (None, _) | (_, KeyHolder::Auditor(_) | KeyHolder::Operator(_)) => {}
-                    _ => return Err(ConfigurationError::ReusedId { party: holder.to_string(), epoch }),
+                    _ => {
+                        return Err(ConfigurationError::ReusedId {
+                            party: holder.to_string(),
+                            epoch,
+                        });
+                    }
                 }
                 if let Some(new_holder) = added_keys.get(key.as_bytes()) {
                     let (party, former_party) = (new_holder.to_string(), holder.to_string());

@@ -109,6 +109,7 @@ fn load_options(
     };
     Ok(NodeOptions {
         known_epochs,
+        cluster_file: directory.get_cluster_file(),
         node_id,
         host_key,
         data_directory: location.get_data_directory(),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_execution::ExecutedBlock;
+use nuvale_execution::check_batch_vote_rules;
 use nuvale_types::{Batch, Block, BlockId, Height, NodeId, VerifiedBatch, View};
 
 use self::catch_up::CatchUp;
@@ -49,13 +50,14 @@ pub(crate) struct Availability {
     catch_up: CatchUp,
 }
 
-/// Whether every sequence number of the batch's submissions is already committed.
+/// Whether no node may vote for the batch, or all of its sequence numbers are already committed.
 fn is_batch_obsolete(batch: &Batch, chain: &Chain) -> bool {
     let streams = chain.state().streams();
-    batch.header().control_records.is_empty()
-        && batch.submissions().iter().all(|submission| {
-            submission.first_sequence() < streams.get_head(submission.stream()).next_sequence
-        })
+    check_batch_vote_rules(chain.state().epochs(), batch).is_err()
+        || batch.header().control_records.is_empty()
+            && batch.submissions().iter().all(|submission| {
+                submission.first_sequence() < streams.get_head(submission.stream()).next_sequence
+            })
 }
 
 impl Availability {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    BlockId, Certificate, Height, NodeId, NodeSignature, VerifiedCertificate, VerifyError,
+    BlockId, Certificate, Height, NodeId, NodeSignature, VerifiedCertificate, VerifiedVotes,
+    VerifyError,
 };
 
 use super::voting::MAX_VOTES_PER_REQUEST;
@@ -57,7 +58,7 @@ impl Core {
             .into_iter()
             .filter(is_useful)
             .find_map(|(threshold, _)| self.votes.collect_verified(block, threshold, committee))?;
-        let certificate = Certificate { header, votes }.verify_remaining(committee, |_| true);
+        let certificate = self.votes.verify_certificate(Certificate { header, votes }, committee);
         Some(certificate.expect("the header and the votes are verified"))
     }
 
@@ -79,13 +80,10 @@ impl Core {
         &mut self,
         certificate: Certificate,
     ) -> Result<VerifiedCertificate, VerifyError> {
-        let block = certificate.header.compute_id();
-        let certificate = certificate
-            .verify_remaining(&self.config.committee, |vote| self.votes.is_verified(block, vote))?;
-        if self.is_collecting_votes(block) {
-            self.votes.insert_verified(block, &certificate.votes);
+        match self.is_collecting_votes(certificate.header.compute_id()) {
+            true => self.votes.verify_certificate(certificate, &self.config.committee),
+            false => certificate.verify_with(&self.config.committee, &mut VerifiedVotes::default()),
         }
-        Ok(certificate)
     }
 
     pub fn set_highest_certificate(&mut self, certificate: VerifiedCertificate) {

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use nuvale_execution::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
+use nuvale_execution::{
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
+    validate_block,
+};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Batch, Block, BlockId, BlockRef, Digest, Header, Height, Justification, NodeId,
-    VerifiedCertificate, VerifyError, View, VoteProof,
+    Batch, Block, BlockId, BlockRef, Digest, Header, Height, NodeId, VerifiedCertificate,
+    VerifyError, View, VoteProof,
 };
 
 use crate::{BlockKey, Timestamp};
@@ -234,37 +237,6 @@ impl Chain {
             .find(|pending| self.find_extendable(get_parent_key(&pending.block.header)).is_some())
     }
 
-    /// S2: checks `prepared` and the kind of its justification against the extendable parent.
-    pub fn check_prepared(&self, block: &Block) -> Result<(), VerifyError> {
-        let header = &block.header;
-        let parent_key = get_parent_key(header);
-        // Only the genesis block has no header.
-        let parent = self.find_valid_block(parent_key).map(|parent| &parent.header);
-        let parent_view = parent.map_or(View(0), |parent| parent.view);
-        let is_valid = match (&block.justification, parent) {
-            (Some(Justification::ViewStarts(_)), _) => {
-                parent_view < header.view
-                    && self.find_extendable(parent_key) == Some(header.prepared)
-            }
-            (None, Some(parent)) => {
-                parent_view == header.view && parent.prepared == header.prepared
-            }
-            (Some(Justification::Votes(_)), Some(parent)) => {
-                let ancestor = self
-                    .iter_ancestors(parent_key)
-                    .find(|ancestor| ancestor.header.height <= header.prepared.height);
-                parent_view == header.view
-                    && parent.prepared.height < header.prepared.height
-                    && ancestor
-                        .is_some_and(|ancestor| ancestor.header.compute_ref() == header.prepared)
-            }
-            (_, None) => false,
-        };
-        is_valid
-            .then_some(())
-            .ok_or(VerifyError::InvalidBlock("prepared does not follow from the parent"))
-    }
-
     /// Executes `batches` on top of the extendable block `parent`.
     pub fn execute(&self, parent: BlockKey, batches: &[Arc<Batch>]) -> Execution {
         let ancestors: Vec<_> =
@@ -272,19 +244,39 @@ impl Chain {
         self.state.execute(&ancestors, batches)
     }
 
-    /// S2: executes a block whose parent is extendable, and checks its checkpoint.
-    pub fn execute_block(
+    /// S2: validates a block whose parent is extendable.
+    pub fn validate_block(
         &self,
         full_block: Arc<FullBlock>,
     ) -> Result<Arc<ExecutedBlock>, VerifyError> {
-        let header = &full_block.block.header;
-        let execution = self.execute(get_parent_key(header), &full_block.batches);
-        if execution.checkpoint != header.checkpoint {
-            return Err(VerifyError::InvalidBlock(
-                "execution does not give the header's checkpoint",
-            ));
-        }
-        Ok(Arc::new(ExecutedBlock { full_block, execution }))
+        let parent = get_parent_key(&full_block.block.header);
+        self.apply_to_ancestry(parent, |ancestry| validate_block(ancestry, full_block))
+    }
+
+    /// S2: checks the rules for new votes on the validated block `key`, and on its ancestors above
+    /// `checked_height`.
+    pub fn check_vote_rules(
+        &self,
+        key: BlockKey,
+        checked_height: Height,
+    ) -> Result<(), VerifyError> {
+        let is_unchecked =
+            |block: &&Arc<ExecutedBlock>| block.full_block.id.height > checked_height;
+        self.iter_uncommitted(key).take_while(is_unchecked).try_for_each(|block| {
+            let parent = get_parent_key(&block.full_block.block.header);
+            self.apply_to_ancestry(parent, |ancestry| check_vote_rules(ancestry, block))
+        })
+    }
+
+    fn apply_to_ancestry<T>(&self, parent: BlockKey, apply: impl FnOnce(&Ancestry<'_>) -> T) -> T {
+        apply(&Ancestry {
+            state: &self.state,
+            uncommitted: self.iter_uncommitted(parent).map(|block| &**block).collect(),
+            find_committed: &|height, digest| {
+                self.recent.get(&(height, digest)).map(|block| &**block)
+            },
+            is_certified: false,
+        })
     }
 
     pub fn insert_validated(&mut self, block: Arc<ExecutedBlock>) {

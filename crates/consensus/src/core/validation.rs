@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use nuvale_execution::{ExecutedBlock, FullBlock, LogRecord};
-use nuvale_types::limits::MAX_BLOCK_BYTES;
 use nuvale_types::{
     Batch, Block, BlockId, Certificate, Digest, Justification, VerifiedCertificate, VerifyError,
 };
@@ -65,7 +64,13 @@ impl Core {
             };
             let Some(batches) = batches else { continue };
             let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
-            match self.validate_block(&pending, batches, outbox) {
+            let full_block = Arc::new(FullBlock { id: pending.id, block: pending.block, batches });
+            match self.accept_block(
+                full_block,
+                pending.received_at,
+                pending.logged.is_some(),
+                outbox,
+            ) {
                 Ok(validated) => return Some(validated),
                 Err(error) => {
                     tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block")
@@ -74,34 +79,33 @@ impl Core {
         }
     }
 
-    /// S2. The checks on earlier headers were made when those were validated.
-    fn validate_block(
+    /// C5: validates a block of a recovery plan whose parent is extendable.
+    pub fn validate_carried_block(
         &mut self,
-        pending: &PendingBlock,
-        batches: Vec<Arc<Batch>>,
+        full_block: Arc<FullBlock>,
+        now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
-        let (id, block) = (pending.id, &pending.block);
-        let full_block = Arc::new(FullBlock { id, block: block.clone(), batches });
-        VerifyError::check_limit(
-            "the block's length",
-            full_block.get_batch_bytes(),
-            MAX_BLOCK_BYTES,
-        )?;
-        self.chain.check_prepared(block)?;
-        let certificate = self.verify_justification(block)?;
-        let executed = self.chain.execute_block(full_block.clone())?;
-        let is_replayed = pending.logged.is_some();
+        full_block.verify_signatures(&self.config.committee)?;
+        self.chain.remove_pending(get_key(full_block.id));
+        self.accept_block(full_block, now, false, outbox)
+    }
+
+    /// S2. The signatures of the leader and in the batches are verified.
+    fn accept_block(
+        &mut self,
+        full_block: Arc<FullBlock>,
+        received_at: Timestamp,
+        is_replayed: bool,
+        outbox: &mut Outbox,
+    ) -> Result<ValidatedBlock, VerifyError> {
+        let executed = self.chain.validate_block(full_block.clone())?;
+        let certificate = self.verify_justification(&full_block.block)?;
         match is_replayed {
             true => self.chain.insert_validated(executed),
             false => self.append_block(executed, outbox),
         }
-        Ok(ValidatedBlock {
-            full_block,
-            received_at: pending.received_at,
-            is_replayed,
-            certificate,
-        })
+        Ok(ValidatedBlock { full_block, received_at, is_replayed, certificate })
     }
 
     /// Adds a valid block to the chain and the log.
@@ -118,7 +122,7 @@ impl Core {
         match &block.justification {
             Some(Justification::Votes(votes)) => {
                 let prepared = self.chain.find_valid_block(get_ref_key(block.header.prepared));
-                let header = prepared.expect("check_prepared found the ancestor").header;
+                let header = prepared.expect("validate_block found the ancestor").header;
                 self.verify_certificate(Certificate { header, votes: votes.clone() }).map(Some)
             }
             Some(view_certificate) => {

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_types::{BlockId, Committee, Digest, Height, NodeId, NodeSignature, Statement, View};
+use nuvale_types::{
+    BlockId, Certificate, Committee, Digest, Height, NodeId, NodeSignature, VerifiedCertificate,
+    VerifiedVotes, VerifyError, View,
+};
 
 use super::chain::remove_below;
 
@@ -20,46 +23,49 @@ struct CollectedVote {
     validity: Validity,
 }
 
+#[derive(Clone, Debug, Default)]
+struct Slot {
+    votes: BTreeMap<NodeId, CollectedVote>,
+    /// Of the block whose votes were verified last. Only one block of a slot gets a certificate.
+    verified: VerifiedVotes,
+}
+
 /// Holds one vote per node, view and height. The caller bounds the views and heights.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct VoteCollector {
-    votes: BTreeMap<(Height, View), BTreeMap<NodeId, CollectedVote>>,
+    slots: BTreeMap<(Height, View), Slot>,
 }
 
 impl VoteCollector {
+    fn get_slot(&mut self, block: BlockId) -> &mut Slot {
+        self.slots.entry((block.height, block.view)).or_default()
+    }
+
     pub fn insert_unverified(&mut self, block: BlockId, signed: NodeSignature) {
         let vote = CollectedVote { digest: block.digest, signed, validity: Validity::Unknown };
-        self.votes
-            .entry((block.height, block.view))
-            .or_default()
-            .entry(signed.node_id)
-            .or_insert(vote);
+        self.get_slot(block).votes.entry(signed.node_id).or_insert(vote);
     }
 
-    pub fn insert_verified(&mut self, block: BlockId, signatures: &[NodeSignature]) {
-        let votes = self.votes.entry((block.height, block.view)).or_default();
-        for &signed in signatures {
-            votes.insert(
-                signed.node_id,
-                CollectedVote { digest: block.digest, signed, validity: Validity::Valid },
-            );
+    /// Verifies the certificate's votes that are not verified yet, and collects them.
+    pub fn verify_certificate(
+        &mut self,
+        certificate: Certificate,
+        committee: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        let block = certificate.header.compute_id();
+        let slot = self.get_slot(block);
+        let certificate = certificate.verify_with(committee, &mut slot.verified)?;
+        for &signed in &certificate.votes {
+            let vote = CollectedVote { digest: block.digest, signed, validity: Validity::Valid };
+            slot.votes.insert(signed.node_id, vote);
         }
-    }
-
-    pub fn is_verified(&self, block: BlockId, signed: &NodeSignature) -> bool {
-        let vote = self
-            .votes
-            .get(&(block.height, block.view))
-            .and_then(|votes| votes.get(&signed.node_id));
-        vote.is_some_and(|vote| {
-            (vote.digest, vote.signed, vote.validity) == (block.digest, *signed, Validity::Valid)
-        })
+        Ok(certificate)
     }
 
     /// The votes for `block` that are not known to be invalid, in ascending order of node ID.
     fn iter_votes(&self, block: BlockId) -> impl Iterator<Item = &CollectedVote> {
-        let votes =
-            self.votes.get(&(block.height, block.view)).into_iter().flat_map(BTreeMap::values);
+        let slot = self.slots.get(&(block.height, block.view));
+        let votes = slot.into_iter().flat_map(|slot| slot.votes.values());
         votes.filter(move |vote| vote.digest == block.digest && vote.validity != Validity::Invalid)
     }
 
@@ -104,12 +110,10 @@ impl VoteCollector {
         signatures: &[NodeSignature],
         committee: &Committee,
     ) -> bool {
-        let statement = Statement::Vote(block);
-        let are_all_valid = committee.verify_signatures(&statement, signatures).is_ok();
-        let votes =
-            self.votes.get_mut(&(block.height, block.view)).expect("the votes were collected");
+        let Slot { votes, verified } = self.get_slot(block);
+        let are_all_valid = verified.verify(committee, block, signatures).is_ok();
         for signed in signatures {
-            let is_valid = are_all_valid || signed.attach_to(statement).verify(committee).is_ok();
+            let is_valid = are_all_valid || verified.verify(committee, block, &[*signed]).is_ok();
             let vote = votes.get_mut(&signed.node_id).expect("the vote was collected");
             vote.validity = if is_valid { Validity::Valid } else { Validity::Invalid };
         }
@@ -117,10 +121,10 @@ impl VoteCollector {
     }
 
     pub fn remove_below_height(&mut self, height: Height) {
-        remove_below(&mut self.votes, &(height, View(0)));
+        remove_below(&mut self.slots, &(height, View(0)));
     }
 
     pub fn remove_below_view(&mut self, lowest_view: View) {
-        self.votes.retain(|(_, view), _| *view >= lowest_view);
+        self.slots.retain(|(_, view), _| *view >= lowest_view);
     }
 }

@@ -115,6 +115,13 @@ impl Core {
         if self.config.is_voter
             && queue.tip.is_none_or(|tip| get_key(tip) == get_parent_key(&block.header))
         {
+            // A vote counts for the ancestors too. A quorum has accepted those up to `prepared`.
+            let checked_height = queue.tip.map_or(block.header.prepared.height, |tip| tip.height);
+            if let Err(error) = self.chain.check_vote_rules(get_key(full_block.id), checked_height)
+            {
+                tracing::warn!(block = ?full_block.id, %error, "refused to vote for a block");
+                return true;
+            }
             queue.tip = Some(full_block.id);
             queue.queued.push_back(QueuedVote {
                 header: block.header,

@@ -208,7 +208,7 @@ impl Proposer {
         let hold_deadline = now + view_timeout * 3 / 2;
         let batches = match self.is_sealed(chain) {
             true => Vec::new(),
-            false => self.selector.take_batches(pool, chain.state().streams(), hold_deadline, now),
+            false => self.selector.take_batches(pool, chain.state(), hold_deadline, now),
         };
         if batches.is_empty() && justification.is_none() {
             return None;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nuvale_execution::{ExecutedBlock, StreamTable};
+use nuvale_execution::{CommittedState, ExecutedBlock, StreamTable, check_batch_vote_rules};
 use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
 use nuvale_types::{Batch, Digest};
 
@@ -42,10 +42,11 @@ impl BatchSelector {
     pub fn take_batches(
         &mut self,
         pool: &Pool,
-        streams: &StreamTable,
+        state: &CommittedState,
         hold_deadline: Timestamp,
         now: Timestamp,
     ) -> Vec<Arc<Batch>> {
+        let streams = state.streams();
         let mut batches = Vec::new();
         let mut free_bytes = MAX_BLOCK_BYTES;
         let mut try_add = |batch: &Arc<Batch>| {
@@ -63,6 +64,7 @@ impl BatchSelector {
         self.withholding.take_released_batches(pool, &mut try_take);
         for (index, pooled) in pool.iter_from(self.next_arrival_index) {
             let is_skipped = self.inherited_batches.remove(&pooled.batch.digest())
+                || check_batch_vote_rules(state.epochs(), &pooled.batch).is_err()
                 || self.withholding.try_defer(&pooled.batch, now);
             if !is_skipped && !try_take(&pooled.batch) {
                 break;

@@ -7,7 +7,9 @@ use nuvale_execution::{Ancestry, CommittedState, ExecutedBlock, FullBlock, valid
 use nuvale_types::{Digest, Header, NodeId, VerifyError};
 
 use super::reported_blocks::ReportedCopy;
-use super::{RebuildError, ReportedBlocks, Survivors, get_lowest_threshold, get_min_survivor_count};
+use super::{
+    RebuildError, ReportedBlocks, Survivors, get_lowest_threshold, get_min_survivor_count,
+};
 
 struct HeldBlock {
     executed: Arc<ExecutedBlock>,
@@ -66,9 +68,11 @@ impl BlockTree<'_> {
             if executed.as_ref().is_none_or(|known| known.full_block.block != copy.block) {
                 let result = self.validate_copy(copy).map_err(|error| match error {
                     VerifyError::UnknownAncestor(height) => RebuildError::MissingHeader(height),
-                    error => {
-                        RebuildError::InvalidBlock { node_id: *node_id, height: header.height, error }
-                    }
+                    error => RebuildError::InvalidBlock {
+                        node_id: *node_id,
+                        height: header.height,
+                        error,
+                    },
                 });
                 executed = Some(result?);
             }
@@ -131,7 +135,8 @@ impl BlockTree<'_> {
         [first, second]: [&HeldBlock; 2],
         survivors: &Survivors,
     ) -> RebuildError {
-        let (committee, &Header { view, height, .. }) = (self.state.committee(), first.get_header());
+        let (committee, &Header { view, height, .. }) =
+            (self.state.committee(), first.get_header());
         let leader_id = committee.get_leader(view);
         // The two proposals convict the leader, and without its report one branch may lack holders.
         if survivors.contains_key(&leader_id) && survivors.len() > get_min_survivor_count(committee)

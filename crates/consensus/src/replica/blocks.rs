@@ -153,7 +153,7 @@ impl Replica {
         }
     }
 
-    fn apply_validated_block(&mut self, validated: ValidatedBlock) {
+    pub(super) fn apply_validated_block(&mut self, validated: ValidatedBlock) {
         let ValidatedBlock { full_block, received_at, is_replayed, certificate } = validated;
         let now = self.environment.now();
         if !is_replayed {

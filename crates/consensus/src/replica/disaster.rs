@@ -1,22 +1,40 @@
 //! Ends an epoch with the recovery block that its operators signed (C5).
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use nuvale_execution::FullBlock;
 use nuvale_types::{Certificate, Epoch, EpochChain, EpochProof, Height, VerifyError};
 
 use super::Replica;
-use crate::core::get_parent_key;
+use crate::Output;
+use crate::core::{get_key, get_parent_key};
+
+/// What this node knows of the operators' recovery plans.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecoveryPlans {
+    /// Verified and durable, by the epoch that they end.
+    proofs: BTreeMap<Epoch, Arc<EpochProof>>,
+    /// The certificates that ended earlier epochs. The only node that logged one may stay down.
+    earlier_certificates: BTreeMap<Epoch, Arc<Certificate>>,
+    /// The blocks that the plans carry, lowest first. Their signatures are not verified yet.
+    blocks: VecDeque<Arc<FullBlock>>,
+}
 
 impl Replica {
-    /// Adds the recovery proofs in `epochs`, which the node's operator has installed. Call it
-    /// before the first [`Replica::advance`].
-    pub fn add_recovery_proofs(&mut self, epochs: &EpochChain) {
-        let ended_epochs = (0..epochs.current().epoch().0).map(Epoch);
-        self.recovery_proofs.extend(
-            ended_epochs
-                .filter_map(|epoch| Some((epoch, epochs.find_recovery_proof(epoch)?.clone()))),
-        );
+    /// Adds the recovery proofs in `epochs`, which are durable, and the blocks that their plans carry,
+    /// lowest first. Call it before the first [`Replica::advance`].
+    pub fn install_recovery_plans(&mut self, epochs: &EpochChain, blocks: Vec<Arc<FullBlock>>) {
+        let plans = &mut self.recovery_plans;
+        for proof in epochs.proofs().iter().rev() {
+            let (certificate, epoch) = (&proof.certificate, proof.certificate.header.epoch);
+            if certificate.header.is_recovery() {
+                plans.proofs.insert(epoch, proof.clone());
+            } else if !plans.proofs.is_empty() {
+                plans.earlier_certificates.insert(epoch, certificate.clone());
+            }
+        }
+        plans.blocks = blocks.into();
     }
 
     /// Accepts a peer's proof that the operators ended the current epoch.
@@ -24,43 +42,80 @@ impl Replica {
         &mut self,
         proof: Arc<EpochProof>,
     ) -> Result<(), VerifyError> {
-        let committee = &self.config.committee;
         if proof.certificate.header.is_recovery() && !self.is_epoch_terminated() {
-            proof.verify(committee)?;
-            tracing::warn!(epoch = %committee.epoch(), "the operators have ended this epoch");
-            self.recovery_proofs.insert(committee.epoch(), proof);
-            self.rejoin.restart();
+            let (epoch, mut epochs) =
+                (self.config.epoch(), self.committed_state().epochs().clone());
+            self.config.committee.check_epoch(proof.certificate.header.epoch)?;
+            epochs.extend(proof.clone())?;
+            tracing::warn!(%epoch, "the operators have ended this epoch");
+            self.environment.outbox.push(Output::StoreEpochs(Box::new(epochs)));
+            self.recovery_plans.proofs.insert(epoch, proof);
         }
         Ok(())
     }
 
-    /// Whether the node knows that the operators ended its epoch. It then signs nothing in it.
+    fn find_recovery_proof(&self) -> Option<&Arc<EpochProof>> {
+        self.recovery_plans.proofs.get(&self.config.epoch())
+    }
+
+    /// Whether the node knows that the operators ended its epoch. It then signs nothing in it, and
+    /// serves no client.
     pub(super) fn is_epoch_terminated(&self) -> bool {
-        self.recovery_proofs.contains_key(&self.config.committee.epoch())
+        self.find_recovery_proof().is_some()
     }
 
     /// The height of the rebuilt chain, if the operators ended the epoch.
     pub(super) fn find_recovered_height(&self) -> Option<Height> {
-        let proof = self.recovery_proofs.get(&self.config.committee.epoch())?;
-        Some(proof.certificate.header.prepared.height)
+        Some(self.find_recovery_proof()?.certificate.header.prepared.height)
+    }
+
+    pub(super) fn advance_recovery_plans(&mut self) {
+        let earlier = self.recovery_plans.earlier_certificates.remove(&self.config.epoch());
+        if let Some(certificate) = earlier {
+            self.handle_certificate(certificate).expect("an epoch proof has a valid certificate");
+        }
+        while let Some(full_block) = self.take_carried_block() {
+            let (now, outbox) = (self.environment.timers.now(), &mut self.environment.outbox);
+            match self.core.validate_carried_block(full_block, now, outbox) {
+                Ok(validated) => self.apply_validated_block(validated),
+                Err(error) => tracing::error!(%error, "a block of the recovery plan is invalid"),
+            }
+        }
+        self.commit_recovery_block();
+    }
+
+    /// The lowest carried block that this node lacks, once it has validated the parent.
+    fn take_carried_block(&mut self) -> Option<Arc<FullBlock>> {
+        let (blocks, chain) = (&mut self.recovery_plans.blocks, self.core.chain());
+        let epoch = self.config.epoch();
+        let is_known = |block: &mut Arc<FullBlock>| {
+            (block.block.header.epoch, block.id.height) <= (epoch, chain.committed_height())
+                || chain.find_valid_block(get_key(block.id)).is_some()
+        };
+        while blocks.pop_front_if(is_known).is_some() {}
+        blocks.pop_front_if(|block| {
+            block.block.header.epoch == epoch
+                && !self.core.is_log_full()
+                && chain.find_extendable(get_parent_key(&block.block.header)).is_some()
+        })
     }
 
     /// Commits the recovery block once its parent is validated.
-    pub(super) fn commit_recovery_block(&mut self) {
-        let committee = self.config.committee.clone();
-        let Some(proof) = self.recovery_proofs.get(&committee.epoch()) else { return };
-        let header = proof.certificate.header;
-        if self.core.chain().find_extendable(get_parent_key(&header)).is_none() {
+    fn commit_recovery_block(&mut self) {
+        let Some(proof) = self.find_recovery_proof().cloned() else { return };
+        if self.core.chain().find_extendable(get_parent_key(&proof.certificate.header)).is_none() {
             return;
         }
-        let full_block = Arc::new(FullBlock::from_recovery_proof(proof));
-        let executed = match self.core.chain().execute_block(full_block) {
+        let full_block = Arc::new(FullBlock::from_recovery_proof(&proof));
+        let executed = match self.core.chain().validate_block(full_block) {
             Ok(executed) => executed,
             Err(error) => return tracing::error!(%error, "cannot commit the recovery block"),
         };
-        let certificate = Certificate::clone(&proof.certificate).verify(&committee);
+        let certificate = Certificate::clone(&proof.certificate).verify(&self.config.committee);
         self.core.append_block(executed, &mut self.environment.outbox);
         self.certificate_records.record_block(self.environment.now());
+        // R1: the next epoch may have run for long without this node.
+        self.rejoin.restart();
         self.try_commit(certificate.expect("the proof is verified"), false);
     }
 }

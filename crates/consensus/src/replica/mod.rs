@@ -10,13 +10,11 @@ mod evidence;
 mod leading;
 mod rejoin;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
-use nuvale_types::{Digest, Epoch, EpochProof, NodeId, SigningKey, VerifiedEvidence, View};
+use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
 
+use self::disaster::RecoveryPlans;
 use self::early_messages::EarlyMessages;
 use self::evidence::{DivergenceChecks, EvidenceLog};
 use crate::availability::{Availability, Demand};
@@ -56,8 +54,7 @@ pub struct Replica {
     certificate_records: CertificateRecords,
     next_epoch_messages: EarlyMessages,
     rejoin: Rejoin,
-    /// C5: verified proofs by the epoch that they end.
-    recovery_proofs: BTreeMap<Epoch, Arc<EpochProof>>,
+    recovery_plans: RecoveryPlans,
     evidence: EvidenceLog,
     witness: Witness,
     divergence_checks: DivergenceChecks,
@@ -85,7 +82,7 @@ impl Replica {
             certificate_records: CertificateRecords::default(),
             next_epoch_messages: EarlyMessages::default(),
             rejoin: Rejoin::new(options.nonce_seed),
-            recovery_proofs: BTreeMap::new(),
+            recovery_plans: RecoveryPlans::default(),
             evidence: EvidenceLog::new(evidence),
             witness: Witness::default(),
             divergence_checks: DivergenceChecks::default(),
@@ -112,7 +109,7 @@ impl Replica {
         let tick_at = self.environment.now() + self.config.settings.heartbeat_interval;
         self.environment.timers.reset(tick_at);
         self.validate_blocks();
-        self.commit_recovery_block();
+        self.advance_recovery_plans();
         self.advance_rejoin();
         self.advance_pacemaker();
         self.advance_leader_change();

@@ -69,15 +69,18 @@ impl Tree {
         let genesis = Branch::new(committee.clone());
         let a = genesis.add_entries(&["a"]);
         let (b, x) = (a.add_entries(&["b"]), a.add_entries(&["x"]));
-        let (c, y, z) = (b.add_pipelined_entry("c"), x.add_pipelined_entry("y"), x.add_entries(&["z"]));
+        let (c, y, z) =
+            (b.add_pipelined_entry("c"), x.add_pipelined_entry("y"), x.add_entries(&["z"]));
         let d = c.add_entries(&["d"]);
         let view_2 = [&a, &b, &x].map(|base| base.enter_view(View(2)).add_entries(&["later"]));
         let branches: Vec<_> = [genesis, a, b, c, d, x, y, z].into_iter().chain(view_2).collect();
-        let mut tree = Self { committee, branches, chains: Vec::new(), prepared_indexes: Vec::new() };
+        let mut tree =
+            Self { committee, branches, chains: Vec::new(), prepared_indexes: Vec::new() };
         for branch in &tree.branches {
             let indexes = branch.iter_full_blocks().map(|block| tree.find_index(block.id.digest));
             let chain = indexes.fold(1 << GENESIS, |chain, index| chain | 1 << index);
-            let prepared = branch.find_tip_header().map(|header| tree.find_index(header.prepared.digest));
+            let prepared =
+                branch.find_tip_header().map(|header| tree.find_index(header.prepared.digest));
             tree.chains.push(chain);
             tree.prepared_indexes.push(prepared.unwrap_or(GENESIS));
         }
@@ -98,7 +101,9 @@ impl Tree {
             let record = tip.map(|tip| match is_certified {
                 true => {
                     let count = self.committee.quorums().fast_quorum;
-                    LogRecord::Certificate(build_certificate(&self.committee, tip.block.header, count).into())
+                    LogRecord::Certificate(
+                        build_certificate(&self.committee, tip.block.header, count).into(),
+                    )
                 }
                 false => LogRecord::Block(tip),
             });
@@ -112,7 +117,12 @@ impl Tree {
 
     /// The blocks that the honest nodes' `last_votes` can commit, or `None` if these votes cannot have
     /// produced the blocks `held` and the certificates `certified`.
-    fn find_committable(&self, last_votes: &[usize], held: BlockSet, certified: BlockSet) -> Option<BlockSet> {
+    fn find_committable(
+        &self,
+        last_votes: &[usize],
+        held: BlockSet,
+        certified: BlockSet,
+    ) -> Option<BlockSet> {
         let quorums = self.committee.quorums();
         let count_votes = |block: usize| {
             let voters = last_votes.iter().filter(|vote| self.chains[**vote] & 1 << block != 0);
@@ -128,7 +138,8 @@ impl Tree {
         let is_justified = |block: usize| match block {
             // V4 and V5: a view has one base, which extends every commit of earlier views.
             FIRST_OF_VIEW_2.. => {
-                (existing >> FIRST_OF_VIEW_2).count_ones() == 1 && committable & !self.chains[block] == 0
+                (existing >> FIRST_OF_VIEW_2).count_ones() == 1
+                    && committable & !self.chains[block] == 0
             }
             _ => {
                 let prepared = self.prepared_indexes[block];
@@ -147,17 +158,19 @@ impl Tree {
         let certified = logs().fold(0, |set, log| set | log.certified);
         let quorums = self.committee.quorums();
         let lost_count = quorums.node_count - quorums.max_faulty - honest.len();
-        let executions = list_multisets(self.branches.len(), lost_count).into_iter().filter_map(|mut votes| {
-            votes.extend(honest.iter().map(|log| log.last_vote));
-            self.find_committable(&votes, held, certified)
-        });
+        let executions =
+            list_multisets(self.branches.len(), lost_count).into_iter().filter_map(|mut votes| {
+                votes.extend(honest.iter().map(|log| log.last_vote));
+                self.find_committable(&votes, held, certified)
+            });
         executions.reduce(|all, committable| all | committable)
     }
 
     /// Follows the manual: leaves out each report that the rebuild names, and repeats it.
     fn check_case(&self, case: &Case<'_>) -> &'static str {
         // The honest survivors are never the leader, which equivocates.
-        let honest_ids = (0..).map(NodeId).filter(|id| *id != LEADER && !case.faulty_ids.contains(id));
+        let honest_ids =
+            (0..).map(NodeId).filter(|id| *id != LEADER && !case.faulty_ids.contains(id));
         let mut survivors: BTreeMap<_, _> =
             honest_ids.zip(case.honest.iter().map(|log| log.report.clone())).collect();
         survivors.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_report.clone())));
@@ -170,7 +183,8 @@ impl Tree {
                     return "disputed";
                 }
                 Err(error) => {
-                    let named = error.find_faulty_survivor().filter(|id| case.faulty_ids.contains(id));
+                    let named =
+                        error.find_faulty_survivor().filter(|id| case.faulty_ids.contains(id));
                     survivors.remove(&named.unwrap_or_else(|| panic!("{description}: {error}")));
                     outcome = "planned without a named report";
                 }
@@ -209,7 +223,8 @@ fn list_tampered_reports(log: &Log) -> Vec<(Option<Tampering>, Recovered)> {
 fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str, usize> {
     let tree = Tree::new(node_count);
     let logs = tree.list_logs();
-    let mut faulty_logs: Vec<_> = logs.iter().map(|log| (log, list_tampered_reports(log))).collect();
+    let mut faulty_logs: Vec<_> =
+        logs.iter().map(|log| (log, list_tampered_reports(log))).collect();
     if faulty_ids.is_empty() {
         faulty_logs.truncate(1);
     }
@@ -217,7 +232,9 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
         let honest: Vec<_> = indexes.iter().map(|index| &logs[*index]).collect();
         let mut outcomes = Vec::new();
         for (faulty_index, (faulty, reports)) in faulty_logs.iter().enumerate() {
-            let Some(acknowledged) = tree.find_acknowledged(&honest, Some(faulty)) else { continue };
+            let Some(acknowledged) = tree.find_acknowledged(&honest, Some(faulty)) else {
+                continue;
+            };
             outcomes.extend(reports.iter().map(|(tampering, faulty_report)| {
                 tree.check_case(&Case {
                     honest: &honest,

@@ -14,7 +14,8 @@ use crate::{build_branch, get_tip, rebuild_chain};
 
 /// The report of a node that has logged a one-round certificate for the tip of `branch`.
 fn commit_branch(branch: &Branch) -> Recovered {
-    let certificate = build_certificate(&build_committee(7, 1), *branch.find_tip_header().unwrap(), 6);
+    let certificate =
+        build_certificate(&build_committee(7, 1), *branch.find_tip_header().unwrap(), 6);
     let mut replay = branch.start_replay();
     replay.push_record(LogRecord::Certificate(certificate.into())).unwrap();
     replay.finish()
@@ -103,7 +104,8 @@ fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
     let complete = build_branch(&["a", "b", "c", "d", "e"]);
     let all_blocks: Vec<_> = complete.iter_full_blocks().collect();
     let lagging = build_branch(&["a", "b", "c"]).replay_log();
-    let with_committed = Recovered { uncommitted_blocks: all_blocks.clone(), ..complete.replay_log() };
+    let with_committed =
+        Recovered { uncommitted_blocks: all_blocks.clone(), ..complete.replay_log() };
     for tampering in [Tampering::OmitJustifications, Tampering::ForgeProposalSignatures] {
         let tampered = tampering.apply(lagging.clone());
         let reports = [tampered, lagging.clone(), lagging.clone(), with_committed.clone()];
@@ -113,13 +115,17 @@ fn a_plan_carries_valid_copies_of_what_any_survivor_has_not_committed() {
 
     let reports = [build_branch(&[]).replay_log(), lagging, complete.replay_log()];
     let carried = rebuild_chain(reports).unwrap().list_carried_blocks();
-    assert_eq!((&carried.blocks[..], carried.lagging_survivors), (&all_blocks[1..], vec![NodeId(0)]));
+    assert_eq!(
+        (&carried.blocks[..], carried.lagging_survivors),
+        (&all_blocks[1..], vec![NodeId(0)])
+    );
 }
 
 #[test]
 fn a_plan_carries_the_end_of_an_epoch_that_only_one_survivor_has_left() {
     let record = sign_configuration_record(&build_committee(7, 1), build_configuration(7, 2));
-    let sealed = build_branch(&["a"]).add_control_record(ControlRecord::Configuration(record.into()));
+    let sealed =
+        build_branch(&["a"]).add_control_record(ControlRecord::Configuration(record.into()));
     let lagging = build_branch(&[]).replay_log();
     let reports = [sealed.replay_log(), lagging.clone(), lagging, commit_branch(&sealed)];
     let chain = rebuild_chain(reports).unwrap();

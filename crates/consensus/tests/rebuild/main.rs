@@ -18,7 +18,9 @@ fn build_branch(payloads: &[&str]) -> Branch {
 }
 
 /// The reports are those of nodes 0, 1 and so on.
-fn rebuild_chain(reports: impl IntoIterator<Item = Recovered>) -> Result<RebuiltChain, RebuildError> {
+fn rebuild_chain(
+    reports: impl IntoIterator<Item = Recovered>,
+) -> Result<RebuiltChain, RebuildError> {
     RebuiltChain::new(&(0..).map(NodeId).zip(reports).collect())
 }
 

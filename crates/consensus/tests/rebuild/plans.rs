@@ -60,8 +60,7 @@ fn an_equivocation_is_resolved_only_if_one_branch_cannot_have_committed() {
 
 #[test]
 fn forked_commits_and_forged_blocks_are_refused() {
-    let [left, right] =
-        [["a", "b", "c"], ["x", "y", "z"]].map(|payloads| build_branch(&payloads));
+    let [left, right] = [["a", "b", "c"], ["x", "y", "z"]].map(|payloads| build_branch(&payloads));
     let error = rebuild_chain(&[&left, &right, &right]).unwrap_err();
     assert_eq!(error, RebuildError::ConflictingCommits(NodeId(0)));
 

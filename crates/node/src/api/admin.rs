@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use nuvale_api::proto;
 use nuvale_consensus::{Input, NodeState};
+use nuvale_execution::check_batch_vote_rules;
 use nuvale_storage::EvidenceStore;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{ClientRole, ControlRecord, Evidence, VerifiedBatch, VerifyError};
 use parking_lot::Mutex;
 use tonic::Status;
 
-use super::call::Call;
+use super::call::{Call, ServedLedger};
 use crate::clock::Clock;
 use crate::events::{Event, EventSender};
 use crate::peer::Peers;
@@ -99,6 +100,8 @@ impl Admin {
             record,
         );
         let batch = batch.map_err(|error| Status::failed_precondition(error.to_string()))?;
+        let result = check_batch_vote_rules(&call.served.ledger.get_epochs(), &batch);
+        result.map_err(|error| Status::failed_precondition(error.to_string()))?;
         self.events.send_input(Input::Batch { sender: call.served.membership.node_id, batch });
         Ok(proto::ChangeConfigurationResponse {})
     }
@@ -123,10 +126,10 @@ impl Admin {
 }
 
 pub fn get_epoch_proofs(
-    call: &Call,
+    served: &ServedLedger,
     request: proto::GetEpochProofsRequest,
 ) -> proto::GetEpochProofsResponse {
-    let epochs = call.served.ledger.get_epochs();
+    let epochs = served.ledger.get_epochs();
     let proofs = epochs
         .proofs()
         .iter()

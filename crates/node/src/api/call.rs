@@ -151,6 +151,15 @@ impl Call {
     }
 }
 
+/// Also accepts a node's host key, so that its machine needs no client key to learn the epochs.
+pub fn authorize_client_or_node<T>(
+    served: &ServedLedger,
+    request: &Request<T>,
+) -> Result<(), Status> {
+    let is_listed = served.membership.get_committee().is_key_listed(&get_caller(request).key);
+    is_listed.then_some(()).ok_or_else(|| Status::permission_denied("the key is not registered"))
+}
+
 fn get_caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("every connection has a caller").clone()
 }

@@ -45,8 +45,7 @@ pub async fn serve_clients(
 ) -> anyhow::Result<()> {
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
     let membership = served.membership.clone();
-    let is_allowed =
-        Arc::new(move |key: &PublicKey| membership.get_committee().find_role(key).is_some());
+    let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
     let tls = build_server_config(&host_key, is_allowed, &[FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL]);
     let mut table = ConnectionTable::new();
     let service = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
@@ -137,8 +136,8 @@ impl Ledger for Service {
         request: Request<GetEpochProofsRequest>,
     ) -> Reply<GetEpochProofsResponse> {
         // The proofs verify by themselves, and lead a client away from a retired node.
-        let call = Call::start_in_any_state(&self.served, &request)?;
-        Ok(Response::new(admin::get_epoch_proofs(&call, request.into_inner())))
+        call::authorize_client_or_node(&self.served, &request)?;
+        Ok(Response::new(admin::get_epoch_proofs(&self.served, request.into_inner())))
     }
 
     async fn get_evidence(

@@ -92,8 +92,10 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
     };
     let start = from_position.min(prefix.size);
     let leaf_count = max_count.min(prefix.size - start);
+    let visible_start = get_visible_start(&call);
     read_page(&call, leaf_count, move |reader| {
-        let is_visible = |member_id, _| Call::may_read(role, member_id);
+        let is_visible =
+            |member_id, position| Call::may_read(role, member_id) && position >= visible_start;
         let leaves = reader.read_leaves(start..start + leaf_count, MAX_PAGE_BYTES, is_visible)?;
         let run = start..start + leaves.len() as u64;
         Ok(proto::ReadResponse {
@@ -103,6 +105,16 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
         })
     })
     .await
+}
+
+/// C7: where an old ledger reused a member's ID, the earlier entries are another party's.
+fn get_visible_start(call: &Call) -> Position {
+    match call.role {
+        ClientRole::Member(member_id) => {
+            call.served.ledger.get_epochs().get_member_start(member_id)
+        }
+        ClientRole::Auditor(_) | ClientRole::Operator(_) => Position(0),
+    }
 }
 
 fn authorize_member_read(call: &Call, member_id: u32) -> Result<MemberId, Status> {
@@ -126,7 +138,7 @@ pub async fn read_stream(
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
-    read_page(&call, max_count, move |reader| {
+    let response = read_page(&call, max_count, move |reader| {
         let entries =
             reader.read_stream(stream, from_sequence, max_count, MAX_PAGE_BYTES, prefix.size)?;
         let runs = group_runs(&entries);
@@ -135,7 +147,13 @@ pub async fn read_stream(
         let range_proof = prefix.prove_runs(reader, positions)?;
         Ok(proto::ReadStreamResponse { prefix: prefix.prove_prefix(reader)?, runs, range_proof })
     })
-    .await
+    .await?;
+    let visible_start = get_visible_start(&call);
+    call.require(
+        response.runs.iter().all(|run| run.first_position >= visible_start.0),
+        "these entries are of a former member with the same ID: use another stream",
+    )?;
+    Ok(response)
 }
 
 fn group_runs(entries: &[(Position, Entry)]) -> Vec<proto::EntryRun> {

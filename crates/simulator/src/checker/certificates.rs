@@ -3,8 +3,9 @@
 //! A block has the votes that left an enclave, and the vote of every broken enclave.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use nuvale_types::{BlockRef, Digest, Epoch, Height, NodeId};
+use nuvale_types::{BlockRef, Digest, Epoch, EpochChain, EpochProof, Height, NodeId};
 
 use super::{Checker, Violation};
 
@@ -49,9 +50,23 @@ impl Checker {
         Ok(self.headers[digest].compute_ref())
     }
 
+    /// C5: the operators' signatures commit the recovery block. Returns the epochs with the new one.
+    pub fn record_recovery(&mut self, proof: Arc<EpochProof>) -> Result<EpochChain, Violation> {
+        let header = proof.certificate.header;
+        self.record_header(&header);
+        self.check_committable(header.epoch, header.height, header.compute_digest())?;
+        self.epochs.extend(proof).map_err(|error| Violation::FailedRecovery(error.to_string()))?;
+        Ok(self.epochs.clone())
+    }
+
     /// S4.
     fn check_certificates(&mut self, digest: Digest) -> Result<(), Violation> {
         let (header, voters) = (self.headers[&digest], &self.votes.voters[&digest]);
+        // An enclave that breaks after a recovery cannot vote with the lost nodes any more. A commit
+        // beyond the recovered chain is still a violation.
+        if self.epochs.find_recovery_proof(header.epoch).is_some() {
+            return Ok(());
+        }
         let committee = self.get_committee(header.epoch);
         let signers = committee.configuration().nodes.iter().filter(|node| {
             voters.contains(&node.id) || self.broken_enclaves.contains(node.enclave_key.as_bytes())

@@ -52,6 +52,10 @@ pub enum Violation {
         "node {node_id} has no evidence on node {signer_id}, whose conflicting statements an honest node saw"
     )]
     MissingEvidence { node_id: NodeId, signer_id: NodeId },
+    #[error(
+        "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
+    )]
+    SignedInTerminatedEpoch { node_id: NodeId, epoch: Epoch },
     #[error("C6: the disaster recovery failed: {0}")]
     FailedRecovery(String),
     #[error("the cluster did not settle: {0}")]

@@ -35,6 +35,14 @@ impl Index {
         }
     }
 
+    /// The last `count` committed blocks that leaders proposed, lowest first.
+    pub fn list_last_blocks(&self, count: usize) -> Vec<Arc<FullBlock>> {
+        let blocks = self.epochs.values().flat_map(|epoch| &epoch.blocks);
+        let blocks: Vec<_> =
+            blocks.filter(|block| !block.block.header.is_recovery()).cloned().collect();
+        blocks[blocks.len().saturating_sub(count)..].to_vec()
+    }
+
     /// Up to `block_count` committed blocks, and the `PageEnd` that follows them.
     pub fn read_page(
         &self,

@@ -145,6 +145,7 @@ impl Host {
         tracing::trace!(?output);
         if !self.is_byzantine {
             environment.coverage.record_output(&output);
+            self.check_epoch_is_open(&output)?;
             environment.checker.check_output(&self.identity, &output, environment.now)?;
             if let Output::CallEnclave(_, request) = &output {
                 self.enclave.check_request(self.identity.node_id(), request)?;
@@ -167,6 +168,10 @@ impl Host {
             Output::StoreEvidence(evidence) => {
                 environment.checker.check_evidence(&evidence)?;
                 self.disk.evidence.push(evidence);
+                self.count_write(environment);
+            }
+            Output::StoreEpochs(epochs) => {
+                self.store_epochs(*epochs);
                 self.count_write(environment);
             }
             Output::ServePage { recipient, epoch, from_height, block_count } => {

@@ -5,6 +5,7 @@ mod driver;
 mod enclave;
 mod ingress;
 mod machine;
+mod plans;
 mod read;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use self::enclave::{Enclave, WriteIndex};
 use self::ingress::Server;
 pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
 use self::machine::Machine;
+pub(crate) use self::plans::InstalledPlans;
 use crate::checker::{Checker, Observations};
 use crate::forger::Forger;
 use crate::identity::Identity;
@@ -117,6 +119,7 @@ pub(crate) struct Host {
     pub start_count: u64,
     /// The newest committee when the host was set up, which `nuvale configuration fetch` saves.
     saved_committee: Arc<Committee>,
+    plans: Option<InstalledPlans>,
     clock_offset: Duration,
     process: Option<Process>,
 }
@@ -138,6 +141,7 @@ impl Host {
             counter_lane_delay: Duration::ZERO,
             start_count: 0,
             saved_committee: environment.checker.get_newest_committee().clone(),
+            plans: None,
             clock_offset: START_TIME + environment.random.draw_duration(1..10_000_000),
             process: None,
         }
@@ -216,7 +220,8 @@ impl Host {
         };
         tracing::debug!(tip = ?recovered.state.tip(), ?counter, "started");
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
-        let replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
+        let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
+        self.load_plans(&mut replica);
         let has_behaviors = environment.scenario.faults.contains(&Fault::Behaviors);
         self.process = Some(Process {
             machine: Machine::new(

@@ -19,9 +19,7 @@ use appender::{Appender, OpenSegments};
 pub(crate) use catalog::Catalog;
 pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};
-pub(crate) use record::{
-    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, locate_batches,
-};
+pub(crate) use record::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, locate_batches};
 pub use salvage::DamagedBlock;
 pub(crate) use segment::{LogId, SegmentDirectory};
 pub use writer::LogWriter;

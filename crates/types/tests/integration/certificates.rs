@@ -99,7 +99,8 @@ fn five_votes_give_a_receipt_only_from_a_later_header() {
 #[test]
 fn known_votes_excuse_only_the_same_signature_on_the_same_block() {
     let [header, other_header] = [0, 1].map(|index| build_chain(2, 0)[index]);
-    let (certificate, mut known) = (build_certificate(&COMMITTEE, header, 6), VerifiedVotes::default());
+    let (certificate, mut known) =
+        (build_certificate(&COMMITTEE, header, 6), VerifiedVotes::default());
     known.verify(&COMMITTEE, header.compute_id(), &certificate.votes[..5]).unwrap();
     assert!(known.contains(&certificate.votes[4]) && !known.contains(&certificate.votes[5]));
 

@@ -1,5 +1,6 @@
 //! `nuvale configuration`: shows and changes the nodes, keys and limits of a running ledger.
 
+mod carried_blocks;
 mod diff;
 mod edits;
 mod proposal;
@@ -42,6 +43,8 @@ enum Command {
     /// Print the configuration of the newest epoch, in the format of cluster.toml
     Show(ClientOptions),
     /// Save the proofs of all epochs beside cluster.toml, for nodes and clients on this machine
+    ///
+    /// On a node's machine, --key can be the node's host.key.
     Fetch(ClientOptions),
     /// Write a change of the newest configuration to a file, and print its diff
     Propose {
@@ -101,14 +104,14 @@ impl ProposalOptions {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Show(options) => block_on(show_configuration(&options)),
-        Command::Fetch(options) => block_on(async {
-            let epochs = connect_client(&options).await?.cluster().get_epochs();
-            save_epochs(&options.cluster, &epochs)
-        }),
+        Command::Fetch(options) => block_on(fetch_epochs(&options)),
         Command::Propose { output, edits, client } => {
             block_on(propose_change(&client, &edits, &output))
         }
-        Command::Diff(options) => print_line(options.load()?.0),
+        Command::Diff(options) => {
+            let (proposal, _) = options.load()?;
+            print_line(&proposal).and_then(|()| proposal.check_identities())
+        }
         Command::Sign { key, proposal } => sign_proposal(&proposal, &key),
         Command::Merge { proposal, copies } => merge_proposals(&proposal, &copies),
         Command::Submit { path, client } => block_on(submit_change(&client, &path)),
@@ -121,6 +124,17 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
     client.refresh_epochs().await?;
     client.get_status().await;
     Ok(client)
+}
+
+/// Nodes give epoch proofs to a host key too, which has no client role.
+async fn fetch_epochs(options: &ClientOptions) -> anyhow::Result<()> {
+    let client = Session::load(options).or_usage_error()?.client;
+    client
+        .refresh_epochs()
+        .await
+        .with_context(|| format!("cannot fetch the epochs with the key {:?}", options.key))?;
+    client.get_status().await;
+    save_epochs(&options.cluster, &client.cluster().get_epochs())
 }
 
 pub fn save_epochs(cluster: &ClusterOption, epochs: &EpochChain) -> anyhow::Result<()> {
@@ -150,7 +164,7 @@ async fn propose_change(
     let configuration = edits.apply(current.configuration())?;
     ensure!(configuration != *current.configuration(), "the proposal changes nothing");
     let action = Action::Change(ConfigurationChange::new(current, configuration));
-    let proposal = Proposal::new(&epochs, action)?;
+    let proposal = Proposal::new(&epochs, action, Vec::new())?;
     proposal.create(output)?;
     print_line(proposal)
 }
@@ -202,6 +216,7 @@ async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<(
         ConfigurationRecord { change, signatures: proposal.get_quorum_signatures()?.to_vec() };
     let (client, next) = (connect_client(options).await?, &record.change);
     if client.cluster().get_committee().epoch() < next.epoch {
+        proposal.check_identities()?;
         let timeout = options.timeout.duration;
         readiness::wait_until_ready(&client, proposal.committee(), &next.configuration, timeout)
             .await

@@ -5,13 +5,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use nuvale_api::files::{create_file, read_json_file, replace_json_file};
+use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
+use nuvale_execution::FullBlock;
 use nuvale_types::{
-    ClientRole, Committee, ConfigurationChange, Digest, Epoch, EpochChain, EpochProof,
-    FORMAT_VERSION, OperatorSignature, RecoveryPlan, SigningKey, VerifyError,
+    ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch, EpochChain,
+    EpochProof, FORMAT_VERSION, OperatorSignature, RecoveryPlan, SigningKey, VerifyError,
 };
 use serde::{Deserialize, Serialize};
 
+use super::carried_blocks::CarriedBlocks;
 use super::diff::diff_configurations;
 use crate::exit::ClassifyError;
 
@@ -39,6 +41,14 @@ impl Action {
         }
     }
 
+    /// A plan that completes a signed change has no choice of configuration.
+    fn find_identity_error(&self, epochs: &EpochChain) -> Option<ConfigurationError> {
+        let is_fixed = matches!(self, Self::Recovery(plan) if !plan.record.signatures.is_empty());
+        let change = self.get_change();
+        let is_open = !is_fixed && change.epoch == epochs.current().epoch().next();
+        epochs.check_identities(&change.configuration).err().filter(|_| is_open)
+    }
+
     fn encode_signed_bytes(&self) -> Vec<u8> {
         match self {
             Self::Change(change) => change.encode_signed_bytes(),
@@ -55,6 +65,8 @@ struct ProposalFile {
     signatures: Vec<OperatorSignature>,
     /// Lead from the genesis to the epoch that the action ends, so that signing needs no network.
     epoch_proofs: Vec<Arc<EpochProof>>,
+    #[serde(default, skip_serializing_if = "CarriedBlocks::is_empty")]
+    blocks: CarriedBlocks,
 }
 
 /// A valid action with valid signatures, which may be fewer than a quorum.
@@ -62,20 +74,29 @@ pub struct Proposal {
     file: ProposalFile,
     /// Of the epoch that the action ends.
     committee: Arc<Committee>,
+    /// C7: why operators must not sign. An older version may have written the proposal.
+    identity_error: Option<ConfigurationError>,
 }
 
 impl Proposal {
     /// An unsigned proposal that ends the newest of `epochs`.
-    pub fn new(epochs: &EpochChain, action: Action) -> anyhow::Result<Self> {
+    pub fn new(
+        epochs: &EpochChain,
+        action: Action,
+        blocks: Vec<Arc<FullBlock>>,
+    ) -> anyhow::Result<Self> {
         let committee = epochs.current().clone();
         action.validate(&committee).context("the change is refused")?;
+        let identity_error = action.find_identity_error(epochs);
         let file = ProposalFile {
             format_version: FORMAT_VERSION,
             action,
             signatures: Vec::new(),
             epoch_proofs: epochs.proofs().to_vec(),
+            blocks: CarriedBlocks(blocks),
         };
-        Ok(Self { file, committee })
+        let proposal = Self { file, committee, identity_error };
+        proposal.check_identities().map(|()| proposal)
     }
 
     /// Verifies the file against `epochs`, and adds its epoch proofs to them.
@@ -98,22 +119,44 @@ impl Proposal {
         }
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;
-        Ok(Self { file, committee })
+        match &file.action {
+            Action::Recovery(plan) => file.blocks.verify(plan, epochs)?,
+            Action::Change(_) => {
+                VerifyError::check_limit("the block count", file.blocks.0.len(), 0)?
+            }
+        }
+        Ok(Self { identity_error: file.action.find_identity_error(epochs), file, committee })
+    }
+
+    pub fn check_identities(&self) -> anyhow::Result<()> {
+        self.identity_error.clone().map_or(Ok(()), Err).context("the change is refused")
+    }
+
+    /// Only its owner can read a file with payloads.
+    fn get_file_mode(&self) -> u32 {
+        if self.file.blocks.is_empty() { 0o644 } else { 0o600 }
     }
 
     /// Fails if the file exists, because it may hold signatures.
     pub fn create(&self, path: &Path) -> anyhow::Result<()> {
-        let result = create_file(path, 0o644, &serde_json::to_vec(&self.file)?);
+        let result = create_file(path, self.get_file_mode(), &serde_json::to_vec(&self.file)?);
         let describe = || format!("cannot create {path:?}; --output must name a new file");
         result.with_context(describe).or_usage_error()
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        Ok(replace_json_file(path, &self.file)?)
+        let result =
+            replace_file_with_mode(path, self.get_file_mode(), &serde_json::to_vec(&self.file)?);
+        result.with_context(|| format!("cannot write {path:?}"))
     }
 
     pub fn action(&self) -> &Action {
         &self.file.action
+    }
+
+    /// Lowest first.
+    pub fn carried_blocks(&self) -> &[Arc<FullBlock>] {
+        &self.file.blocks.0
     }
 
     pub fn committee(&self) -> &Committee {
@@ -130,6 +173,7 @@ impl Proposal {
         else {
             bail!("the key is not that of an operator of epoch {}", self.committee.epoch());
         };
+        self.check_identities()?;
         let signed = match self.action() {
             Action::Change(change) => change.sign(operator_id, key),
             Action::Recovery(plan) => plan.sign(operator_id, key),
@@ -142,6 +186,9 @@ impl Proposal {
         let (actual, expected) = (other.compute_digest(), self.compute_digest());
         ensure!(actual == expected, "it is proposal {actual}, expected {expected}");
         self.add_signatures(&other.file.signatures);
+        if other.carried_blocks().len() > self.carried_blocks().len() {
+            self.file.blocks = other.file.blocks.clone();
+        }
         Ok(())
     }
 
@@ -182,6 +229,7 @@ impl fmt::Display for Proposal {
                  epoch {epoch} beyond them",
                 checkpoint.size, checkpoint.root
             )?;
+            writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
         }
         for line in diff_configurations(self.committee.configuration(), &change.configuration) {
             writeln!(formatter, "{line}")?;

@@ -8,11 +8,13 @@ use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
-use nuvale_storage::StoredBlock;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
     Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
 };
+
+/// Eight full pipeline windows of the largest blocks.
+const MAX_REPORT_BYTES: u64 = 4 << 30;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -21,8 +23,8 @@ struct Content {
     node_id: NodeId,
     committed_state: Vec<u8>,
     recent_blocks: Vec<Arc<Block>>,
-    /// Each with its encoded batches.
-    uncommitted_blocks: Vec<(Arc<Block>, Vec<Vec<u8>>)>,
+    /// The last committed blocks, which version 0.1.0 left out, and the uncommitted ones.
+    full_blocks: Vec<Arc<FullBlock>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -47,17 +49,13 @@ impl SurvivorReport {
         host_key: &SigningKey,
         recovered: &Recovered,
     ) -> std::io::Result<()> {
-        let encode_block = |full_block: &Arc<FullBlock>| {
-            let batches = full_block.batches.iter().map(|batch| batch.encoded().to_vec());
-            (full_block.block.clone(), batches.collect())
-        };
         let content = Content {
             format_version: FORMAT_VERSION,
             ledger_id: recovered.state.committee().ledger_id(),
             node_id,
             committed_state: recovered.state.encode(),
             recent_blocks: recovered.recent_blocks.clone(),
-            uncommitted_blocks: recovered.uncommitted_blocks.iter().map(encode_block).collect(),
+            full_blocks: recovered.uncommitted_blocks.clone(),
         };
         let signature = host_key.sign(&Domain::SurvivorReport.encode(&content));
         let file = ReportFile { content, host_key: host_key.public_key(), signature };
@@ -66,6 +64,11 @@ impl SurvivorReport {
 
     /// Verifies the report's signature, epoch proofs and certificate.
     pub fn read(path: &Path, genesis: &Committee) -> anyhow::Result<Self> {
+        let length = fs::metadata(path)?.len();
+        ensure!(
+            length <= MAX_REPORT_BYTES,
+            "it has {length} bytes, above the limit of {MAX_REPORT_BYTES}"
+        );
         let ReportFile { content, host_key, signature } =
             decode(&fs::read(path)?).context("expected the output of `nuvale recovery export`")?;
         host_key.verify(&Domain::SurvivorReport.encode(&content), &signature)?;
@@ -75,15 +78,10 @@ impl SurvivorReport {
             "format_version is {format_version}, expected {FORMAT_VERSION}"
         );
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
-        let decode_block = |(block, batches): (_, Vec<Vec<u8>>)| {
-            let batches = batches.into_iter().map(Into::into).collect();
-            StoredBlock { block, batches }.hash_batches().map(Arc::new)
-        };
-        let uncommitted_blocks = content.uncommitted_blocks.into_iter().map(decode_block);
         let recovered = Recovered {
             state: CommittedState::decode(genesis.clone(), &content.committed_state)?,
             recent_blocks: content.recent_blocks,
-            uncommitted_blocks: uncommitted_blocks.collect::<Result<_, _>>()?,
+            uncommitted_blocks: content.full_blocks,
             last_vote: None,
         };
         Ok(Self { node_id: content.node_id, host_key, recovered })

@@ -1,0 +1,75 @@
+//! `nuvale recovery export`: writes a stopped survivor's report.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use nuvale_api::files::{read_cluster_file, read_key_file};
+use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
+use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
+use nuvale_types::{Committee, Epoch, Height};
+
+use super::report::SurvivorReport;
+use crate::commands::node::NodeLocation;
+use crate::exit::ClassifyError;
+use crate::output::print_progress;
+
+/// The most batch bytes in a report's committed blocks.
+const MAX_COMMITTED_BYTES: usize = 64 << 20;
+
+pub fn export_report(location: &NodeLocation, output: &Path) -> anyhow::Result<()> {
+    let (directory, node_id) = (location.get_directory(), location.node_id);
+    let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
+    let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
+    let Storage { mut recovered, ledger, .. } =
+        open_complete_log(location, Committee::from_genesis(genesis)?)
+            .with_context(|| format!("node {node_id} cannot count as a survivor"))?;
+    let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
+    recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
+    let result = SurvivorReport::write(output, node_id, &host_key, &recovered);
+    result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
+    print_progress(format_args!(
+        "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",
+        state.committee().epoch(),
+        state.tip().checkpoint.size,
+    ));
+    Ok(())
+}
+
+/// Fails if the node is running, or if there is a sign that its log lacks a block that it voted for.
+fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Result<Storage> {
+    let path = location.get_data_directory();
+    // Unlike `nuvale_storage::open`, this does not create a missing log.
+    LogReader::open(&path)?;
+    let options = StorageOptions { scrub_bytes_per_second: 0, ..StorageOptions::default() };
+    let storage = nuvale_storage::open(&path, genesis, options, drop)?;
+    let damage_path = path.join("damaged");
+    let has_damage = fs::read_dir(&damage_path).is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(
+        !storage.has_lost_records && !has_damage,
+        "its log has lost records; if {damage_path:?} is from an earlier, completed repair, delete it"
+    );
+    Ok(storage)
+}
+
+/// With these blocks, a plan serves the survivors that lag, and their states check this one's stream
+/// heads. No safety rule needs them, so the list starts after any that is unreadable.
+fn read_last_committed_blocks(ledger: &Ledger, state: &CommittedState) -> Vec<Arc<FullBlock>> {
+    let list_heights = |epoch| {
+        let top = state.epochs().find_last_proposed_block(epoch).unwrap_or(state.tip());
+        (1..=top.height.0).rev().map(move |height| (epoch, Height(height)))
+    };
+    let mut total_bytes = 0;
+    let read_block = |(epoch, height)| {
+        let stored = ledger.read_limited_blocks(epoch, height, 1, 0).ok()?.blocks.pop()?;
+        let block = stored.hash_batches().ok()?;
+        total_bytes += block.get_batch_bytes();
+        (total_bytes <= MAX_COMMITTED_BYTES).then(|| Arc::new(block))
+    };
+    let heights = (0..=state.committee().epoch().0).rev().map(Epoch).flat_map(list_heights);
+    let mut blocks: Vec<_> =
+        heights.take(RECENT_BLOCK_COUNT as usize).map_while(read_block).collect();
+    blocks.reverse();
+    blocks
+}

@@ -1,0 +1,54 @@
+//! `nuvale recovery install`: saves a signed plan where the nodes of this machine read it (C5).
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use nuvale_api::epoch_file::get_recovery_block_file;
+use nuvale_api::files::{ClusterDirectory, replace_file_with_mode};
+use nuvale_execution::FullBlock;
+use nuvale_types::encoding::encode;
+use nuvale_types::{Configuration, Epoch};
+
+use crate::commands::configuration::{Action, ProposalOptions, save_epochs};
+use crate::output::print_line;
+
+pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
+    let (proposal, mut epochs) = options.load()?;
+    let Action::Recovery(plan) = proposal.action() else {
+        bail!("the proposal is an ordinary change, which `nuvale configuration submit` applies");
+    };
+    let proof = plan.build_proof(proposal.committee(), proposal.get_quorum_signatures()?)?;
+    epochs.extend(Arc::new(proof))?;
+    if !proposal.carried_blocks().is_empty() {
+        let (cluster_file, next) = (options.cluster.get_cluster_file(), &plan.record.change);
+        save_blocks(
+            &cluster_file,
+            plan.header.epoch,
+            proposal.carried_blocks(),
+            &next.configuration,
+        )?;
+    }
+    save_epochs(&options.cluster, &epochs)?;
+    let (epoch, size) = (plan.record.change.epoch, plan.header.checkpoint.size);
+    print_line(format_args!("epoch {epoch} starts at position {size}, once the nodes are started"))
+}
+
+/// The blocks have payloads, so only the user who owns this machine's host key may read the file.
+fn save_blocks(
+    cluster_file: &Path,
+    epoch: Epoch,
+    blocks: &[Arc<FullBlock>],
+    configuration: &Configuration,
+) -> anyhow::Result<()> {
+    let path = get_recovery_block_file(cluster_file, epoch);
+    let directory = ClusterDirectory::new(cluster_file.with_file_name("."));
+    let mut key_files =
+        configuration.iter_all_nodes().map(|node| directory.get_host_key_file(node.id));
+    let owner = key_files.find_map(|key_file| fs::metadata(key_file).ok()).map(|key| key.uid());
+    replace_file_with_mode(&path, 0o600, &encode(&blocks))
+        .and_then(|()| chown(&path, owner, None))
+        .with_context(|| format!("cannot save the plan's blocks in {path:?}"))
+}

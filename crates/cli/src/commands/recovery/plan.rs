@@ -1,0 +1,137 @@
+//! `nuvale recovery plan`: rebuilds the chain (C6), and writes the proposal that ends its epoch.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use nuvale_consensus::{CarriedBlocks, RebuiltChain, get_min_survivor_count};
+use nuvale_execution::Recovered;
+use nuvale_types::{Committee, Configuration, Epoch, NodeId};
+
+use super::report::SurvivorReport;
+use crate::commands::configuration::{Action, Edits, Proposal};
+use crate::exit::ClassifyError;
+use crate::options::ClusterOption;
+use crate::output::{print_line, print_progress};
+
+#[derive(clap::Args)]
+pub struct PlanArguments {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// The proposal file to create. It has the payloads of the last blocks
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The report of every survivor
+    #[arg(value_name = "REPORT", required = true)]
+    reports: Vec<PathBuf>,
+    #[command(flatten)]
+    edits: Box<Edits>,
+}
+
+/// Reports that their nodes have signed.
+#[derive(Default)]
+struct Survivors<'path> {
+    reports: BTreeMap<NodeId, Recovered>,
+    paths: BTreeMap<NodeId, &'path Path>,
+}
+
+pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
+    let mut known_epochs = arguments.cluster.load_epochs()?;
+    let survivors = Survivors::read(&arguments.reports, known_epochs.get_committee(Epoch(0))?)?;
+    let chain = survivors.rebuild_chain()?;
+    let committee = chain.epochs().current();
+    let plan = chain.build_plan(select_configuration(&chain, &arguments.edits, &survivors)?);
+    let survivor_count = survivors.reports.len();
+    print_progress(format_args!(
+        "{survivor_count} survivors, of whose reports {} may be false or incomplete; {} entries are \
+         kept beyond the last certificate",
+        survivor_count - get_min_survivor_count(committee),
+        plan.header.prepared.checkpoint.size - chain.get_certified_size(),
+    ));
+    chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+    if let Ok(known) = known_epochs.get_committee(committee.epoch().next()) {
+        ensure!(
+            known.genesis_block().checkpoint == plan.header.checkpoint,
+            "the survivors' logs do not reach epoch {}, which is known to have started",
+            known.epoch()
+        );
+    }
+    let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
+    if !lagging_survivors.is_empty() {
+        let node_ids: Vec<_> = lagging_survivors.iter().map(|node_id| node_id.0).collect();
+        print_progress(format_args!(
+            "nodes {node_ids:?} lack blocks that no report has, and will fetch them from the other \
+             survivors, so one of those must start too"
+        ));
+    }
+    let proposal = Proposal::new(chain.epochs(), Action::Recovery(Box::new(plan)), blocks)?;
+    proposal.create(&arguments.output)?;
+    print_line(proposal)
+}
+
+impl<'path> Survivors<'path> {
+    /// Checks each signer first, so that a report cannot speak for another node.
+    fn read(paths: &'path [PathBuf], genesis: &Committee) -> anyhow::Result<Self> {
+        let read_report = |path: &PathBuf| {
+            let report = SurvivorReport::read(path, genesis);
+            report.with_context(|| format!("cannot load the report {path:?}")).or_usage_error()
+        };
+        let reports = paths.iter().map(read_report).collect::<anyhow::Result<Vec<_>>>()?;
+        let committees = reports.iter().map(|report| report.recovered.state.committee());
+        let newest = committees.max_by_key(|committee| committee.epoch());
+        let committee = newest.expect("the command requires a report").clone();
+        let mut survivors = Self::default();
+        for (path, SurvivorReport { node_id, host_key, recovered }) in paths.iter().zip(reports) {
+            ensure!(
+                committee.get_voter(node_id).is_ok_and(|node| node.host_key == host_key),
+                "the report {path:?} is not signed by the host key of voting node {node_id} of epoch \
+                 {}; leave it out",
+                committee.epoch()
+            );
+            if let Some(other_path) = survivors.paths.insert(node_id, path) {
+                bail!("node {node_id} has two reports, {other_path:?} and {path:?}");
+            }
+            survivors.reports.insert(node_id, recovered);
+        }
+        Ok(survivors)
+    }
+
+    fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
+        RebuiltChain::new(&self.reports).map_err(|error| {
+            let context = match error.find_faulty_survivor() {
+                Some(node_id) => format!(
+                    "leave out the report {:?}, and treat node {node_id} as compromised",
+                    self.paths[&node_id]
+                ),
+                None => "cannot rebuild the chain".to_owned(),
+            };
+            anyhow::Error::new(error).context(context)
+        })
+    }
+}
+
+fn select_configuration(
+    chain: &RebuiltChain,
+    edits: &Edits,
+    survivors: &Survivors<'_>,
+) -> anyhow::Result<Configuration> {
+    if let Some(record) = chain.find_pending_record() {
+        print_progress(
+            "the rebuilt chain ends with a configuration change that may have committed, so this \
+             plan completes that change instead of the requested one; install it, start and stop \
+             the survivors, and recover again",
+        );
+        return Ok(record.change.configuration.clone());
+    }
+    let current = chain.epochs().current().configuration();
+    let next = edits.apply(current)?;
+    for lost in current.nodes.iter().filter(|node| !survivors.reports.contains_key(&node.id)) {
+        ensure!(
+            next.iter_all_nodes()
+                .all(|node| node.enclave_key != lost.enclave_key && node.host_key != lost.host_key),
+            "node {} has no report, so its keys must be retired with --remove, --replace or --rekey",
+            lost.id
+        );
+    }
+    Ok(next)
+}

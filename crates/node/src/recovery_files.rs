@@ -1,0 +1,36 @@
+//! What a node knows of disaster recoveries before its log shows them (C5).
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use nuvale_api::epoch_file::get_recovery_block_file;
+use nuvale_execution::FullBlock;
+use nuvale_types::encoding::decode;
+use nuvale_types::{Epoch, EpochChain};
+
+/// Holds the newest recovery proof from a peer, and the epoch proofs that lead to it.
+pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("recovery.epochs.json")
+}
+
+/// Reads the blocks that `nuvale recovery install` saved for `logged_epoch` and later epochs.
+pub fn read_carried_blocks(
+    cluster_file: &Path,
+    epochs: &EpochChain,
+    logged_epoch: Epoch,
+) -> anyhow::Result<Vec<Arc<FullBlock>>> {
+    let mut blocks = Vec::new();
+    for epoch in (logged_epoch.0..epochs.current().epoch().0).map(Epoch) {
+        let path = get_recovery_block_file(cluster_file, epoch);
+        let read_blocks = || match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            bytes => anyhow::Ok(decode::<Vec<Arc<FullBlock>>>(&bytes?)?),
+        };
+        let describe = || format!("cannot load {path:?}; run `nuvale recovery install` again");
+        blocks.extend(read_blocks().with_context(describe)?);
+    }
+    blocks.sort_by_key(|block| (block.block.header.epoch, block.id.height));
+    Ok(blocks)
+}
