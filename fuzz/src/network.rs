@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    Envelope, Input, Message, NodeState, Output, Recipients, Replica, ReplicaOptions, Timestamp,
+    CommittedBlocks, Envelope, Input, MemoryStore, Message, NodeState, Output, Recipients, Replica,
+    ReplicaOptions, Timestamp, handle_archive_request,
 };
 use nuvale_enclave::{Counter, Signer};
 use nuvale_execution::{Commit, CommittedState, Replay};
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::{derive_enclave_key, derive_host_key, sign_submission};
-use nuvale_types::{Batch, Block, Digest, Height, NodeId, VerifiedBatch};
+use nuvale_types::{Batch, Block, Digest, Epoch, Height, NodeId, VerifiedBatch};
 
 use crate::GENESIS;
 use crate::samples::STREAM;
@@ -28,6 +29,7 @@ struct Node {
     signer: Signer,
     record_count: u64,
     committed_blocks: Vec<Arc<Block>>,
+    archive: MemoryStore,
 }
 
 #[derive(Clone)]
@@ -38,6 +40,15 @@ pub struct Network {
     /// The newest message of each kind, by its encoded tag.
     recent_messages: BTreeMap<u8, Envelope>,
     committed_digests: BTreeMap<Height, Digest>,
+}
+
+struct Blocks<'node>(&'node [Arc<Block>]);
+
+impl CommittedBlocks for Blocks<'_> {
+    fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
+        let mut blocks = self.0.iter();
+        blocks.find(|block| (block.header.epoch, block.header.height) == (epoch, height)).cloned()
+    }
 }
 
 fn iter_node_ids() -> impl Iterator<Item = NodeId> {
@@ -59,6 +70,7 @@ impl Node {
             signer: Signer::new(key, GENESIS.ledger_id(), true, Some(counter)),
             record_count: 0,
             committed_blocks: Vec::new(),
+            archive: MemoryStore::new(),
         }
     }
 }
@@ -162,10 +174,9 @@ impl Network {
             Output::CallEnclave(lane, request) => {
                 Input::EnclaveResponse(lane, node.signer.handle_request(&request))
             }
-            Output::LoadBlocks { from_height, .. } => {
-                let blocks = node.committed_blocks.iter();
-                let page = blocks.filter(|block| block.header.height >= from_height);
-                Input::StoredBlocks(page.cloned().collect())
+            Output::Archive(request) => {
+                let blocks = Blocks(&node.committed_blocks);
+                Input::Archived(handle_archive_request(&mut node.archive, &blocks, request))
             }
         };
         self.inputs.push_back((sender, answer));

@@ -1,13 +1,11 @@
 //! What a driver tells a replica.
 
-use std::sync::Arc;
-
 use nuvale_enclave::{Counter, Response};
-use nuvale_types::{Block, NodeId, VerifiedBatch, VerifiedEvidence};
+use nuvale_types::{NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
 use crate::Output;
-use crate::{EnclaveLane, Envelope};
+use crate::{ArchiveResponse, EnclaveLane, Envelope};
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -31,8 +29,8 @@ pub enum Input {
     EnclaveResponse(EnclaveLane, Response),
     /// The enclave process was replaced. Requests in flight are lost.
     EnclaveRestarted(Box<Counter>),
-    /// Answers [`Output::LoadBlocks`].
-    StoredBlocks(Vec<Arc<Block>>),
+    /// Answers [`Output::Archive`]. The first input after a start is that of [`crate::load_archive`].
+    Archived(ArchiveResponse),
     /// Evidence that was found outside the protocol.
     Evidence(VerifiedEvidence),
     /// The node is about to stop. It hands over the first view that it leads from now on.

@@ -9,6 +9,7 @@ mod certificate_records;
 mod core;
 mod environment;
 mod epoch_config;
+mod evidence;
 mod input;
 mod message;
 mod output;
@@ -22,9 +23,12 @@ mod settings;
 mod state_machine;
 mod status;
 mod timers;
-mod witness;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
+pub use evidence::{
+    ArchiveRequest, ArchiveResponse, ArchiveStore, CommittedBlocks, KeyValue, MemoryStore,
+    ShareCursor, StatementPage, StatementRecord, handle_archive_request, load_archive,
+};
 pub use input::Input;
 pub use message::{Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveLane, Output, Recipients};

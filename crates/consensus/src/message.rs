@@ -9,7 +9,7 @@ use nuvale_types::{
     SignedStatement, Timeout, View,
 };
 
-use crate::{PollReply, Report};
+use crate::{PollReply, Report, ShareCursor, StatementPage};
 
 /// The most blocks in one answer to [`Message::FetchCommitted`].
 pub const MAX_PAGE_BLOCKS: usize = 96;
@@ -90,9 +90,14 @@ pub enum Message {
         statements: Vec<SignedStatement>,
     },
 
-    /// A statement that disagrees with the sender's chain. The recipient may hold its other half.
-    DivergentStatement(SignedStatement),
+    /// Statements that are not on the sender's committed chain. The recipient may hold one that
+    /// conflicts.
+    Statements(StatementPage),
+    /// Answers a page with how much of the recipient's statements the sender has archived.
+    HaveStatements(ShareCursor),
     Evidence(Box<Evidence>),
+    /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.
+    FetchEvidence,
 
     /// C5: accompanies the pages of an epoch that the operators ended.
     RecoveryProof(Arc<EpochProof>),

@@ -7,7 +7,7 @@ use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::{Batch, Epoch, EpochChain, Height, NodeId, VerifiedEvidence};
 
-use crate::{Envelope, Message};
+use crate::{ArchiveRequest, Envelope, Message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -46,11 +46,8 @@ pub enum Output {
         from_height: Height,
         block_count: usize,
     },
-    /// Read a page of committed blocks from storage, and answer with `Input::StoredBlocks`.
-    LoadBlocks {
-        epoch: Epoch,
-        from_height: Height,
-    },
+    /// Run [`crate::handle_archive_request`] on another thread, and answer with `Input::Archived`.
+    Archive(ArchiveRequest),
 }
 
 /// The outputs that the driver has not taken yet.

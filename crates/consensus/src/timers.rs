@@ -24,8 +24,6 @@ pub(crate) enum Timer {
     PageRetry,
     /// The last certificate gets a log record of its own.
     CertificateRecord,
-    /// The next divergent statement is compared with the log.
-    DivergenceCheck,
 }
 
 /// Timers are level-triggered: each step of the replica clears them, and each rule that still waits

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use nuvale_api::files::replace_json_file;
-use nuvale_consensus::{Input, NodeState, Output, StateMachine, Timestamp};
+use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_execution::Commit;
 use nuvale_storage::{EvidenceStore, LogWriter};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub struct Driver {
     pub commits: Sender<Commit>,
     pub evidence: Arc<Mutex<EvidenceStore>>,
     pub received_epoch_file: PathBuf,
+    pub archive_requests: Sender<ArchiveRequest>,
     pub stored_blocks: StoredBlocks,
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
@@ -138,9 +139,7 @@ impl Driver {
                 Output::ServePage { recipient, epoch, from_height, block_count } => {
                     self.stored_blocks.serve_page(recipient, epoch, from_height, block_count);
                 }
-                Output::LoadBlocks { epoch, from_height } => {
-                    self.stored_blocks.load_blocks(epoch, from_height)
-                }
+                Output::Archive(request) => drop(self.archive_requests.send(request)),
             }
         }
         Ok(())

@@ -6,11 +6,13 @@
 //! | `batcher` | Verifies clients' submissions and forms this node's batches | `ingress` |
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
+//! | `archive` | Compares and stores the statements of enclaves | `archive` |
 //!
 //! Storage and the enclave connections have threads of their own. `startup` gives each thread and task
 //! the handles that it uses, and no two modules import each other.
 
 mod api;
+mod archive;
 mod clock;
 mod committer;
 mod driver;

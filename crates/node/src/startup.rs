@@ -9,13 +9,14 @@ use anyhow::{Context as _, anyhow};
 use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{Input, Replica, ReplicaOptions, StateMachine, TestSwitch};
-use nuvale_storage::Storage;
+use nuvale_storage::{ArchiveFile, Storage};
 use nuvale_types::{Committee, Digest, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::api::{Admin, ReadPool, ServedLedger, Service, serve_clients};
+use crate::archive::Archiver;
 use crate::clock::Clock;
 use crate::committer::Committer;
 use crate::driver::Driver;
@@ -137,6 +138,12 @@ pub async fn run_node(
         StoredBlocks { ledger: ledger.clone(), peers: peers.clone(), events: events.clone() };
     let (commits, commit_receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
 
+    let file = ArchiveFile::new(&options.data_directory);
+    let mut archiver = Archiver { file, ledger: ledger.clone(), events: events.clone() };
+    archiver.load_archive()?;
+    let (archive_requests, archive_receiver) = crossbeam_channel::unbounded();
+    let archiver = spawn_thread("archive", move || archiver.run(&archive_receiver));
+
     let driver = Driver {
         replica,
         clock,
@@ -146,6 +153,7 @@ pub async fn run_node(
         commits,
         evidence: evidence.clone(),
         received_epoch_file,
+        archive_requests,
         stored_blocks: stored_blocks.clone(),
         status: status.clone(),
         committed_size: committed_size.clone(),
@@ -215,6 +223,7 @@ pub async fn run_node(
     tokio::select! {
         outcome = consensus => outcome,
         Err(error) = committer => Err(error),
+        Err(error) = archiver => Err(error),
         outcome = batcher => outcome,
         outcome = api => outcome?,
     }

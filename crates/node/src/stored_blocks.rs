@@ -1,9 +1,9 @@
-//! Reads committed blocks from storage for peers and for the replica, and repairs damaged ones (R5).
+//! Reads committed blocks from storage for peers, and repairs damaged ones (R5).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Input, MAX_PAGE_BYTES, Message, Recipients};
+use nuvale_consensus::{Envelope, MAX_PAGE_BYTES, Message, Recipients};
 use nuvale_execution::FullBlock;
 use nuvale_storage::{BlockPage, Ledger};
 use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
@@ -11,8 +11,6 @@ use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
 use crate::events::{Event, EventSender};
 use crate::peer::{Frame, Peers, RepairBlock, RepairHandler};
 
-/// Enough blocks, at peak load, to include several certificates with votes of every node.
-const EVIDENCE_SEARCH_BYTES: usize = 8 << 20;
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPAIRS_PER_INTERVAL: usize = 256;
 
@@ -59,16 +57,6 @@ impl StoredBlocks {
                 }
             }
             send(Message::PageEnd { certificate: page.certificate });
-        });
-    }
-
-    pub fn load_blocks(&self, epoch: Epoch, from_height: Height) {
-        let reader = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let page = reader.read_page(epoch, from_height, EVIDENCE_SEARCH_BYTES);
-            reader.events.send_input(Input::StoredBlocks(
-                page.blocks.into_iter().map(|stored| stored.block).collect(),
-            ));
         });
     }
 

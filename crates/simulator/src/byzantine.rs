@@ -9,9 +9,11 @@ use crate::forger::Forger;
 use crate::{Fault, HostIndex, Simulation, Violation};
 
 impl Simulation {
-    /// Breaks the host's enclave. From then on the checker assumes that it votes for everything.
+    /// Breaks the host's enclave. From then on the checker assumes that it votes for everything, and
+    /// the host conceals every conflict, so that honest nodes alone must find the evidence.
     pub fn corrupt_host(&mut self, index: HostIndex) -> Result<(), Violation> {
-        self.hosts[index].is_byzantine = true;
+        let host = &mut self.hosts[index];
+        (host.is_byzantine, host.is_concealing) = (true, true);
         self.environment.checker.record_broken_enclave(&self.hosts[index].identity)
     }
 
@@ -72,6 +74,8 @@ impl Simulation {
             let probability = self.environment.random.choose_from([0.03, 0.2, 0.7]);
             let host = &mut self.hosts[index];
             host.forger = Some(Forger::new(host.identity.clone(), probability));
+            // It can forge only the pages and evidence that it sends.
+            host.is_concealing = self.environment.random.draw_bool(0.7);
         }
         Ok(())
     }

@@ -38,7 +38,6 @@ impl Coverage {
             Output::StoreEvidence(evidence) => {
                 return self.record_event(format!("evidence: {:?}", evidence.kind));
             }
-            Output::LoadBlocks { .. } => "evidence: stored blocks loaded",
             Output::Append(LogRecord::LastVote(_)) => "rejoin: last vote logged",
             Output::CallEnclave(_, Request::DeclareLostState) => "rejoin: lost state detected",
             Output::CallEnclave(_, Request::Vote { headers, vote_count })
@@ -54,7 +53,8 @@ impl Coverage {
                 Message::QueryBatches(_) => "sent: QueryBatches",
                 Message::FetchCommitted { .. } => "sent: FetchCommitted",
                 Message::EpochEnded => "sent: EpochEnded",
-                Message::DivergentStatement(_) => "sent: DivergentStatement",
+                Message::Statements(page) if !page.records.is_empty() => "sent: Statements",
+                Message::FetchEvidence => "sent: FetchEvidence",
                 _ => return,
             },
             _ => return,

@@ -40,6 +40,8 @@ pub enum Fault {
     WrongFields,
     /// Byzantine nodes run behaviors of `FaultyReplica`.
     Behaviors,
+    /// A Byzantine node sends one of two conflicting statements now, and the other after later faults.
+    SplitConflict,
 }
 
 impl Fault {
@@ -58,7 +60,8 @@ impl Fault {
         Self::LongOutage,
         Self::ConfigurationChange,
     ];
-    pub const BYZANTINE: [Self; 3] = [Self::Twins, Self::WrongFields, Self::Behaviors];
+    pub const BYZANTINE: [Self; 4] =
+        [Self::Twins, Self::WrongFields, Self::Behaviors, Self::SplitConflict];
 }
 
 fn draw_fault_duration(random: &mut Random) -> Duration {
@@ -85,6 +88,7 @@ impl Simulation {
             self.read_random_submission()?;
             is_at_boundary = self.wait_for_next_fault(view)?;
         }
+        self.finish_split_conflicts();
         Ok(())
     }
 
@@ -156,6 +160,7 @@ impl Simulation {
             Fault::Twins => self.split_twins(duration)?,
             Fault::WrongFields => self.start_forging()?,
             Fault::Behaviors => self.start_behaviors()?,
+            Fault::SplitConflict => self.start_split_conflicts()?,
         }
         Ok(())
     }

@@ -80,14 +80,7 @@ struct Forgery<'run> {
 
 impl Forgery<'_> {
     fn sign_statement(&self, statement: Statement) -> SignedStatement {
-        let identity = &self.forger.identity;
-        let bytes =
-            statement.encode_signed_bytes(self.committee.ledger_id(), self.committee.epoch());
-        SignedStatement {
-            node_id: identity.node_id(),
-            statement,
-            signature: identity.enclave_key.sign(&bytes),
-        }
+        self.forger.identity.sign_statement(self.committee, statement)
     }
 
     fn choose_earlier<T>(&mut self, select: impl Fn(&Message) -> Option<T>) -> Option<T> {
@@ -123,9 +116,14 @@ impl Forgery<'_> {
                     self.alter_report(&mut reports[index.unwrap_or(0)]);
                 }
             },
-            Message::ViewStart(signed) | Message::DivergentStatement(signed) => {
-                self.alter_statement(signed)
-            }
+            Message::ViewStart(signed) => self.alter_statement(signed),
+            Message::Statements(page) => match page.records.first_mut() {
+                Some(record) if self.random.draw_bool(0.5) => {
+                    self.alter_statement(&mut record.signed)
+                }
+                _ => alter_list(&mut page.records, self.random),
+            },
+            Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
             Message::FetchBlocks { height, .. }
             | Message::FetchCommitted { from_height: height, .. } => {
                 alter_number(&mut height.0, self.random);
@@ -147,7 +145,10 @@ impl Forgery<'_> {
                 (evidence.node_id, evidence.first.node_id, evidence.second.node_id) =
                     (node_id, node_id, node_id);
             }
-            Message::Poll { .. } | Message::RecoveryProof(_) | Message::EpochEnded => {}
+            Message::FetchEvidence
+            | Message::Poll { .. }
+            | Message::RecoveryProof(_)
+            | Message::EpochEnded => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! The keys of a node, which change when operators rekey it.
 
 use nuvale_types::fixtures::{build_node_identity, derive_enclave_key, derive_host_key};
-use nuvale_types::{Committee, NodeId, NodeIdentity, SigningKey};
+use nuvale_types::{Committee, NodeId, NodeIdentity, SignedStatement, SigningKey, Statement};
 
 /// Each rekeying takes the keys that the fixtures derive for a node ID this much higher.
 const KEY_ID_STEP: u16 = 1000;
@@ -17,6 +17,16 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// E6: signs past the enclave's rules.
+    pub fn sign_statement(&self, committee: &Committee, statement: Statement) -> SignedStatement {
+        let bytes = statement.encode_signed_bytes(committee.ledger_id(), committee.epoch());
+        SignedStatement {
+            node_id: self.node_id(),
+            statement,
+            signature: self.enclave_key.sign(&bytes),
+        }
+    }
+
     pub fn new(node_id: NodeId, rekey_count: u16) -> Self {
         let key_id = NodeId(node_id.0 + KEY_ID_STEP * rekey_count);
         Self {

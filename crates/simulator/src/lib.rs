@@ -6,6 +6,7 @@
 mod byzantine;
 mod checker;
 mod clients;
+mod conflicts;
 mod coverage;
 mod disaster;
 mod faults;

@@ -94,7 +94,13 @@ impl Simulation {
         }
         let checker = &self.environment.checker;
         checker.check_entry_count(self.clients.count_submitted_entries())?;
-        checker.check_evidence_is_complete(&self.iter_required_hosts().collect::<Vec<_>>())
+        self.check_evidence()
+    }
+
+    /// P5: every honest node has evidence of each conflict that honest nodes have received.
+    pub fn check_evidence(&self) -> Result<(), Violation> {
+        let hosts: Vec<_> = self.iter_required_hosts().collect();
+        self.environment.checker.check_evidence_is_complete(&hosts)
     }
 
     pub(crate) fn end_benign_faults(&mut self) {

@@ -34,6 +34,8 @@ pub struct Simulation {
     pub(crate) clients: Clients,
     pub(crate) operators: Operators,
     pub(crate) reads: Reads,
+    /// The packets that complete the conflicts of `Fault::SplitConflict`, each with its sender.
+    pub(crate) withheld_packets: Vec<(HostIndex, Packet)>,
 }
 
 impl Simulation {
@@ -60,6 +62,7 @@ impl Simulation {
             clients: Clients::default(),
             operators: Operators::default(),
             reads: Reads::default(),
+            withheld_packets: Vec::new(),
         }
     }
 

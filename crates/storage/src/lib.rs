@@ -3,6 +3,7 @@
 //! [`open`] recovers a directory and returns one handle per thread that uses it. [`LogReader`]
 //! reads a directory without changing it. `docs/storage.md` specifies the files.
 
+mod archive_file;
 mod error;
 mod evidence;
 mod file;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
+pub use archive_file::{ArchiveFile, ArchiveTable};
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;

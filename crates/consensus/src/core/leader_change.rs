@@ -28,14 +28,6 @@ pub(super) struct LeaderChange {
     view_starts: BTreeMap<NodeId, NodeSignature>,
 }
 
-/// Signed data that a handler has met. It may be evidence even if the handler then fails.
-#[derive(Debug)]
-pub(crate) enum Observation {
-    /// The signature is verified, or the signer has delivered it.
-    Statement(SignedStatement),
-    Report(Box<VerifiedReport>),
-}
-
 /// V3: whether the report's chain is validated, or cannot contribute to the base because the base
 /// extends every commit.
 fn is_report_countable(report: &VerifiedReport, chain: &Chain) -> bool {
@@ -125,12 +117,7 @@ impl Core {
     }
 
     /// V2.
-    pub fn handle_report(
-        &mut self,
-        sender: NodeId,
-        report: Report,
-        observations: &mut Vec<Observation>,
-    ) -> Result<(), VerifyError> {
+    pub fn handle_report(&mut self, sender: NodeId, report: Report) -> Result<(), VerifyError> {
         let (view, committee) = (report.signed.statement.view(), &self.config.committee);
         if report.signed.node_id != sender {
             return Err(VerifyError::InvalidReport("the sender is not the signer"));
@@ -140,16 +127,12 @@ impl Core {
             && self.view.change.reports.iter().all(|known| known.chain.node_id != sender);
         if !is_needed {
             report.signed.verify(committee)?;
-            observations.push(Observation::Statement(report.signed));
             if view > self.view.number && committee.get_leader(view) == self.config.node_id {
                 self.early_reports.insert(sender, report);
             }
             return Ok(());
         }
-        // The statement is evidence even if its proof is invalid. Its signer delivered it.
-        observations.push(Observation::Statement(report.signed));
         let verified = self.view.change.verifier.verify_report(report, committee)?;
-        observations.push(Observation::Report(Box::new(verified.clone())));
         self.view.change.reports.push(verified);
         Ok(())
     }
@@ -209,7 +192,6 @@ impl Core {
         sender: NodeId,
         view: View,
         reports: Vec<Report>,
-        observations: &mut Vec<Observation>,
     ) -> Result<Option<BlockKey>, VerifyError> {
         let committee = &self.config.committee;
         let is_known =
@@ -225,8 +207,7 @@ impl Core {
         for report in reports {
             let report = verifier.verify_report(report, committee)?;
             let is_valid = report.view() == view
-                && chains.insert(report.chain.node_id, report.chain.clone()).is_none();
-            observations.push(Observation::Report(Box::new(report)));
+                && chains.insert(report.chain.node_id, report.chain).is_none();
             if !is_valid {
                 return Err(VerifyError::InvalidReport(
                     "it is for another view, or repeats a node",
@@ -250,10 +231,8 @@ impl Core {
     pub fn handle_view_start(
         &mut self,
         signed: SignedStatement,
-        observations: &mut Vec<Observation>,
     ) -> Result<Option<(BlockRef, Justification)>, VerifyError> {
         signed.verify(&self.config.committee)?;
-        observations.push(Observation::Statement(signed));
         let (view, quorum) = (self.view.number, self.config.quorums().quorum);
         let is_starting = self.is_leader() && !self.view.has_started;
         let base = self.view.change.base.and_then(|base| self.chain.find_extendable(base));

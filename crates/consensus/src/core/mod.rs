@@ -20,10 +20,8 @@ use nuvale_types::{BlockId, NodeId, View, VoteProof};
 
 pub(crate) use self::chain::{Chain, PendingBlock, get_key, get_parent_key, get_ref_key};
 use self::leader_change::LeaderChange;
-pub(crate) use self::leader_change::Observation;
 use self::log::Log;
 pub use self::report::Report;
-pub(crate) use self::report::VerifiedReport;
 pub use self::select_base::{BlockKey, ReportedChain, Selection, select_base};
 pub(crate) use self::validation::ValidatedBlock;
 pub(crate) use self::votes::VoteCollector;

@@ -18,8 +18,6 @@ pub struct Report {
 pub(crate) struct VerifiedReport {
     pub report: Report,
     pub chain: ReportedChain,
-    /// The proposal of the voted block.
-    pub proposal: Option<SignedStatement>,
 }
 
 impl VerifiedReport {
@@ -49,15 +47,15 @@ impl ReportVerifier {
             return Err(VerifyError::InvalidReport("the statement is not a report"));
         };
         report.signed.verify(committee)?;
-        let (vote_view, blocks, proposal) = match (last_vote, &report.proof) {
+        let (vote_view, blocks) = match (last_vote, &report.proof) {
             (None, None) => {
                 let genesis = committee.genesis_block();
-                (View(0), vec![(genesis.height, genesis.digest)], None)
+                (View(0), vec![(genesis.height, genesis.digest)])
             }
             (Some(vote), Some(proof)) if vote.view < view => {
                 let proposal =
                     SignedStatement::from_proposal(committee, vote, proof.proposal_signature);
-                (vote.view, self.verify_proof(vote, proof, proposal, committee)?, Some(proposal))
+                (vote.view, self.verify_proof(vote, proof, proposal, committee)?)
             }
             _ => {
                 return Err(VerifyError::InvalidReport(
@@ -65,11 +63,7 @@ impl ReportVerifier {
                 ));
             }
         };
-        Ok(VerifiedReport {
-            chain: ReportedChain { node_id, view: vote_view, blocks },
-            proposal,
-            report,
-        })
+        Ok(VerifiedReport { chain: ReportedChain { node_id, view: vote_view, blocks }, report })
     }
 
     fn verify_proof(

@@ -101,10 +101,9 @@ impl Replica {
         certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))
     }
 
-    /// Verifies and witnesses the proposal signature. Returns `None` if the block is not needed.
+    /// Verifies the proposal signature. Returns `None` if the block is not needed.
     fn verify_new_block(&mut self, block: &Block) -> Result<Option<BlockId>, VerifyError> {
         let Some(id) = self.core.verify_proposal(block)? else { return Ok(None) };
-        self.observe_statement(block.get_proposal(id, &self.config.committee), &[block]);
         Ok(Some(id).filter(|id| id.height > self.core.chain().committed_height()))
     }
 
@@ -129,7 +128,7 @@ impl Replica {
         let (source, received_at) = (self.config.node_id, self.environment.now());
         self.availability.restore_batches(&full_block.batches, received_at);
         let (id, block) = (full_block.id, full_block.block.clone());
-        self.observe_statement(block.get_proposal(id, &self.config.committee), &[&block]);
+        self.witness.observe_logged_block(received_at, &block, &self.config.committee);
         self.core.insert_pending_block(PendingBlock {
             id,
             block,
@@ -158,6 +157,7 @@ impl Replica {
         let now = self.environment.now();
         if !is_replayed {
             self.certificate_records.record_block(now);
+            self.witness.observe_logged_block(now, &full_block.block, &self.config.committee);
         }
         // The block or an ancestor has the view certificate, so a quorum has entered its view.
         self.enter_view(full_block.id.view);
@@ -175,7 +175,6 @@ impl Replica {
                 self.pacemaker.record_own_batch_proposal(own.arrived_at, received_at, now);
             }
         }
-        self.observe_justification(&full_block.block, &[]);
         if let Some(certificate) = certificate {
             self.accept_certificate(certificate, true);
         }
@@ -190,8 +189,6 @@ impl Replica {
         votes: &[Vote],
     ) -> Result<(), VerifyError> {
         self.core.insert_votes(sender, votes)?;
-        // A commit may end the epoch, so every vote is witnessed before any is counted.
-        self.observe_votes(sender, votes);
         let epoch = self.config.epoch();
         for vote in votes {
             if epoch == self.config.epoch() && self.core.is_collecting_votes(vote.block) {
@@ -212,7 +209,7 @@ impl Replica {
         certificate: Arc<Certificate>,
     ) -> Result<(), VerifyError> {
         if let Some(certificate) = self.core.verify_new_certificate(certificate)? {
-            self.observe_certificate(&certificate);
+            self.witness.record_certificate(&certificate);
             self.accept_certificate(certificate, false);
         }
         Ok(())
@@ -232,6 +229,8 @@ impl Replica {
         let outbox = &mut self.environment.outbox;
         let Some(commit) = self.core.try_commit(certificate, outbox) else { return };
         let now = self.environment.timers.now();
+        let block_ids = commit.blocks.iter().map(|block| block.full_block.id);
+        self.witness.observe_commit(now, &commit.certificate, block_ids);
         self.certificate_records.record_commit(is_logged || commit.ends_epoch(), now);
         if commit.ends_epoch() {
             // A node that the next epoch removes gets no later message, and may lack the votes.
@@ -263,7 +262,6 @@ impl Replica {
                 self.pacemaker.record_commit(pooled.arrived_at, now);
             }
             self.availability.commit_block(block, now);
-            self.check_conflicting_statements(block.full_block.id);
         }
         self.handle_committed_rejoins(commit);
     }

@@ -19,9 +19,7 @@ impl Replica {
             Input::Batch { sender, batch } => self.handle_batch(sender, batch),
             Input::Connection { peer, is_connected } => {
                 self.environment.peers.set_connected(peer, is_connected);
-                if is_connected {
-                    self.send_all_evidence(peer);
-                }
+                self.witness.handle_connection(peer, is_connected);
             }
             Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
             Input::EnclaveResponse(lane, response) => {
@@ -31,20 +29,26 @@ impl Replica {
                 }
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
-            Input::StoredBlocks(blocks) => self.handle_stored_blocks(&blocks),
-            Input::Evidence(evidence) => self.keep_evidence(evidence),
-            Input::Shutdown => self.pacemaker.handle_shutdown(),
+            Input::Archived(response) => self.witness.handle_archive_response(now, response),
+            Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
+            Input::Shutdown => {
+                self.pacemaker.handle_shutdown();
+                self.witness.handle_shutdown();
+            }
         }
+        self.apply_witness_events();
     }
 
-    fn handle_envelope(
-        &mut self,
-        sender: NodeId,
-        Envelope { epoch, message }: Envelope,
-    ) -> Result<(), VerifyError> {
-        let own_epoch = self.config.epoch();
+    fn handle_envelope(&mut self, sender: NodeId, envelope: Envelope) -> Result<(), VerifyError> {
+        let epochs = self.core.chain().state().epochs();
+        self.witness.handle_message(self.environment.now(), sender, &envelope, epochs)?;
+        let (Envelope { epoch, message }, own_epoch) = (envelope, self.config.epoch());
         match message {
-            Message::Evidence(evidence) => self.handle_evidence(*evidence)?,
+            // These are for the witness alone, in any epoch.
+            Message::Statements(_)
+            | Message::HaveStatements(_)
+            | Message::Evidence(_)
+            | Message::FetchEvidence => {}
             Message::FetchCommitted { from_height, block_count } if epoch <= own_epoch => {
                 let outbox = &mut self.environment.outbox;
                 serve_page(sender, epoch, from_height, block_count, self.core.chain(), outbox);
@@ -78,7 +82,7 @@ impl Replica {
             Message::Timeouts(timeouts) => {
                 self.pacemaker.handle_timeouts(sender, &timeouts, &mut self.environment)?
             }
-            Message::Report(report) => self.handle_report(sender, *report)?,
+            Message::Report(report) => self.core.handle_report(sender, *report)?,
             Message::NewView { view, reports } => self.handle_new_view(sender, view, reports)?,
             Message::ViewStart(signed) => self.handle_view_start(signed)?,
             Message::FetchBlocks { height, digest, committed_height } => {
@@ -109,9 +113,13 @@ impl Replica {
                 self.handle_poll_reply(sender, reply, certificate, &statements)?;
             }
             Message::RecoveryProof(proof) => self.handle_recovery_proof(proof)?,
-            Message::DivergentStatement(signed) => self.handle_divergent_statement(signed)?,
             // `handle_envelope` handles these, whose meaning depends on the epoch.
-            Message::Evidence(_) | Message::FetchCommitted { .. } | Message::EpochEnded => {}
+            Message::Statements(_)
+            | Message::HaveStatements(_)
+            | Message::Evidence(_)
+            | Message::FetchEvidence
+            | Message::FetchCommitted { .. }
+            | Message::EpochEnded => {}
         }
         Ok(())
     }
@@ -138,6 +146,7 @@ impl Replica {
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
             EnclaveEvent::Voted { votes, received_at } => {
                 self.pacemaker.record_vote(received_at, self.environment.now());
+                self.record_own_vote(&votes);
                 self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
                 // The only error is that a new epoch has taken this node's vote away.
                 let _ = self.handle_votes(self.config.node_id, &votes);

@@ -4,7 +4,7 @@ use nuvale_types::{BlockId, NodeId, Signature, SignedStatement, VerifyError, Vie
 
 use super::Replica;
 use crate::availability::Availability;
-use crate::core::{Core, Observation};
+use crate::core::Core;
 use crate::pacemaker::Pacemaker;
 use crate::proposer::{Proposer, ProposerInputs};
 use crate::{Message, Report, Timestamp};
@@ -26,36 +26,13 @@ fn get_proposer_inputs<'a>(
 }
 
 impl Replica {
-    /// Runs a handler of the core, and witnesses the statements that it has met.
-    fn run_observed<T>(&mut self, handle: impl FnOnce(&mut Core, &mut Vec<Observation>) -> T) -> T {
-        let mut observations = Vec::new();
-        let result = handle(&mut self.core, &mut observations);
-        for observation in observations {
-            match observation {
-                Observation::Statement(signed) => self.observe_statement(signed, &[]),
-                Observation::Report(report) => self.observe_report(&report),
-            }
-        }
-        result
-    }
-
-    pub(super) fn handle_report(
-        &mut self,
-        sender: NodeId,
-        report: Report,
-    ) -> Result<(), VerifyError> {
-        self.run_observed(|core, observations| core.handle_report(sender, report, observations))
-    }
-
     pub(super) fn handle_new_view(
         &mut self,
         sender: NodeId,
         view: View,
         reports: Vec<Report>,
     ) -> Result<(), VerifyError> {
-        let base = self.run_observed(|core, observations| {
-            core.verify_new_view(sender, view, reports, observations)
-        })?;
+        let base = self.core.verify_new_view(sender, view, reports)?;
         if let Some(base) = base {
             // A quorum has reported, so a quorum has entered the view.
             self.enter_view(view);
@@ -65,8 +42,7 @@ impl Replica {
     }
 
     pub(super) fn handle_view_start(&mut self, signed: SignedStatement) -> Result<(), VerifyError> {
-        let start =
-            self.run_observed(|core, observations| core.handle_view_start(signed, observations))?;
+        let start = self.core.handle_view_start(signed)?;
         if let Some(start) = start.filter(|_| self.proposer.is_none()) {
             let (view, now) = (self.core.view(), self.environment.now());
             self.proposer =
@@ -81,7 +57,7 @@ impl Replica {
         }
         if self.core.is_collecting_reports() {
             for (sender, report) in self.core.take_early_reports() {
-                if let Err(error) = self.handle_report(sender, report) {
+                if let Err(error) = self.core.handle_report(sender, report) {
                     tracing::debug!(%sender, %error, "refused a report");
                 }
             }

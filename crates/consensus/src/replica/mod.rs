@@ -16,17 +16,16 @@ use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
 
 use self::disaster::RecoveryPlans;
 use self::early_messages::EarlyMessages;
-use self::evidence::{DivergenceChecks, EvidenceLog};
 use crate::availability::{Availability, Demand};
 use crate::certificate_records::CertificateRecords;
 use crate::core::{Chain, Core, SigningPermission};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
+use crate::evidence::Witness;
 use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
-use crate::witness::Witness;
 use crate::{Envelope, Input, NodeState, Output, Settings, SettingsOverrides, Status, Timestamp};
 
 #[derive(Clone, Debug)]
@@ -55,9 +54,7 @@ pub struct Replica {
     next_epoch_messages: EarlyMessages,
     rejoin: Rejoin,
     recovery_plans: RecoveryPlans,
-    evidence: EvidenceLog,
     witness: Witness,
-    divergence_checks: DivergenceChecks,
 }
 
 impl Replica {
@@ -83,20 +80,13 @@ impl Replica {
             next_epoch_messages: EarlyMessages::default(),
             rejoin: Rejoin::new(options.nonce_seed),
             recovery_plans: RecoveryPlans::default(),
-            evidence: EvidenceLog::new(evidence),
-            witness: Witness::default(),
-            divergence_checks: DivergenceChecks::default(),
+            witness: Witness::new(evidence),
             core,
             config,
             options,
         };
         replica.update_excluded_leaders();
-        for block in &recent_blocks {
-            replica.observe_block(block, &[]);
-        }
-        if let Some(certificate) = replica.core.chain().highest_certificate().cloned() {
-            replica.observe_certificate(&certificate);
-        }
+        replica.observe_replayed_blocks(&recent_blocks);
         for block in uncommitted_blocks {
             replica.restore_block(block);
         }
@@ -120,7 +110,7 @@ impl Replica {
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.advance_proposer();
         self.request_missing_data();
-        self.check_next_divergent_statement();
+        self.advance_witness();
         let block_interval = self.config.settings.block_interval;
         if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {
             self.core.log_certificate(&mut self.environment.outbox);
@@ -211,12 +201,6 @@ impl Replica {
         }
     }
 
-    fn update_excluded_leaders(&mut self) {
-        let node_ids = self.config.committee.configuration().nodes.iter().map(|node| node.id);
-        let excluded = node_ids.filter(|node_id| self.is_excluded_by_evidence(*node_id)).collect();
-        self.pacemaker.set_excluded_leaders(excluded);
-    }
-
     fn request_missing_data(&mut self) {
         let (chain, now) = (self.core.chain(), self.environment.now());
         let demand = Demand {
@@ -260,7 +244,6 @@ impl Replica {
         self.pacemaker.enter_epoch(self.config.clone(), self.core.view(), now);
         self.availability = Availability::new(self.config.clone());
         (self.proposer, self.repeater) = (None, Repeater::default());
-        (self.witness, self.divergence_checks) = Default::default();
         self.update_excluded_leaders();
         self.rejoin.enter_epoch();
         for (sender, message) in std::mem::take(&mut self.next_epoch_messages).into_messages() {

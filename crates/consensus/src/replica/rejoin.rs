@@ -9,8 +9,8 @@ use nuvale_types::{
 };
 
 use super::Replica;
+use crate::evidence::Witness;
 use crate::rejoin::{Context, Event, Rejoin};
-use crate::witness::Witness;
 use crate::{Message, NodeState, PollReply};
 
 /// One of each kind.
@@ -43,7 +43,9 @@ impl Replica {
     pub(super) fn advance_rejoin(&mut self) {
         let node_id = self.options.node_id;
         let (rejoin, context, witness) = self.borrow_rejoin();
-        for event in rejoin.advance(&context, || witness.get_newest_statements(node_id)) {
+        for event in rejoin
+            .advance(&context, || witness.get_newest_statements(node_id, &context.config.committee))
+        {
             match event {
                 Event::SendPoll { peer, nonce } => {
                     self.environment.outbox.send(peer, Message::Poll { nonce })
@@ -66,8 +68,10 @@ impl Replica {
 
     pub(super) fn answer_poll(&mut self, asker: NodeId, nonce: Digest) {
         let (rejoin, context, witness) = self.borrow_rejoin();
-        let (reply, statements) =
-            (rejoin.answer_poll(&context, nonce), witness.get_newest_statements(asker));
+        let (reply, statements) = (
+            rejoin.answer_poll(&context, nonce),
+            witness.get_newest_statements(asker, &context.config.committee),
+        );
         let certificate =
             self.core.chain().highest_certificate().map(|highest| highest.as_shared().clone());
         self.environment.outbox.send(asker, Message::PollReply { reply, certificate, statements });
@@ -86,8 +90,8 @@ impl Replica {
             MAX_STATEMENTS_PER_REPLY,
         )?;
         for signed in statements {
-            if !self.witness.contains(signed) && signed.verify(&self.config.committee).is_ok() {
-                self.observe_statement(*signed, &[]);
+            if signed.verify(&self.config.committee).is_ok() {
+                self.witness.record_verified(self.config.epoch(), *signed);
             }
         }
         let (rejoin, context, _) = self.borrow_rejoin();

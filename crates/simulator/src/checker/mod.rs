@@ -11,11 +11,12 @@ use std::sync::Arc;
 use nuvale_consensus::{Envelope, Message, Output, Timestamp};
 use nuvale_enclave::Response;
 use nuvale_types::{
-    BlockId, Committee, Digest, Epoch, EpochChain, Header, Height, NodeId, Statement, VerifyError,
+    BlockId, Committee, Digest, Epoch, EpochChain, EvidenceKind, Header, Height, NodeId, Statement,
+    VerifyError,
 };
 
 use self::certificates::Votes;
-pub(crate) use self::evidence::Observations;
+pub(crate) use self::evidence::{Observation, Observations};
 use self::ledger::Ledger;
 use self::rejoin::StateLosses;
 use crate::identity::{EnclaveId, Identity};
@@ -49,9 +50,9 @@ pub enum Violation {
     )]
     StaleRead { node_id: NodeId, served_size: u64, expected_size: u64 },
     #[error(
-        "node {node_id} has no evidence on node {signer_id}, whose conflicting statements an honest node saw"
+        "node {node_id} has no {kind:?} evidence on node {signer_id} in epoch {epoch}, whose statements honest nodes received"
     )]
-    MissingEvidence { node_id: NodeId, signer_id: NodeId },
+    MissingEvidence { node_id: NodeId, signer_id: NodeId, epoch: Epoch, kind: EvidenceKind },
     #[error(
         "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
     )]
@@ -74,8 +75,6 @@ pub(crate) struct Checker {
     ledger: Ledger,
     broken_enclaves: BTreeSet<EnclaveId>,
     state_losses: StateLosses,
-    /// The epoch and signer of each conflict, and the honest nodes that saw it.
-    expected_evidence: BTreeMap<(Epoch, NodeId), BTreeSet<EnclaveId>>,
     /// When an honest node last did more than an idle one does.
     pub last_activity_at: Timestamp,
 }
@@ -89,7 +88,6 @@ impl Checker {
             ledger: Ledger::default(),
             broken_enclaves: BTreeSet::new(),
             state_losses: StateLosses::default(),
-            expected_evidence: BTreeMap::new(),
             last_activity_at: Timestamp::ZERO,
         }
     }

@@ -109,9 +109,6 @@ impl Checker {
         }
         if part != StatePart::Counter {
             losses.lost_logs.insert(enclave_id);
-            self.expected_evidence.values_mut().for_each(|observers| {
-                observers.remove(&enclave_id);
-            });
         }
     }
 

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_consensus::{MAX_PAGE_BLOCKS, Message};
+use nuvale_consensus::{CommittedBlocks, MAX_PAGE_BLOCKS, MemoryStore, Message};
 use nuvale_execution::{Commit, CommittedState, FullBlock, LogRecord, Recovered, Replay};
 use nuvale_types::{
-    Certificate, Committee, Digest, Epoch, Height, Position, VerifiedEvidence, VerifyError,
+    Block, Certificate, Committee, Digest, Epoch, Header, Height, Position, VerifiedEvidence,
+    VerifyError,
 };
+
+use crate::checker::Observation;
 
 #[derive(Clone, Debug, Default)]
 struct EpochBlocks {
@@ -43,6 +46,10 @@ impl Index {
         blocks[blocks.len().saturating_sub(count)..].to_vec()
     }
 
+    pub fn iter_headers(&self) -> impl Iterator<Item = Header> {
+        self.epochs.values().flat_map(|epoch| &epoch.blocks).map(|block| block.block.header)
+    }
+
     /// Up to `block_count` committed blocks, and the `PageEnd` that follows them.
     pub fn read_page(
         &self,
@@ -57,6 +64,13 @@ impl Index {
         let end = blocks.len().min(start + block_count.min(MAX_PAGE_BLOCKS));
         let certificate = certificate.clone().filter(|_| end == blocks.len());
         (&blocks[start..end], Message::PageEnd { certificate })
+    }
+}
+
+impl CommittedBlocks for Index {
+    fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
+        let blocks = &self.epochs.get(&epoch)?.blocks;
+        Some(blocks.get(height.0.checked_sub(1)? as usize)?.block.clone())
     }
 }
 
@@ -75,6 +89,9 @@ pub(crate) struct Disk {
     durable_blocks: BTreeSet<Digest>,
     snapshots: Vec<Snapshot>,
     pub evidence: Vec<VerifiedEvidence>,
+    pub archive: MemoryStore,
+    /// For the checker: the statements that the host has had time to archive.
+    pub observations: Vec<Observation>,
 }
 
 impl Disk {

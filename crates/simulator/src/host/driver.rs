@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveLane, Envelope, Input, MAX_PAGE_BLOCKS, Message, NodeState, Output, Recipients,
+    EnclaveLane, Envelope, Input, Message, NodeState, Output, Recipients, handle_archive_request,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
@@ -88,6 +88,13 @@ impl Host {
                 environment.checker.check_response(&self.identity, &response)?;
                 Some(Input::EnclaveResponse(lane, response))
             }
+            Event::Archive(request) => {
+                let process = self.process.as_ref().expect("the process is running");
+                let response =
+                    handle_archive_request(&mut self.disk.archive, &process.index, request);
+                self.count_write(environment);
+                self.process.as_ref().map(|_| Input::Archived(response))
+            }
             Event::EnclaveStart => {
                 let ledger_id = environment.genesis.ledger_id();
                 Some(Input::EnclaveRestarted(
@@ -107,11 +114,13 @@ impl Host {
         let process = self.process.as_mut().expect("the process is running");
         if let Input::Message { sender, envelope } = &input
             && !is_byzantine
-            && envelope.epoch == process.machine.replica().committed_state().committee().epoch()
         {
-            process.observations.observe_message(*sender, envelope, &environment.checker);
-            let committee = process.machine.replica().committed_state().committee();
-            self.enclave.observe_message(self.identity.node_id(), &envelope.message, committee);
+            let epochs = process.machine.replica().committed_state().epochs();
+            process.observations.observe_message(*sender, envelope, epochs);
+            let committee = epochs.current();
+            if envelope.epoch == committee.epoch() {
+                self.enclave.observe_message(self.identity.node_id(), &envelope.message, committee);
+            }
         }
         process.machine.get_state_machine().handle_input(clock, input);
         let advance_at = environment.now + environment.random.draw_jitter(ADVANCE_DELAY);
@@ -124,10 +133,12 @@ impl Host {
         process.machine.get_state_machine().advance(environment.now + clock_offset);
         let deadline = process.machine.get_state_machine().get_deadline() - clock_offset;
         process.advance_at = deadline.max(environment.now + ADVANCE_DELAY);
+        let is_current = environment.checker.is_current(&process.state);
+        let archived = process.observations.take_archived(environment.now, is_current);
+        self.disk.observations.extend(archived);
         // The host may lose power at any output.
         while let Some(process) = &mut self.process {
             let Some(output) = process.machine.get_state_machine().poll_output() else {
-                environment.checker.expect_evidence(&self.identity, &mut process.observations);
                 process.is_serving =
                     process.machine.replica().get_status().state != NodeState::CatchingUp;
                 break;
@@ -152,6 +163,9 @@ impl Host {
             }
         }
         match output {
+            Output::Archive(_)
+            | Output::Send(_, Envelope { message: Message::Evidence(_), .. })
+                if self.is_concealing => {}
             Output::Send(recipients, envelope) => {
                 environment.outbox.push((recipients, Packet::Message(envelope)));
             }
@@ -177,12 +191,8 @@ impl Host {
             Output::ServePage { recipient, epoch, from_height, block_count } => {
                 self.serve_page(recipient, epoch, from_height, block_count, environment);
             }
-            Output::LoadBlocks { epoch, from_height } => {
-                let (page, _) =
-                    self.get_process().index.read_page(epoch, from_height, MAX_PAGE_BLOCKS);
-                let input =
-                    Input::StoredBlocks(page.iter().map(|full| full.block.clone()).collect());
-                self.schedule_event(environment.draw_fsync_end(), Event::Input(input));
+            Output::Archive(request) => {
+                self.schedule_event(environment.draw_fsync_end(), Event::Archive(request));
             }
         }
         Ok(())

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveLane, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides, StateMachine,
-    Status, Timestamp,
+    ArchiveRequest, EnclaveLane, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides,
+    StateMachine, Status, Timestamp, load_archive,
 };
 use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::CommittedState;
-use nuvale_types::{Committee, ConfigurationRecord, Digest, NodeId, VerifiedBatch};
+use nuvale_types::{Committee, ConfigurationRecord, Digest, Header, NodeId, VerifiedBatch};
 
 pub(crate) use self::disk::Disk;
 use self::disk::Index;
@@ -27,7 +27,7 @@ use self::ingress::Server;
 pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
 use self::machine::Machine;
 pub(crate) use self::plans::InstalledPlans;
-use crate::checker::{Checker, Observations};
+use crate::checker::{Checker, Observation, Observations};
 use crate::forger::Forger;
 use crate::identity::Identity;
 use crate::random::Random;
@@ -65,6 +65,7 @@ pub(crate) enum Event {
     EnclaveRequest(EnclaveLane, Request),
     EnclaveResponse(EnclaveLane, Response, Option<WriteIndex>),
     EnclaveStart,
+    Archive(ArchiveRequest),
 }
 
 /// Identifies one run of a peer's process, so that a restart breaks the connection.
@@ -101,6 +102,8 @@ pub(crate) struct Backup {
 pub(crate) struct Host {
     pub identity: Identity,
     pub is_byzantine: bool,
+    /// Whether it neither finds, shares nor forwards anything that could expose a broken enclave.
+    pub is_concealing: bool,
     pub forger: Option<Forger>,
     /// The names of its `FaultyReplica` behaviors.
     behaviors: Option<String>,
@@ -129,6 +132,7 @@ impl Host {
         Self {
             identity,
             is_byzantine: false,
+            is_concealing: false,
             forger: None,
             behaviors: None,
             disk: Disk::default(),
@@ -222,6 +226,10 @@ impl Host {
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
         let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
         self.load_plans(&mut replica);
+        replica.handle_input(
+            clock,
+            Input::Archived(load_archive(&mut self.disk.archive, state.epochs())),
+        );
         let has_behaviors = environment.scenario.faults.contains(&Fault::Behaviors);
         self.process = Some(Process {
             machine: Machine::new(
@@ -280,6 +288,16 @@ impl Host {
         });
         self.enclave.stop_process(environment.random.draw_bool(0.5));
         self.schedule_event(environment.now + downtime, Event::EnclaveStart);
+    }
+
+    /// Every statement that the host has received, except shortly before a crash.
+    pub fn iter_observations(&self) -> impl Iterator<Item = &Observation> {
+        let recent = self.process.iter().flat_map(|process| process.observations.iter_recent());
+        self.disk.observations.iter().chain(recent)
+    }
+
+    pub fn iter_committed_headers(&self) -> impl Iterator<Item = Header> {
+        self.process.iter().flat_map(|process| process.index.iter_headers())
     }
 
     pub fn take_backup(&self) -> Backup {

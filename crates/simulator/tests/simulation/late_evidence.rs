@@ -1,94 +1,239 @@
-//! A conflict becomes evidence although time or other statements separate its two halves.
+//! P5: a conflict becomes evidence whatever separates its two statements.
+//!
+//! The signer is down from the start, so no certificate has its vote and it never reports itself.
 
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Message, Report, Vote};
-use nuvale_simulator::{Packet, Scenario, Simulation, Violation};
+use nuvale_consensus::{Message, VoteRouting};
+use nuvale_simulator::{Change, HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{
-    BlockId, Digest, Epoch, EvidenceKind, Height, NodeId, Signature, Statement, View,
+    BlockId, Committee, Digest, EvidenceKind, Height, NodeId, Signature, Statement, View,
 };
 
-/// More than a node keeps in memory.
-const BLOCK_COUNT: usize = 1200;
+const SIGNER: HostIndex = 3;
+const SIGNER_ID: NodeId = NodeId(SIGNER as u16);
+const HONEST_HOSTS: [HostIndex; 3] = [0, 1, 2];
+const PADDING_COUNT: u64 = 3000;
 
-#[test]
-fn a_vote_for_a_rival_of_an_old_block_becomes_evidence_everywhere() -> Result<(), Violation> {
-    let mut simulation = Simulation::new(Scenario::new(4, 0));
-    simulation.run_for(Duration::from_secs(4))?;
-    for _ in 0..BLOCK_COUNT {
-        simulation.submit_entries(0, 0, 1);
-        simulation.run_for(Duration::from_millis(3))?;
+struct Cluster {
+    simulation: Simulation,
+    /// The committee of the epoch in which the signer signs.
+    committee: Committee,
+}
+
+impl Cluster {
+    fn start(vote_routing: VoteRouting) -> Result<Self, Violation> {
+        let mut simulation = Simulation::new(Scenario { vote_routing, ..Scenario::new(4, 0) });
+        simulation.corrupt_host(SIGNER)?;
+        simulation.stop_host(SIGNER);
+        simulation.run_for(Duration::from_secs(6))?;
+        Ok(Self { committee: simulation.get_committee().clone(), simulation })
     }
-    let committed = simulation.get_acknowledgements()[0].certificate.header.compute_id();
-    let block = BlockId { digest: Digest::ZERO, ..committed };
-    simulation.corrupt_host(2)?;
-    let signature =
-        sign_statement(simulation.get_committee(), NodeId(2), Statement::Vote(block)).signature;
-    let message =
-        Message::Votes(vec![Vote { block, signature, proposal_signature: Signature::ZERO }]);
-    simulation.deliver_packet(2, 1, Packet::Message(Envelope { epoch: Epoch(0), message }));
-    simulation.run_for(Duration::from_secs(1))?;
 
-    for host_index in [0, 1, 3] {
-        let evidence = simulation.get_evidence(host_index).iter();
-        let proofs: Vec<_> = evidence.map(|evidence| (evidence.node_id, evidence.kind)).collect();
-        assert_eq!(proofs, [(NodeId(2), EvidenceKind::ConflictingVotes)]);
+    /// Returns the newest committed block.
+    fn commit_blocks(&mut self, block_count: usize) -> Result<BlockId, Violation> {
+        for _ in 0..block_count {
+            self.simulation.submit_entries(0, 0, 1);
+            self.simulation.run_for(Duration::from_millis(4))?;
+        }
+        self.simulation.wait_until_settled()?;
+        let certificate = &self.simulation.get_acknowledgements().last().unwrap().certificate;
+        let committed = certificate.committed_block();
+        Ok(BlockId {
+            view: certificate.header.view,
+            height: committed.height,
+            digest: committed.digest,
+        })
     }
-    Ok(())
-}
 
-const SIGNER_ID: NodeId = NodeId(2);
+    fn change_configuration(&mut self) -> Result<(), Violation> {
+        self.simulation.submit_change(Change::AddStandby, 0);
+        self.simulation.wait_until_settled()
+    }
 
-fn build_block_id(view: u64) -> BlockId {
-    BlockId { view: View(view), height: Height(view), digest: Digest::ZERO }
-}
-
-fn build_vote(view: u64) -> Statement {
-    Statement::Vote(build_block_id(view))
-}
-
-fn build_report(view: u64, voted_view: u64) -> Statement {
-    Statement::Report { view: View(view), last_vote: Some(build_block_id(voted_view)) }
-}
-
-/// Node 2 sends node 1 each statement, with a valid signature if its flag is set. Returns the kinds
-/// of evidence that node 0 then has.
-fn collect_evidence_kinds(
-    statements: &[(Statement, bool)],
-) -> Result<Vec<EvidenceKind>, Violation> {
-    let mut simulation = Simulation::new(Scenario::new(4, 0));
-    simulation.wait_until_settled()?;
-    simulation.corrupt_host(SIGNER_ID.0.into())?;
-    for &(statement, is_valid) in statements {
-        let mut signed = sign_statement(simulation.get_committee(), SIGNER_ID, statement);
+    fn send_statement(&mut self, recipient: HostIndex, statement: Statement, is_valid: bool) {
+        let mut signed = sign_statement(&self.committee, SIGNER_ID, statement);
         if !is_valid {
             signed.signature = Signature::ZERO;
         }
-        let message = match statement {
-            Statement::Vote(block) => {
-                let (signature, proposal_signature) = (signed.signature, Signature::ZERO);
-                Message::Votes(vec![Vote { block, signature, proposal_signature }])
-            }
-            _ => Message::Report(Box::new(Report { signed, proof: None })),
-        };
-        let packet = Packet::Message(Envelope { epoch: Epoch(0), message });
-        simulation.deliver_packet(SIGNER_ID.0.into(), 1, packet);
+        let packet = Packet::from_statement(&self.committee, signed);
+        self.simulation.deliver_packet(SIGNER, recipient, packet);
     }
-    simulation.run_for(Duration::from_secs(1))?;
-    Ok(simulation.get_evidence(0).iter().map(|evidence| evidence.kind).collect())
+
+    fn list_evidence(&self, host_index: HostIndex) -> Vec<(NodeId, EvidenceKind)> {
+        let proofs = self.simulation.get_evidence(host_index).iter();
+        proofs.map(|proof| (proof.node_id, proof.kind)).collect()
+    }
+}
+
+fn build_invented_vote(block: BlockId, depth: u64) -> Statement {
+    Statement::Vote(BlockId {
+        height: Height(block.height.0 - depth),
+        digest: Digest::ZERO,
+        ..block
+    })
+}
+
+type BuildConflict = fn(BlockId) -> ([Statement; 2], EvidenceKind);
+
+/// Each builds two conflicting statements from a committed block.
+const CONFLICTS: [BuildConflict; 6] = [
+    |block| {
+        ([Statement::Vote(block), build_invented_vote(block, 0)], EvidenceKind::ConflictingVotes)
+    },
+    |block| {
+        ([build_invented_vote(block, 0), Statement::Vote(block)], EvidenceKind::ConflictingVotes)
+    },
+    |block| {
+        ([Statement::Vote(block), build_invented_vote(block, 5)], EvidenceKind::ConflictingVotes)
+    },
+    |block| {
+        ([build_invented_vote(block, 5), Statement::Vote(block)], EvidenceKind::ConflictingVotes)
+    },
+    |block| {
+        let report = Statement::Report { view: block.view.next(), last_vote: None };
+        ([Statement::Vote(block), report], EvidenceKind::HiddenVote)
+    },
+    |BlockId { view, height, digest }| {
+        let build = |base_digest| Statement::ViewStart { view, base_height: height, base_digest };
+        ([build(digest), build(Digest::ZERO)], EvidenceKind::ConflictingViewStarts)
+    },
+];
+
+/// Sends the first statement to host 0, runs `separate`, and sends the second to one host. Alternates
+/// between host 0 and another, and between the vote routings.
+fn check_conflicts(
+    conflicts: &[BuildConflict],
+    separate: impl Fn(&mut Cluster, BlockId) -> Result<(), Violation>,
+) {
+    let run_case = |build_conflict: BuildConflict, vote_routing, recipient| {
+        let mut cluster = Cluster::start(vote_routing)?;
+        let block = cluster.commit_blocks(10)?;
+        let ([first, second], kind) = build_conflict(block);
+        cluster.send_statement(0, first, true);
+        separate(&mut cluster, block)?;
+        assert_eq!(cluster.list_evidence(0), []);
+        cluster.send_statement(recipient, second, true);
+        cluster.simulation.run_for(Duration::from_secs(4))?;
+        for host_index in HONEST_HOSTS {
+            assert_eq!(
+                cluster.list_evidence(host_index),
+                [(SIGNER_ID, kind)],
+                "{first:?} to host 0, {second:?} to host {recipient}"
+            );
+        }
+        cluster.simulation.run_liveness_phase()
+    };
+    for &build_conflict in conflicts {
+        assert_eq!(run_case(build_conflict, VoteRouting::All, 0), Ok(()));
+        assert_eq!(run_case(build_conflict, VoteRouting::Leader, 1), Ok(()));
+    }
 }
 
 #[test]
-fn a_vote_with_an_invalid_signature_does_not_mask_a_hidden_vote() {
-    let statements =
-        [(build_vote(101), true), (build_vote(102), false), (build_report(103, 100), true)];
-    assert_eq!(collect_evidence_kinds(&statements), Ok(vec![EvidenceKind::HiddenVote]));
+fn invalid_votes_between_two_statements_hide_no_conflict() {
+    check_conflicts(&CONFLICTS, |cluster, block| {
+        for index in 0..PADDING_COUNT {
+            let height = Height(block.height.0 + index % 1000 - 5);
+            cluster.send_statement(0, Statement::Vote(BlockId { height, ..block }), false);
+        }
+        Ok(())
+    });
 }
 
 #[test]
-fn a_truthful_report_does_not_mask_a_hidden_vote() {
-    let statements =
-        [(build_report(102, 101), true), (build_report(103, 100), true), (build_vote(101), true)];
-    assert_eq!(collect_evidence_kinds(&statements), Ok(vec![EvidenceKind::HiddenVote]));
+fn valid_votes_between_two_statements_hide_no_conflict() {
+    check_conflicts(&CONFLICTS[..2], |cluster, block| {
+        for index in 0..PADDING_COUNT {
+            let view = View(1000 + index);
+            cluster.send_statement(0, Statement::Vote(BlockId { view, ..block }), true);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn conflicting_votes_of_a_slow_voter_become_evidence_2500_blocks_apart() {
+    check_conflicts(&CONFLICTS[..1], |cluster, block| {
+        while cluster.commit_blocks(50).map(|newest| {
+            cluster.send_statement(0, Statement::Vote(newest), true);
+            newest.height.0 < block.height.0 + 2500
+        })? {}
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_of_all_nodes_hides_no_conflict() {
+    check_conflicts(&CONFLICTS, |cluster, _| {
+        cluster.simulation.run_for(Duration::from_millis(1500))?;
+        HONEST_HOSTS.into_iter().for_each(|index| cluster.simulation.restart_host(index));
+        cluster.commit_blocks(3).map(drop)
+    });
+}
+
+#[test]
+fn the_end_of_an_epoch_hides_no_conflict() {
+    check_conflicts(&CONFLICTS, |cluster, _| {
+        cluster.change_configuration()?;
+        cluster.change_configuration()
+    });
+}
+
+#[test]
+fn a_node_that_was_cut_off_gets_the_statement_that_completes_its_conflict() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::start(VoteRouting::Leader)?;
+    let block = cluster.commit_blocks(3)?;
+    cluster.simulation.set_packet_filter(|sender, recipient, _| sender != 0 && recipient != 0);
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.send_statement(1, build_invented_vote(block, 0), true);
+    cluster.simulation.run_for(Duration::from_secs(3))?;
+    // The node that received the second vote is gone, and only the one that it told is left.
+    cluster.simulation.stop_host(1);
+    cluster.simulation.restart_host(2);
+    cluster.simulation.set_packet_filter(|_, _, _| true);
+    cluster.simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(cluster.list_evidence(2), [(SIGNER_ID, EvidenceKind::ConflictingVotes)]);
+    Ok(())
+}
+
+#[test]
+fn a_node_with_an_empty_disk_gets_the_evidence_of_later_epochs() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::All)?;
+    cluster.change_configuration()?;
+    cluster.committee = cluster.simulation.get_committee().clone();
+    let block = cluster.commit_blocks(3)?;
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.send_statement(0, build_invented_vote(block, 0), true);
+    cluster.simulation.run_for(Duration::from_secs(1))?;
+
+    // Each peer sends its evidence on the new connection, while the new node is still in epoch 0.
+    let (standby, new_host) = (4, 5);
+    cluster.simulation.stop_host(standby);
+    cluster.simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::FetchCommitted { .. }))
+    });
+    cluster.simulation.submit_change(Change::AddStandby, 0);
+    cluster.simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(cluster.list_evidence(new_host), []);
+    cluster.simulation.set_packet_filter(|_, _, _| true);
+    cluster.simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(cluster.list_evidence(new_host), [(SIGNER_ID, EvidenceKind::ConflictingVotes)]);
+    Ok(())
+}
+
+#[test]
+fn the_invariant_fails_if_nodes_share_no_statements() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::Leader)?;
+    let block = cluster.commit_blocks(3)?;
+    cluster.simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::Statements(_)))
+    });
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.send_statement(1, build_invented_vote(block, 2), true);
+    cluster.simulation.run_for(Duration::from_secs(3))?;
+    assert!(matches!(cluster.simulation.check_evidence(), Err(Violation::MissingEvidence { .. })));
+    cluster.simulation.run_liveness_phase()
 }

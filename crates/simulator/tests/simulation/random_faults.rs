@@ -29,7 +29,7 @@ fn four_nodes_keep_every_invariant() {
         "sent: FetchBatches",
         "sent: FetchBlocks",
         "sent: FetchCommitted",
-        "sent: DivergentStatement",
+        "sent: Statements",
         "sent: forwarded Timeouts",
     ];
     for event in expected_events {

@@ -47,8 +47,9 @@ impl MessageSigner {
             Message::NewView { reports, .. } => {
                 reports.iter_mut().for_each(|report| self.sign_report(report));
             }
-            Message::ViewStart(signed) | Message::DivergentStatement(signed) => {
-                self.sign_statement(signed);
+            Message::ViewStart(signed) => self.sign_statement(signed),
+            Message::Statements(page) => {
+                page.records.iter_mut().for_each(|record| self.sign_statement(&mut record.signed));
             }
             Message::PollReply { statements, .. } => {
                 statements.iter_mut().for_each(|signed| self.sign_statement(signed));

@@ -3,7 +3,7 @@
 //! The nodes keep their state between cases, so failures are not shrunk. The seed is fixed.
 
 mod clients;
-mod peers;
+pub mod peers;
 mod submissions;
 
 use std::fs;

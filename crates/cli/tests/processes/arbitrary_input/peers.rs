@@ -17,7 +17,7 @@ use crate::support::{TIMEOUT, TestCluster};
 const IMPERSONATED_ID: NodeId = NodeId(3);
 const MESSAGE_FRAME_KIND: u8 = 1;
 
-async fn start_without_one_node() -> (TestCluster, MessageSigner) {
+pub async fn start_without_one_node() -> (TestCluster, MessageSigner) {
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, "entry").await;
     cluster.kill_nodes(&[IMPERSONATED_ID]).unwrap();
@@ -36,12 +36,16 @@ fn encode_frame(kind: u8, body: &[u8]) -> Vec<u8> {
     encode(&[&[kind], body].concat())
 }
 
-fn encode_message(message: Message) -> Vec<u8> {
+pub fn encode_message(message: Message) -> Vec<u8> {
     encode_frame(MESSAGE_FRAME_KIND, &encode(&Envelope { epoch: Epoch(0), message }))
 }
 
 /// Sends `bytes` and then a request. Returns whether the node answers it, or else disconnects.
-async fn send_and_await_answer(node: &NodeIdentity, signer: &MessageSigner, bytes: &[u8]) -> bool {
+pub async fn send_and_await_answer(
+    node: &NodeIdentity,
+    signer: &MessageSigner,
+    bytes: &[u8],
+) -> bool {
     let mut stream =
         connect_tls(&node.peer_address, &signer.host_key, node.host_key, b"nuvale-peer/1").await;
     let nonce = Digest::hash_parts(&[bytes]);

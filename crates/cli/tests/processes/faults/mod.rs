@@ -3,6 +3,7 @@
 mod behaviors;
 mod equivocation;
 mod evidence;
+mod late_vote;
 mod leader_change;
 pub mod recorded_load;
 

@@ -1,0 +1,71 @@
+//! P5: two votes that reach different nodes, before and after a crash of all nodes, become evidence.
+
+use nuvale_consensus::{Message, Vote};
+use nuvale_testkit::faults::MessageSigner;
+use nuvale_types::{
+    BlockId, Digest, EvidenceKind, Header, Height, Signature, SignedStatement, Statement, View,
+};
+
+use super::evidence::{ExpectedEvidence, check_offline_verification};
+use crate::arbitrary_input::peers::{
+    encode_message, send_and_await_answer, start_without_one_node,
+};
+use crate::support::TestCluster;
+
+fn build_vote(block: BlockId) -> Message {
+    let (signature, proposal_signature) = (Signature::ZERO, Signature::ZERO);
+    Message::Votes(vec![Vote { block, signature, proposal_signature }])
+}
+
+async fn send_messages(
+    cluster: &TestCluster,
+    node_index: usize,
+    signer: &MessageSigner,
+    mut messages: Vec<Message>,
+) {
+    messages.iter_mut().for_each(|message| signer.sign_message(message));
+    let bytes: Vec<_> = messages.into_iter().flat_map(encode_message).collect();
+    assert!(send_and_await_answer(&cluster.get_genesis().nodes[node_index], signer, &bytes).await);
+}
+
+#[tokio::test]
+async fn a_late_conflicting_vote_becomes_evidence_after_a_crash_of_all_nodes() {
+    // The signer is down, so no certificate in any log has its vote.
+    let (mut cluster, signer) = start_without_one_node().await;
+    let receipt = cluster.append_lines(0, "entry").await.remove(0);
+    let header: Header = serde_json::from_value(receipt["certificate"]["header"].clone()).unwrap();
+    cluster.append_lines(0, "an entry that commits the receipt's header").await;
+
+    // Evidence on the view starts that follow the vote shows that the vote is archived.
+    let build_view_start = |base_height| {
+        let statement =
+            Statement::ViewStart { view: View(1000), base_height, base_digest: Digest::ZERO };
+        Message::ViewStart(SignedStatement {
+            node_id: signer.node_id,
+            statement,
+            signature: Signature::ZERO,
+        })
+    };
+    let vote = build_vote(header.compute_id());
+    send_messages(
+        &cluster,
+        0,
+        &signer,
+        vec![vote, build_view_start(Height(1)), build_view_start(Height(2))],
+    )
+    .await;
+    let expect_kind = |kind| ExpectedEvidence::from_required(&[(signer.node_id, kind)]);
+    expect_kind(EvidenceKind::ConflictingViewStarts).wait_for_evidence(&cluster).await;
+
+    let honest_ids = cluster.list_running_nodes();
+    cluster.kill_nodes(&honest_ids).unwrap();
+    honest_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    cluster.append_lines(0, "an entry after the crash").await;
+
+    let conflicting = build_vote(BlockId { digest: Digest::ZERO, ..header.compute_id() });
+    send_messages(&cluster, 1, &signer, vec![conflicting]).await;
+    let lines = expect_kind(EvidenceKind::ConflictingVotes).wait_for_evidence(&cluster).await;
+    let vote_lines: Vec<_> =
+        lines.into_iter().filter(|line| line["kind"] == "conflicting-votes").collect();
+    check_offline_verification(&cluster, &vote_lines).await;
+}

@@ -1,0 +1,254 @@
+//! Finds the stored statements that conflict with a new one.
+//!
+//! The proposals or votes of one view lie on one chain exactly if each neighboring pair does, so a
+//! statement is compared only with its neighbors. A pair whose linking header is missing is compared
+//! again when that header arrives or commits.
+
+use std::ops::Range;
+
+use nuvale_types::limits::MAX_EVIDENCE_HEADERS;
+use nuvale_types::{
+    BlockId, Digest, Epoch, Evidence, EvidenceKind, Header, Height, NodeId, SignedStatement,
+    Statement,
+};
+
+use super::store::{Key, Table};
+use super::{Archive, StoredStatement, get_header_key, get_kind_key, get_statement_key};
+use crate::evidence::record::{Slot, StatementKind, find_signed_block, get_kind, get_slot};
+
+/// The value of `Table::AwaitedHeaders`: the header's height, and the higher statement of the pair.
+type AwaitedHeader = (Height, SignedStatement);
+
+/// How two blocks of one view are related.
+enum Link {
+    /// They lie on one chain, or are too far apart for evidence.
+    NoConflict,
+    /// The higher block's chain, which does not contain the lower block.
+    Fork(Vec<Header>),
+    MissingHeader(Height, Digest),
+}
+
+fn get_evidence_key(epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> Key {
+    Key::new(Table::Evidence, &[epoch.0, signer_id.0.into(), kind as u64])
+}
+
+fn get_reports_key(epoch: Epoch, signer_id: NodeId) -> Key {
+    Key::new(Table::HidingReports, &[epoch.0, signer_id.0.into()])
+}
+
+fn find_attested_vote(report: &SignedStatement) -> Option<BlockId> {
+    match report.statement {
+        Statement::Report { last_vote, .. } => last_vote,
+        _ => None,
+    }
+}
+
+/// Whether `later` hides every vote that `earlier` hides, given that its view is not lower.
+fn hides_as_much(later: &SignedStatement, earlier: &SignedStatement) -> bool {
+    let [later, earlier] = [later, earlier].map(find_attested_vote);
+    let get_slot = |vote: BlockId| -> Slot { (vote.view, vote.height) };
+    later == earlier || later.map(get_slot) < earlier.map(get_slot)
+}
+
+impl Archive<'_> {
+    /// `is_stored` tells whether the archive has the statement, and so can compare it again later.
+    pub(super) fn compare_statement(
+        &mut self,
+        epoch: Epoch,
+        new: StoredStatement,
+        is_stored: bool,
+    ) {
+        let (signed, key) = (new.signed, get_statement_key(epoch, &new.signed));
+        let view_key =
+            get_kind_key(Table::Statements, epoch, signed.node_id, get_kind(&signed.statement))
+                .with_numbers(&[signed.statement.view().0]);
+        let before = self.tables.find_last(view_key.clone()..key.clone());
+        let after = self.tables.find_first(key.get_end()..view_key.get_end());
+        if let Some((_, lower)) = before {
+            self.compare_neighbors(epoch, lower, new, is_stored);
+        }
+        if let Some((_, higher)) = after {
+            self.compare_neighbors(epoch, new, higher, is_stored);
+        }
+        self.find_hidden_vote(epoch, signed);
+    }
+
+    fn compare_neighbors(
+        &mut self,
+        epoch: Epoch,
+        lower: StoredStatement,
+        higher: StoredStatement,
+        are_stored: bool,
+    ) {
+        let (first, second) = (lower.signed, higher.signed);
+        let blocks = find_signed_block(&first.statement).zip(find_signed_block(&second.statement));
+        let Some((lower_block, higher_block)) = blocks else {
+            return self.keep_conflict(epoch, first, second, Vec::new());
+        };
+        let kind = match get_kind(&first.statement) {
+            StatementKind::Proposal => EvidenceKind::ConflictingProposals,
+            _ => EvidenceKind::ConflictingVotes,
+        };
+        if lower.is_committed && higher.is_committed || self.is_proven(epoch, first.node_id, kind) {
+            return;
+        }
+        match self.link_blocks(epoch, lower_block, higher_block) {
+            Link::Fork(headers) => self.keep_conflict(epoch, first, second, headers),
+            Link::MissingHeader(height, digest) if are_stored => {
+                let key = get_header_key(Table::AwaitedHeaders, epoch, height, digest)
+                    .with_bytes(&get_statement_key(epoch, &second).0);
+                self.tables.insert_value(&key, &(height, second));
+            }
+            Link::MissingHeader(..) | Link::NoConflict => {}
+        }
+    }
+
+    /// Walks from `higher` down to the height of `lower`, first through uncommitted headers.
+    fn link_blocks(&mut self, epoch: Epoch, lower: BlockId, higher: BlockId) -> Link {
+        if higher.height.0 - lower.height.0 > MAX_EVIDENCE_HEADERS as u64 {
+            return Link::NoConflict;
+        }
+        let (mut headers, mut digest) = (Vec::new(), higher.digest);
+        for height in (lower.height.0..higher.height.0).rev().map(|below| Height(below + 1)) {
+            let header = match self.find_stored_header(epoch, height, digest) {
+                Some(header) => header,
+                None => match self.find_committed_header(epoch, height) {
+                    Some(header) if header.compute_digest() != digest => {
+                        return Link::MissingHeader(height, digest);
+                    }
+                    // Below a committed block, one read tells that the rest need not be read.
+                    Some(_) if self.is_committed_digest(epoch, lower) => return Link::NoConflict,
+                    Some(header) => header,
+                    None => return Link::MissingHeader(height, digest),
+                },
+            };
+            // A statement that misstates its block's view is the higher one of no evidence.
+            if headers.is_empty() && header.view != higher.view {
+                return Link::NoConflict;
+            }
+            digest = header.parent;
+            headers.push(header);
+        }
+        headers.reverse();
+        if digest == lower.digest { Link::NoConflict } else { Link::Fork(headers) }
+    }
+
+    fn is_committed_digest(&mut self, epoch: Epoch, block: BlockId) -> bool {
+        let child = self.find_committed_header(epoch, block.height.next());
+        child.is_some_and(|child| child.parent == block.digest)
+    }
+
+    pub(super) fn find_stored_header(
+        &self,
+        epoch: Epoch,
+        height: Height,
+        digest: Digest,
+    ) -> Option<Header> {
+        self.tables.get_value(&get_header_key(Table::Headers, epoch, height, digest))
+    }
+
+    pub(super) fn store_header(&mut self, epoch: Epoch, header: &Header) {
+        let (height, digest) = (header.height, header.compute_digest());
+        self.tables.insert_value(&get_header_key(Table::Headers, epoch, height, digest), header);
+        let awaiting_keys = get_header_key(Table::AwaitedHeaders, epoch, height, digest);
+        self.compare_awaiting_statements(epoch, awaiting_keys.get_range());
+    }
+
+    /// Compares again the pairs that await a header at a height that has committed since.
+    pub(super) fn link_newly_committed_headers(&mut self) {
+        for epoch in (0..=self.epochs.current().epoch().0).map(Epoch) {
+            let searched_key = Key::new(Table::SearchedHeights, &[epoch.0]);
+            let awaited_key = Key::new(Table::AwaitedHeaders, &[epoch.0]);
+            loop {
+                let searched: Height = self.tables.get_value(&searched_key).unwrap_or_default();
+                let keys = awaited_key.with_numbers(&[searched.0]).get_end()..awaited_key.get_end();
+                let next = self.tables.find_first::<AwaitedHeader>(keys);
+                let header =
+                    next.and_then(|(_, (height, _))| self.find_committed_header(epoch, height));
+                let Some(header) = header else { break };
+                self.tables.insert_value(&searched_key, &header.height);
+                let keys = awaited_key.with_numbers(&[header.height.0]);
+                let keys = keys.with_digest(header.compute_digest()).get_range();
+                self.compare_awaiting_statements(epoch, keys);
+            }
+        }
+    }
+
+    fn compare_awaiting_statements(&mut self, epoch: Epoch, keys: Range<Key>) {
+        let awaiting: Vec<_> = self.tables.iter_range::<AwaitedHeader>(keys).collect();
+        for (key, (_, signed)) in awaiting {
+            self.tables.remove_value(&key);
+            if let Some(stored) = self.find_statement(&get_statement_key(epoch, &signed)) {
+                self.compare_statement(epoch, stored, true);
+            }
+        }
+    }
+
+    /// Keeps `Table::HidingReports` free of reports that a later one makes redundant. The attested
+    /// votes then rise with the views, so the next report after a vote is the one that hides most.
+    pub(super) fn index_hiding_report(&mut self, epoch: Epoch, report: SignedStatement) {
+        if get_kind(&report.statement) != StatementKind::Report {
+            return;
+        }
+        let reports_key = get_reports_key(epoch, report.node_id);
+        let key = reports_key.with_numbers(&[report.statement.view().0]);
+        let later = self.tables.find_first(key.clone()..reports_key.get_end());
+        if later.is_some_and(|(_, later)| hides_as_much(&later, &report)) {
+            return;
+        }
+        while let Some((earlier_key, earlier)) =
+            self.tables.find_last(reports_key.clone()..key.clone())
+            && hides_as_much(&report, &earlier)
+        {
+            self.tables.remove_value(&earlier_key);
+        }
+        self.tables.insert_value(&key, &report);
+    }
+
+    /// Takes two candidates, because the first may name the very block that `signed` names, and
+    /// the second another block of that view and height.
+    fn find_hidden_vote(&mut self, epoch: Epoch, signed: SignedStatement) {
+        let (view, _) = get_slot(&signed.statement);
+        let pairs: Vec<_> = match signed.statement {
+            Statement::Vote(_) => {
+                let reports_key = get_reports_key(epoch, signed.node_id);
+                let keys = reports_key.with_numbers(&[view.0]).get_end()..reports_key.get_end();
+                self.tables.iter_range(keys).take(2).map(|(_, report)| (signed, report)).collect()
+            }
+            Statement::Report { .. } => {
+                let votes_key =
+                    get_kind_key(Table::Statements, epoch, signed.node_id, StatementKind::Vote);
+                let keys = votes_key.clone()..votes_key.with_numbers(&[view.0]);
+                let votes = self.tables.iter_range_backward::<StoredStatement>(keys);
+                votes.take(2).map(|(_, vote)| (vote.signed, signed)).collect()
+            }
+            Statement::Proposal(_) | Statement::ViewStart { .. } => return,
+        };
+        for (vote, report) in pairs {
+            self.keep_conflict(epoch, vote, report, Vec::new());
+        }
+    }
+
+    fn is_proven(&self, epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> bool {
+        self.tables.0.get_value(&get_evidence_key(epoch, signer_id, kind).0).is_some()
+    }
+
+    /// The evidence is stored with the statements, so that no crash separates the two.
+    fn keep_conflict(
+        &mut self,
+        epoch: Epoch,
+        first: SignedStatement,
+        second: SignedStatement,
+        headers: Vec<Header>,
+    ) {
+        if let Some(evidence) = Evidence::from_statements(epoch, first, second, headers)
+            && !self.is_proven(epoch, evidence.node_id, evidence.kind)
+            && let Ok(verified) =
+                self.epochs.get_committee(epoch).and_then(|committee| evidence.verify(committee))
+        {
+            let key = get_evidence_key(epoch, verified.node_id, verified.kind);
+            self.tables.insert_value(&key, &*verified);
+            self.response.evidence.push(verified);
+        }
+    }
+}

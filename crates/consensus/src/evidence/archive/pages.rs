@@ -1,0 +1,79 @@
+//! The shared list: every uncommitted statement in the archive, in the order of its arrival.
+//!
+//! A node also shares what peers shared with it, because a faulty peer may have told no other node.
+
+use nuvale_types::NodeId;
+
+use super::store::{Key, Table, Tables};
+use super::{Archive, ReceivedStatement};
+use crate::Message;
+use crate::evidence::record::StatementRecord;
+use crate::evidence::sharing::{MAX_PAGE_WEIGHT, ShareCursor, StatementPage};
+
+/// Bounds what a node sends for sharing to 12 MB/s, however many peers it has.
+const MAX_PAGES_PER_REQUEST: usize = 16;
+
+pub(super) fn find_shared_end(tables: &Tables) -> ShareCursor {
+    let last = tables.find_last::<SharedRecord>(Key::new(Table::SharedRecords, &[]).get_range());
+    last.map_or(ShareCursor::START, |(_, (cursor, _))| cursor)
+}
+
+type SharedRecord = (ShareCursor, StatementRecord);
+
+fn get_shared_key(cursor: ShareCursor) -> Key {
+    Key::new(Table::SharedRecords, &[cursor.record_count])
+}
+
+impl Archive<'_> {
+    pub(super) fn share_record(&mut self, record: StatementRecord) {
+        let end = self.response.shared_end.advance_past(&record);
+        self.tables.insert_value(&get_shared_key(end), &(end, record));
+        self.response.shared_end = end;
+    }
+
+    /// Archives the page if it continues what this node has of the peer's list, up to the first
+    /// record of an epoch that the node has not reached. Answers with the resulting cursor.
+    pub(super) fn accept_page(&mut self, peer: NodeId, page: StatementPage) {
+        let key = Key::new(Table::PeerCursors, &[peer.0.into()]);
+        let stored = self.tables.get_value(&key).unwrap_or(ShareCursor::START);
+        let mut cursor = stored;
+        if [stored, ShareCursor::START].contains(&page.start) {
+            let epoch = self.epochs.current().epoch();
+            let records: Vec<_> =
+                page.records.into_iter().take_while(|record| record.epoch <= epoch).collect();
+            cursor = records.iter().fold(page.start, ShareCursor::advance_past);
+            let receive =
+                |record| ReceivedStatement { record, is_committed: false, is_logged: false };
+            self.insert_statements(records.into_iter().map(receive).collect());
+        }
+        if cursor != stored {
+            self.tables.insert_value(&key, &cursor);
+        }
+        self.response.messages.push((peer, Message::HaveStatements(cursor)));
+    }
+
+    pub(super) fn send_pages(&mut self, ready_peers: &[(NodeId, Option<ShareCursor>)]) {
+        let end = self.response.shared_end;
+        let lagging_peers = ready_peers.iter().filter(|(_, cursor)| *cursor != Some(end));
+        for &(peer, cursor) in lagging_peers.take(MAX_PAGES_PER_REQUEST) {
+            let empty_page = StatementPage { start: end, records: Vec::new() };
+            let page = cursor.map_or(empty_page, |cursor| self.build_page(cursor));
+            self.response.messages.push((peer, Message::Statements(page)));
+        }
+    }
+
+    /// Starts over if `cursor` is of a list that this node has lost.
+    fn build_page(&self, cursor: ShareCursor) -> StatementPage {
+        let last_covered = self.tables.get_value::<SharedRecord>(&get_shared_key(cursor));
+        let is_prefix = last_covered.is_some_and(|(stored, _)| stored == cursor);
+        let start = if is_prefix { cursor } else { ShareCursor::START };
+        let keys = get_shared_key(start).get_end()..Key::new(Table::SharedRecords, &[]).get_end();
+        let mut weight = 0;
+        let records = self.tables.iter_range::<SharedRecord>(keys).map(|(_, (_, record))| record);
+        let records = records.take_while(|record| {
+            weight += record.get_weight();
+            weight <= MAX_PAGE_WEIGHT
+        });
+        StatementPage { start, records: records.collect() }
+    }
+}

@@ -1,0 +1,333 @@
+//! P5: turns conflicting statements into evidence, and keeps and spreads that evidence.
+//!
+//! The [`Witness`] runs with consensus. It queues every statement that arrives and verifies none.
+//! Several times a second it hands them to the [`archive`], which runs on a thread of its own,
+//! compares them with everything that it has stored, and shares with all peers each statement that
+//! is not on the committed chain. Of two conflicting statements at least one is of that kind, so it
+//! reaches the node that holds the other.
+
+mod archive;
+mod inbox;
+mod newest;
+mod record;
+mod sharing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_types::{
+    Block, BlockId, Certificate, CommitRule, Committee, Epoch, EpochChain, Evidence, EvidenceKind,
+    Height, NodeId, SignedStatement, VerifiedCertificate, VerifiedEvidence, VerifyError, View,
+};
+
+pub use self::archive::{
+    ArchiveRequest, ArchiveResponse, ArchiveStore, CommittedBlocks, KeyValue, MemoryStore,
+    handle_archive_request, load_archive,
+};
+use self::inbox::{Inbox, MAX_PIPELINE_LEAD, Progress, Source};
+use self::newest::NewestStatements;
+pub use self::record::StatementRecord;
+use self::record::{Extractor, find_certificate};
+use self::sharing::{MAX_PAGE_WEIGHT, Sharing};
+pub use self::sharing::{ShareCursor, StatementPage};
+use crate::{Envelope, Message, Recipients, Timestamp};
+
+/// The time from the archive's response to the next request. Each request costs one write.
+const ARCHIVE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub(crate) enum WitnessEvent {
+    Send(Recipients, Message),
+    StoreEvidence(VerifiedEvidence),
+    Archive(ArchiveRequest),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Witness {
+    /// The first proof of each epoch, node and kind. A broken enclave can produce any number.
+    proofs: BTreeMap<(Epoch, NodeId, EvidenceKind), VerifiedEvidence>,
+    /// For each peer, the epochs of which it sent evidence before this node could verify any.
+    postponed_evidence: BTreeMap<NodeId, (Epoch, Epoch)>,
+    /// The peers that have asked for all evidence.
+    evidence_askers: BTreeSet<NodeId>,
+    inbox: Inbox,
+    /// Each peer's last certificate, which heartbeats repeat.
+    last_certificates: BTreeMap<NodeId, Arc<Certificate>>,
+    newest: NewestStatements,
+    sharing: Sharing,
+    received_pages: BTreeMap<NodeId, StatementPage>,
+    /// `None` while the archive handles a request.
+    next_request_at: Option<Timestamp>,
+    is_shutting_down: bool,
+    events: VecDeque<WitnessEvent>,
+}
+
+fn get_proof_key(evidence: &Evidence) -> (Epoch, NodeId, EvidenceKind) {
+    (evidence.epoch, evidence.node_id, evidence.kind)
+}
+
+impl Witness {
+    pub fn new(stored: &[VerifiedEvidence]) -> Self {
+        Self {
+            proofs: stored.iter().map(|proof| (get_proof_key(proof), proof.clone())).collect(),
+            postponed_evidence: BTreeMap::new(),
+            evidence_askers: BTreeSet::new(),
+            inbox: Inbox::default(),
+            last_certificates: BTreeMap::new(),
+            newest: NewestStatements::default(),
+            sharing: Sharing::new(),
+            received_pages: BTreeMap::new(),
+            next_request_at: Some(Timestamp::ZERO),
+            is_shutting_down: false,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<WitnessEvent> {
+        self.events.pop_front()
+    }
+
+    /// Takes every message of every epoch, whether or not consensus has a use for it.
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        sender: NodeId,
+        envelope: &Envelope,
+        epochs: &EpochChain,
+    ) -> Result<(), VerifyError> {
+        match &envelope.message {
+            Message::Evidence(evidence) => self.handle_evidence(sender, evidence, epochs)?,
+            Message::FetchEvidence => drop(self.evidence_askers.insert(sender)),
+            Message::Statements(page) => {
+                let weight = page.records.iter().map(StatementRecord::get_weight).sum();
+                VerifyError::check_limit("the page's weight", weight, MAX_PAGE_WEIGHT)?;
+                self.received_pages.insert(sender, page.clone());
+            }
+            Message::HaveStatements(cursor) => self.sharing.handle_cursor(sender, *cursor),
+            _ => self.queue_statements(now, sender, envelope, epochs),
+        }
+        Ok(())
+    }
+
+    fn queue_statements(
+        &mut self,
+        now: Timestamp,
+        sender: NodeId,
+        Envelope { epoch, message }: &Envelope,
+        epochs: &EpochChain,
+    ) {
+        let is_current = *epoch == epochs.current().epoch();
+        let accept_record = |record: StatementRecord| {
+            if is_current && record.signed.node_id == sender {
+                self.newest.record_claimed(record.epoch, record.signed);
+            }
+            self.inbox.push_record(Source::Peer(sender), record, now);
+        };
+        let committee = epochs.get_committee(*epoch).ok().map(Arc::as_ref);
+        let mut extractor = Extractor { epoch: *epoch, committee, accept_record };
+        extractor.extract_from_message(sender, message);
+        if let Some(certificate) = find_certificate(message)
+            && self.last_certificates.insert(sender, certificate.clone()).as_ref()
+                != Some(certificate)
+        {
+            extractor.extract_from_certificate(certificate);
+        }
+    }
+
+    /// Takes a block whose signatures are verified, and which is in the log.
+    pub fn observe_logged_block(&mut self, now: Timestamp, block: &Block, committee: &Committee) {
+        // Operators sign a recovery block (C5), and no enclave does.
+        if !block.header.is_recovery() {
+            self.build_log_extractor(now, committee.epoch(), Some(committee))
+                .extract_from_block(block);
+        }
+    }
+
+    /// Takes a certificate and the blocks that it newly commits.
+    pub fn observe_commit(
+        &mut self,
+        now: Timestamp,
+        certificate: &VerifiedCertificate,
+        blocks: impl Iterator<Item = BlockId>,
+    ) {
+        let epoch = certificate.header.epoch;
+        blocks.for_each(|block| self.inbox.record_committed_block(epoch, block));
+        if !certificate.header.is_recovery() {
+            self.build_log_extractor(now, epoch, None).extract_from_certificate(certificate);
+        }
+    }
+
+    fn build_log_extractor<'epoch>(
+        &mut self,
+        now: Timestamp,
+        epoch: Epoch,
+        committee: Option<&'epoch Committee>,
+    ) -> Extractor<'epoch, impl FnMut(StatementRecord)> {
+        let accept_record = move |record: StatementRecord| {
+            self.newest.record_verified(record.epoch, record.signed);
+            self.inbox.push_record(Source::Log, record, now);
+        };
+        Extractor { epoch, committee, accept_record }
+    }
+
+    /// Lets a statement that the caller has verified count as its signer's newest at once.
+    /// Otherwise one that another node relayed counts only when the archive has verified it.
+    pub fn record_verified(&mut self, epoch: Epoch, signed: SignedStatement) {
+        self.newest.record_verified(epoch, signed);
+    }
+
+    /// Like [`Witness::record_verified`], for each vote.
+    pub fn record_certificate(&mut self, certificate: &VerifiedCertificate) {
+        let accept_record =
+            |record: StatementRecord| self.newest.record_verified(record.epoch, record.signed);
+        Extractor { epoch: certificate.header.epoch, committee: None, accept_record }
+            .extract_from_certificate(certificate);
+    }
+
+    /// R1: the signer's highest valid statement of each kind in the committee's epoch.
+    pub fn get_newest_statements(
+        &self,
+        node_id: NodeId,
+        committee: &Committee,
+    ) -> Vec<SignedStatement> {
+        self.newest.list_statements(node_id, committee)
+    }
+
+    pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
+        if is_connected {
+            self.sharing.add_peer(peer);
+            self.send_all_evidence(peer);
+        } else {
+            self.sharing.remove_peer(peer);
+        }
+    }
+
+    pub fn handle_archive_response(&mut self, now: Timestamp, response: ArchiveResponse) {
+        self.next_request_at = Some(now + ARCHIVE_INTERVAL);
+        self.sharing.end = response.shared_end;
+        for (epoch, signed) in response.verified_statements {
+            self.newest.record_verified(epoch, signed);
+        }
+        response.evidence.into_iter().for_each(|evidence| self.keep_evidence(evidence));
+        for (peer, message) in response.messages {
+            if matches!(message, Message::Statements(_)) {
+                self.sharing.record_sent_page(peer, now);
+            }
+            self.send_message(peer, message);
+        }
+    }
+
+    /// From now on no statement waits for an interval or a commit.
+    pub fn handle_shutdown(&mut self) {
+        self.is_shutting_down = true;
+    }
+
+    /// Sets no timer, because the replica advances at least once per heartbeat interval.
+    pub fn advance(
+        &mut self,
+        now: Timestamp,
+        epochs: &EpochChain,
+        view: View,
+        committed_height: Height,
+    ) {
+        let is_shutting_down = self.is_shutting_down;
+        if !self.next_request_at.is_some_and(|due_at| now >= due_at || is_shutting_down) {
+            return;
+        }
+        self.next_request_at = Some(now + ARCHIVE_INTERVAL);
+        let epoch = epochs.current().epoch();
+        self.exchange_evidence(epoch);
+        let reached_height = self.newest.get_reached_height(epochs.current());
+        let is_behind = reached_height.0 > committed_height.0 + MAX_PIPELINE_LEAD / 2;
+        let progress = Progress { now, epoch, view, committed_height, is_behind, is_shutting_down };
+        let statements = self.inbox.take_statements(progress);
+        let ready_peers = self.sharing.list_ready_peers(now);
+        let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(self.sharing.end));
+        if is_page_due || !statements.is_empty() || !self.received_pages.is_empty() {
+            self.next_request_at = None;
+            let (epochs, pages) = (epochs.clone(), std::mem::take(&mut self.received_pages));
+            let request = ArchiveRequest { epochs, view, statements, pages, ready_peers };
+            self.events.push_back(WitnessEvent::Archive(request));
+        }
+    }
+
+    fn handle_evidence(
+        &mut self,
+        sender: NodeId,
+        evidence: &Evidence,
+        epochs: &EpochChain,
+    ) -> Result<(), VerifyError> {
+        let epoch = evidence.epoch;
+        match epochs.get_committee(epoch) {
+            Ok(_) if self.proofs.contains_key(&get_proof_key(evidence)) => {}
+            Ok(committee) => self.keep_evidence(evidence.clone().verify(committee)?),
+            Err(_) => {
+                let range = self.postponed_evidence.entry(sender).or_insert((epoch, epoch));
+                *range = (range.0.min(epoch), range.1.max(epoch));
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks again for the evidence of epochs that the node has now reached, and answers such requests.
+    fn exchange_evidence(&mut self, epoch: Epoch) {
+        for (peer, (lowest, highest)) in std::mem::take(&mut self.postponed_evidence) {
+            if lowest <= epoch {
+                self.send_message(peer, Message::FetchEvidence);
+            }
+            if highest > epoch {
+                self.postponed_evidence.insert(peer, (lowest.max(epoch.next()), highest));
+            }
+        }
+        for peer in std::mem::take(&mut self.evidence_askers) {
+            self.send_all_evidence(peer);
+        }
+    }
+
+    pub fn keep_evidence(&mut self, evidence: VerifiedEvidence) {
+        if self.proofs.contains_key(&get_proof_key(&evidence)) {
+            return;
+        }
+        tracing::warn!(node_id = %evidence.node_id, kind = ?evidence.kind, "found evidence of a broken enclave");
+        self.events.push_back(WitnessEvent::StoreEvidence(evidence.clone()));
+        self.events.push_back(WitnessEvent::Send(Recipients::All, build_message(&evidence)));
+        self.proofs.insert(get_proof_key(&evidence), evidence);
+    }
+
+    fn send_all_evidence(&mut self, peer: NodeId) {
+        let build_event = |proof| WitnessEvent::Send(Recipients::One(peer), build_message(proof));
+        self.events.extend(self.proofs.values().map(build_event));
+    }
+
+    fn send_message(&mut self, peer: NodeId, message: Message) {
+        self.events.push_back(WitnessEvent::Send(Recipients::One(peer), message));
+    }
+
+    /// Whether evidence of any epoch names the node's current enclave key.
+    fn is_named(&self, node_id: NodeId, epochs: &EpochChain) -> bool {
+        let find_key =
+            |epoch| Some(epochs.get_committee(epoch).ok()?.get_voter(node_id).ok()?.enclave_key);
+        self.proofs.keys().any(|&(epoch, named_id, _)| {
+            named_id == node_id && find_key(epoch) == find_key(epochs.current().epoch())
+        })
+    }
+
+    /// V1: a named node does not lead, as long as that leaves a majority of nodes that do. An
+    /// `enclave-only` ledger is the control that trusts enclaves, so it only records evidence.
+    pub fn list_excluded_leaders(&self, epochs: &EpochChain) -> BTreeSet<NodeId> {
+        let (committee, configuration) = (epochs.current(), epochs.current().configuration());
+        let node_ids = configuration.nodes.iter().map(|node| node.id);
+        let named: BTreeSet<_> =
+            node_ids.filter(|node_id| self.is_named(*node_id, epochs)).collect();
+        let is_excluding = configuration.commit_rule == CommitRule::Hybrid
+            && named.len() < committee.quorums().majority;
+        if is_excluding { named } else { BTreeSet::new() }
+    }
+}
+
+fn build_message(evidence: &VerifiedEvidence) -> Message {
+    Message::Evidence(Box::new(Evidence::clone(evidence)))
+}

@@ -1,0 +1,75 @@
+//! Each signer's highest statement of each kind, which R1 replies carry.
+
+use std::collections::BTreeMap;
+
+use nuvale_types::{Committee, Epoch, Height, NodeId, SignedStatement};
+
+use super::record::{StatementKind, get_kind, get_slot};
+
+#[derive(Clone, Debug, Default)]
+struct HighestStatements(BTreeMap<(NodeId, StatementKind), (Epoch, SignedStatement)>);
+
+impl HighestStatements {
+    /// Only a higher statement replaces one, so a replay changes nothing.
+    fn raise_statement(&mut self, epoch: Epoch, signed: SignedStatement) {
+        let key = (signed.node_id, get_kind(&signed.statement));
+        let highest = self.0.entry(key).or_insert((epoch, signed));
+        if (epoch, get_slot(&signed.statement)) > (highest.0, get_slot(&highest.1.statement)) {
+            *highest = (epoch, signed);
+        }
+    }
+
+    fn find_statement(
+        &self,
+        epoch: Epoch,
+        key: (NodeId, StatementKind),
+    ) -> Option<SignedStatement> {
+        self.0.get(&key).filter(|highest| highest.0 == epoch).map(|highest| highest.1)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct NewestStatements {
+    verified: HighestStatements,
+    /// Statements that their signers delivered. Each is verified only if it is asked for.
+    claimed: HighestStatements,
+}
+
+impl NewestStatements {
+    pub fn record_verified(&mut self, epoch: Epoch, signed: SignedStatement) {
+        self.verified.raise_statement(epoch, signed);
+    }
+
+    pub fn record_claimed(&mut self, epoch: Epoch, signed: SignedStatement) {
+        self.claimed.raise_statement(epoch, signed);
+    }
+
+    /// The signer's highest valid statement of each kind in the committee's epoch.
+    pub fn list_statements(&self, node_id: NodeId, committee: &Committee) -> Vec<SignedStatement> {
+        let find_highest = |kind| {
+            let verified = self.verified.find_statement(committee.epoch(), (node_id, kind));
+            let verified_slot = verified.map(|signed| get_slot(&signed.statement));
+            let claimed = self.claimed.find_statement(committee.epoch(), (node_id, kind));
+            claimed
+                .filter(|signed| Some(get_slot(&signed.statement)) > verified_slot)
+                .filter(|signed| signed.verify(committee).is_ok())
+                .or(verified)
+        };
+        StatementKind::ALL.into_iter().filter_map(find_highest).collect()
+    }
+
+    /// A height that `f + 1` nodes, and so an honest one, have voted for or passed.
+    pub fn get_reached_height(&self, committee: &Committee) -> Height {
+        let get_height = |node_id| {
+            let votes = [&self.verified, &self.claimed].into_iter().filter_map(|statements| {
+                statements.find_statement(committee.epoch(), (node_id, StatementKind::Vote))
+            });
+            votes.map(|signed| get_slot(&signed.statement).1).max().unwrap_or_default()
+        };
+        let configuration = committee.configuration();
+        let mut heights: Vec<_> =
+            configuration.nodes.iter().map(|node| get_height(node.id)).collect();
+        heights.sort_unstable();
+        heights[heights.len() - 1 - usize::from(configuration.max_faulty)]
+    }
+}

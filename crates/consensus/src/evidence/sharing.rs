@@ -1,0 +1,94 @@
+//! Tracks how much of the archive's shared list each connected peer has acknowledged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::encoding::encode;
+use nuvale_types::{Digest, NodeId};
+
+use super::record::StatementRecord;
+use crate::Timestamp;
+
+const PAGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The highest total weight of a page's records, about 150 KB.
+pub(super) const MAX_PAGE_WEIGHT: usize = 1024;
+
+/// A prefix of one node's shared list. The digest tells apart the lists that a node had before and
+/// after it lost its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShareCursor {
+    pub record_count: u64,
+    pub digest: Digest,
+}
+
+impl ShareCursor {
+    pub const START: Self = Self { record_count: 0, digest: Digest::ZERO };
+
+    pub(super) fn advance_past(self, record: &StatementRecord) -> Self {
+        let digest = Digest::hash_parts(&[&self.digest.0, &encode(record)]);
+        Self { record_count: self.record_count + 1, digest }
+    }
+}
+
+/// The records that follow `start` in the sender's shared list. An empty page asks for the
+/// recipient's cursor.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatementPage {
+    pub start: ShareCursor,
+    pub records: Vec<StatementRecord>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PeerProgress {
+    /// `None` until the peer has answered on this connection. It may have lost its disk.
+    cursor: Option<ShareCursor>,
+    sent_at: Timestamp,
+    is_page_unanswered: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Sharing {
+    /// The end of this node's shared list.
+    pub end: ShareCursor,
+    peers: BTreeMap<NodeId, PeerProgress>,
+}
+
+impl Sharing {
+    pub fn new() -> Self {
+        Self { end: ShareCursor::START, peers: BTreeMap::new() }
+    }
+
+    pub fn add_peer(&mut self, peer: NodeId) {
+        let cursor = Some(self.end).filter(|end| *end == ShareCursor::START);
+        let progress = PeerProgress { cursor, sent_at: Timestamp::ZERO, is_page_unanswered: false };
+        self.peers.insert(peer, progress);
+    }
+
+    pub fn remove_peer(&mut self, peer: NodeId) {
+        self.peers.remove(&peer);
+    }
+
+    /// A peer that made no progress gets the page again only after `PAGE_RETRY_INTERVAL`.
+    pub fn handle_cursor(&mut self, peer: NodeId, cursor: ShareCursor) {
+        if let Some(progress) = self.peers.get_mut(&peer) {
+            progress.is_page_unanswered &= progress.cursor.replace(cursor) == Some(cursor);
+        }
+    }
+
+    pub fn record_sent_page(&mut self, peer: NodeId, now: Timestamp) {
+        if let Some(progress) = self.peers.get_mut(&peer) {
+            (progress.sent_at, progress.is_page_unanswered) = (now, true);
+        }
+    }
+
+    /// The peers that may be sent a page, those that have waited longest first.
+    pub fn list_ready_peers(&self, now: Timestamp) -> Vec<(NodeId, Option<ShareCursor>)> {
+        let is_ready = |progress: &PeerProgress| {
+            !progress.is_page_unanswered || now >= progress.sent_at + PAGE_RETRY_INTERVAL
+        };
+        let mut peers: Vec<_> = self.peers.iter().filter(|peer| is_ready(peer.1)).collect();
+        peers.sort_by_key(|(_, progress)| progress.sent_at);
+        peers.into_iter().map(|(peer, progress)| (*peer, progress.cursor)).collect()
+    }
+}

@@ -1,0 +1,388 @@
+//! The witness and its archive, on a chain of headers and without a replica.
+
+use nuvale_types::fixtures::{build_committee, sign_statement};
+use nuvale_types::{BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Signature, Statement};
+
+use super::archive::{BASE_QUOTA, QUOTA_PER_VIEW};
+use super::inbox::MAX_QUEUED_WEIGHT;
+use super::*;
+use crate::{Report, Vote};
+
+const VIEW: View = View(1);
+const LEADER_ID: NodeId = NodeId(1);
+const SIGNER_ID: NodeId = NodeId(2);
+const PEER_ID: NodeId = NodeId(3);
+
+struct Ledger(Vec<Arc<Block>>);
+
+impl CommittedBlocks for Ledger {
+    fn find_block(&self, _epoch: Epoch, height: Height) -> Option<Arc<Block>> {
+        self.0.get(height.0.checked_sub(1)? as usize).cloned()
+    }
+}
+
+struct Node {
+    witness: Witness,
+    store: MemoryStore,
+    ledger: Ledger,
+    epochs: EpochChain,
+    now: Timestamp,
+    evidence: Vec<VerifiedEvidence>,
+    sent: Vec<Message>,
+}
+
+fn build_chain(
+    committee: &Committee,
+    parent: Option<&Block>,
+    length: u64,
+    timestamp_ms: u64,
+) -> Vec<Arc<Block>> {
+    let genesis =
+        BlockRef { height: Height(0), digest: Digest::ZERO, checkpoint: Checkpoint::empty() };
+    let mut prepared = parent.map_or(genesis, |parent| parent.header.compute_ref());
+    let build_block = |_| {
+        let header = Header {
+            format_version: FORMAT_VERSION,
+            ledger_id: committee.ledger_id(),
+            epoch: committee.epoch(),
+            view: VIEW,
+            height: prepared.height.next(),
+            parent: prepared.digest,
+            batch_list_digest: Digest::ZERO,
+            checkpoint: prepared.checkpoint,
+            prepared,
+            timestamp_ms,
+        };
+        prepared = header.compute_ref();
+        let proposal =
+            sign_statement(committee, LEADER_ID, Statement::Proposal(header.compute_id()));
+        Arc::new(Block {
+            header,
+            batch_digests: Vec::new(),
+            proposal_signature: proposal.signature,
+            justification: None,
+        })
+    };
+    (0..length).map(build_block).collect()
+}
+
+fn invent_block(view: u64, height: u64) -> BlockId {
+    BlockId { view: View(view), height: Height(height), digest: Digest::ZERO }
+}
+
+impl Node {
+    fn new(committed_count: u64) -> Self {
+        let committee = build_committee(4, 1);
+        Self {
+            witness: Witness::new(&[]),
+            store: MemoryStore::new(),
+            ledger: Ledger(build_chain(&committee, None, committed_count, 0)),
+            epochs: EpochChain::from_committee(committee),
+            now: Timestamp::ZERO,
+            evidence: Vec::new(),
+            sent: Vec::new(),
+        }
+    }
+
+    fn restart(&mut self) {
+        (self.witness, self.evidence) = (Witness::new(&[]), Vec::new());
+        self.witness.handle_archive_response(self.now, load_archive(&mut self.store, &self.epochs));
+    }
+
+    fn get_committed_id(&self, height: u64) -> BlockId {
+        self.ledger.0[height as usize - 1].header.compute_id()
+    }
+
+    fn sign_statement(&self, statement: Statement) -> SignedStatement {
+        sign_statement(self.epochs.current(), SIGNER_ID, statement)
+    }
+
+    fn receive_message(&mut self, sender: NodeId, message: Message) {
+        let envelope = Envelope { epoch: Epoch(0), message };
+        self.witness.handle_message(self.now, sender, &envelope, &self.epochs).unwrap();
+    }
+
+    fn receive_signed_vote(&mut self, sender: NodeId, block: BlockId, signature: Signature) {
+        let vote = Vote { block, signature, proposal_signature: Signature::ZERO };
+        self.receive_message(sender, Message::Votes(vec![vote]));
+    }
+
+    fn receive_vote(&mut self, block: BlockId) {
+        let signature = self.sign_statement(Statement::Vote(block)).signature;
+        self.receive_signed_vote(SIGNER_ID, block, signature);
+    }
+
+    fn receive_report(&mut self, view: u64, last_vote: BlockId) {
+        let signed =
+            self.sign_statement(Statement::Report { view: View(view), last_vote: Some(last_vote) });
+        self.receive_message(SIGNER_ID, Message::Report(Box::new(Report { signed, proof: None })));
+    }
+
+    /// Runs until the queues are empty. Returns the kinds of all evidence since the start.
+    fn archive_statements(&mut self) -> Vec<EvidenceKind> {
+        let mut has_requested = true;
+        while std::mem::take(&mut has_requested) {
+            has_requested = self.run_interval(Duration::from_secs(2));
+        }
+        self.evidence.iter().map(|evidence| evidence.kind).collect()
+    }
+
+    /// Returns whether the witness has called the archive.
+    fn run_interval(&mut self, interval: Duration) -> bool {
+        self.now += interval;
+        self.witness.advance(self.now, &self.epochs, VIEW, Height(self.ledger.0.len() as u64));
+        let mut has_requested = false;
+        while let Some(event) = self.witness.poll_event() {
+            match event {
+                WitnessEvent::Send(_, message) => self.sent.push(message),
+                WitnessEvent::StoreEvidence(evidence) => self.evidence.push(evidence),
+                WitnessEvent::Archive(request) => {
+                    let response = handle_archive_request(&mut self.store, &self.ledger, request);
+                    self.witness.handle_archive_response(self.now, response);
+                    has_requested = true;
+                }
+            }
+        }
+        has_requested
+    }
+
+    fn list_newest(&self) -> Vec<Statement> {
+        let newest = self.witness.get_newest_statements(SIGNER_ID, self.epochs.current());
+        newest.iter().map(|signed| signed.statement).collect()
+    }
+
+    /// Connects to `peer`, and lets both exchange messages for a few intervals.
+    fn share_with(&mut self, peer: &mut Self) {
+        self.witness.handle_connection(PEER_ID, true);
+        for _ in 0..8 {
+            self.run_interval(ARCHIVE_INTERVAL);
+            self.sent.drain(..).for_each(|message| peer.receive_message(NodeId(0), message));
+            peer.run_interval(ARCHIVE_INTERVAL);
+            peer.sent.drain(..).for_each(|message| self.receive_message(PEER_ID, message));
+        }
+    }
+}
+
+const CONFLICTING_VOTES: [EvidenceKind; 1] = [EvidenceKind::ConflictingVotes];
+
+#[test]
+fn committed_votes_take_constant_space_per_window_and_are_not_shared() {
+    let mut node = Node::new(3000);
+    for height in 1..=3000 {
+        node.receive_vote(node.get_committed_id(height));
+        if height % 100 == 0 {
+            assert_eq!(node.archive_statements(), []);
+        }
+    }
+    // Two votes and one sample entry in each of three windows.
+    assert_eq!(node.store.len(), 9);
+    assert_eq!(node.witness.sharing.end, ShareCursor::START);
+}
+
+#[test]
+fn the_sample_keeps_every_conflict_within_the_header_limit() {
+    let committed = Node::new(2200).ledger.0;
+    for (invented_height, is_provable) in
+        [(75, false), (76, true), (1100, true), (1500, true), (2100, true), (2101, false)]
+    {
+        let mut node = Node { ledger: Ledger(committed.clone()), ..Node::new(0) };
+        for height in [1500, 1100, 2000, 1800, 2100] {
+            node.receive_vote(node.get_committed_id(height));
+            node.archive_statements();
+        }
+        node.receive_vote(invent_block(1, invented_height));
+        assert_eq!(
+            node.archive_statements() == CONFLICTING_VOTES,
+            is_provable,
+            "height {invented_height}"
+        );
+    }
+}
+
+#[test]
+fn invalid_votes_do_not_displace_a_valid_one_from_the_sample() {
+    let mut node = Node::new(10);
+    for height in 1..=10 {
+        node.receive_signed_vote(SIGNER_ID, node.get_committed_id(height), Signature::ZERO);
+    }
+    node.receive_vote(node.get_committed_id(5));
+    assert_eq!(node.archive_statements(), []);
+    node.receive_vote(invent_block(1, 5));
+    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn votes_of_two_heights_conflict_once_the_linking_headers_arrive() {
+    let mut node = Node::new(10);
+    let branch = build_chain(node.epochs.current(), Some(&node.ledger.0[4]), 3, 1);
+    node.receive_vote(node.get_committed_id(6));
+    node.receive_vote(branch[2].header.compute_id());
+    for block in branch.into_iter().skip(1).rev() {
+        assert!(!node.archive_statements().contains(&EvidenceKind::ConflictingVotes));
+        node.receive_message(LEADER_ID, Message::Proposal(block));
+    }
+    assert!(node.archive_statements().contains(&EvidenceKind::ConflictingVotes));
+}
+
+#[test]
+fn votes_of_two_heights_conflict_once_the_linking_headers_commit() {
+    let mut node = Node::new(10);
+    let later_blocks = node.ledger.0.split_off(3);
+    node.receive_vote(invent_block(1, 5));
+    node.receive_vote(later_blocks[5].header.compute_id());
+    assert_eq!(node.archive_statements(), []);
+    node.ledger.0.extend(later_blocks);
+    node.receive_signed_vote(PEER_ID, node.get_committed_id(10), Signature::ZERO);
+    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn a_conflict_with_a_log_that_is_older_than_the_archive_is_found() {
+    let mut node = Node::new(10);
+    let branch = build_chain(node.epochs.current(), Some(&node.ledger.0[4]), 1, 1);
+    node.receive_message(LEADER_ID, Message::Proposal(branch[0].clone()));
+    assert_eq!(node.archive_statements(), [EvidenceKind::ConflictingProposals]);
+}
+
+#[test]
+fn truthful_reports_mask_no_hidden_vote() {
+    let hidden = invent_block(101, 7);
+    for last_vote in [invent_block(100, 9), BlockId { digest: Digest([1; 32]), ..hidden }] {
+        for vote_index in 0..=5 {
+            let mut node = Node::new(1);
+            let reports = [
+                (102, hidden),
+                (103, hidden),
+                (105, invent_block(104, 1)),
+                (106, last_vote),
+                (107, hidden),
+            ];
+            reports[..vote_index].iter().for_each(|(view, vote)| node.receive_report(*view, *vote));
+            node.receive_vote(hidden);
+            reports[vote_index..].iter().for_each(|(view, vote)| node.receive_report(*view, *vote));
+            assert_eq!(node.archive_statements(), [EvidenceKind::HiddenVote]);
+        }
+    }
+}
+
+#[test]
+fn an_invalid_vote_masks_no_hidden_vote_and_names_no_node() {
+    let mut node = Node::new(1);
+    node.receive_signed_vote(SIGNER_ID, invent_block(102, 1), Signature::ZERO);
+    node.receive_report(103, invent_block(100, 1));
+    assert_eq!(node.archive_statements(), []);
+    node.receive_vote(invent_block(101, 1));
+    assert_eq!(node.archive_statements(), [EvidenceKind::HiddenVote]);
+}
+
+#[test]
+fn replayed_and_forged_statements_never_replace_the_newest() {
+    let mut node = Node::new(1500);
+    let newest = node.get_committed_id(1500);
+    node.receive_vote(newest);
+    let expected = [Statement::Vote(newest)];
+    assert_eq!(node.list_newest(), expected);
+    for height in 1..1500 {
+        let replayed = node.sign_statement(Statement::Vote(node.get_committed_id(height)));
+        let forged =
+            SignedStatement { statement: Statement::Vote(invent_block(9, height)), ..replayed };
+        node.witness.record_verified(Epoch(0), replayed);
+        node.receive_message(PEER_ID, Message::ViewStart(replayed));
+        node.receive_message(PEER_ID, Message::ViewStart(forged));
+    }
+    assert_eq!(node.list_newest(), expected);
+    assert_eq!(node.archive_statements(), []);
+    node.receive_signed_vote(SIGNER_ID, invent_block(9, 9), Signature::ZERO);
+    assert_eq!(node.list_newest(), expected);
+}
+
+#[test]
+fn the_newest_statements_and_the_evidence_survive_a_restart() {
+    let mut node = Node::new(5);
+    node.receive_vote(node.get_committed_id(5));
+    node.receive_report(7, invent_block(1, 2));
+    let (kinds, newest) = (node.archive_statements(), node.list_newest());
+    assert_eq!((kinds.len(), newest.len()), (1, 2));
+    node.restart();
+    assert_eq!((node.archive_statements(), node.list_newest()), (kinds, newest));
+}
+
+#[test]
+fn a_flood_of_one_peer_displaces_no_statement_of_another() {
+    let mut node = Node::new(5);
+    for _ in 0..MAX_QUEUED_WEIGHT {
+        node.receive_signed_vote(NodeId(100), invent_block(1, 5), Signature::ZERO);
+    }
+    node.receive_vote(node.get_committed_id(5));
+    node.receive_vote(invent_block(1, 5));
+    node.run_interval(ARCHIVE_INTERVAL);
+    assert_eq!(node.evidence.len(), 1);
+    let request_count =
+        std::iter::from_fn(|| node.run_interval(ARCHIVE_INTERVAL).then_some(())).count();
+    assert_eq!(request_count, MAX_QUEUED_WEIGHT / 1024 - 1, "half of the flood is lost");
+}
+
+#[test]
+fn a_signer_beyond_its_quota_is_compared_and_no_longer_stored() {
+    let mut node = Node::new(5);
+    node.receive_vote(node.get_committed_id(5));
+    // Each proposal with 64 headers has the weight 129.
+    let quota_count = (BASE_QUOTA + QUOTA_PER_VIEW * VIEW.0).div_ceil(129);
+    let committee = node.epochs.current().clone();
+    let mut headers = vec![node.ledger.0[0].header; 64];
+    for index in 0..quota_count + 10 {
+        headers[0].view = View(100 + index);
+        for index in 1..headers.len() {
+            let parent = headers[index - 1];
+            headers[index] =
+                Header { height: parent.height.next(), parent: parent.compute_digest(), ..parent };
+        }
+        let signed =
+            sign_statement(&committee, SIGNER_ID, Statement::Vote(headers[63].compute_id()));
+        let records = vec![StatementRecord { epoch: Epoch(0), signed, headers: headers.clone() }];
+        node.receive_message(
+            PEER_ID,
+            Message::Statements(StatementPage { start: ShareCursor::START, records }),
+        );
+        node.run_interval(ARCHIVE_INTERVAL);
+    }
+    assert_eq!(node.witness.sharing.end.record_count, quota_count);
+    node.receive_vote(invent_block(1, 5));
+    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn a_node_that_is_behind_shares_none_of_the_votes_ahead_of_it() {
+    let mut node = Node::new(1000);
+    let later_blocks = node.ledger.0.split_off(10);
+    let block = later_blocks[900].header.compute_id();
+    for signer_id in [SIGNER_ID, PEER_ID] {
+        let signed = sign_statement(node.epochs.current(), signer_id, Statement::Vote(block));
+        node.receive_signed_vote(signer_id, block, signed.signature);
+    }
+    node.archive_statements();
+    assert_eq!(node.store.len(), 0);
+    node.ledger.0.extend(later_blocks);
+    node.receive_vote(invent_block(1, block.height.0));
+    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(node.witness.sharing.end.record_count, 1);
+}
+
+#[test]
+fn sharing_resumes_after_either_side_has_lost_its_disk() {
+    let [mut node, mut peer] = [(); 2].map(|()| Node::new(5));
+    node.receive_vote(invent_block(7, 1));
+    node.share_with(&mut peer);
+    assert_eq!(peer.list_newest(), [Statement::Vote(invent_block(7, 1))]);
+
+    peer = Node::new(5);
+    node.share_with(&mut peer);
+    assert_eq!(peer.list_newest(), [Statement::Vote(invent_block(7, 1))]);
+
+    // The new list is as long as the one that the peer has acknowledged.
+    node = Node::new(5);
+    node.receive_vote(BlockId { digest: Digest([1; 32]), ..invent_block(7, 1) });
+    node.archive_statements();
+    node.share_with(&mut peer);
+    assert_eq!(peer.archive_statements(), CONFLICTING_VOTES);
+}

@@ -1,0 +1,72 @@
+//! The archive thread: compares and stores signed statements, off the commit path (P5).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crossbeam_channel::Receiver;
+use nuvale_consensus::{
+    ArchiveRequest, ArchiveStore, CommittedBlocks, Input, KeyValue, handle_archive_request,
+    load_archive,
+};
+use nuvale_storage::{ArchiveFile, ArchiveTable, Ledger};
+use nuvale_types::{Block, Epoch, Height};
+
+use crate::events::EventSender;
+
+pub struct Archiver {
+    pub file: ArchiveFile,
+    pub ledger: Arc<Ledger>,
+    pub events: EventSender,
+}
+
+impl Archiver {
+    /// Queues the replica's first input, so it must precede every peer connection.
+    pub fn load_archive(&mut self) -> anyhow::Result<()> {
+        let epochs = self.ledger.get_epochs();
+        let response =
+            self.file.run_transaction(|table| load_archive(&mut Store(table), &epochs))?;
+        self.events.send_input(Input::Archived(response));
+        Ok(())
+    }
+
+    /// The replica has at most one request in flight.
+    pub fn run(mut self, requests: &Receiver<ArchiveRequest>) -> anyhow::Result<()> {
+        for request in requests {
+            let response = self.file.run_transaction(|table| {
+                handle_archive_request(&mut Store(table), &Blocks(&self.ledger), request.clone())
+            })?;
+            self.events.send_input(Input::Archived(response));
+        }
+        Ok(())
+    }
+}
+
+struct Store<'table, 'transaction>(&'table mut ArchiveTable<'transaction>);
+
+impl ArchiveStore for Store<'_, '_> {
+    fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get_value(key)
+    }
+
+    fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.0.set_value(key, value)
+    }
+
+    fn find_first(&self, keys: Range<&[u8]>) -> Option<KeyValue> {
+        self.0.find_first(keys)
+    }
+
+    fn find_last(&self, keys: Range<&[u8]>) -> Option<KeyValue> {
+        self.0.find_last(keys)
+    }
+}
+
+struct Blocks<'ledger>(&'ledger Ledger);
+
+impl CommittedBlocks for Blocks<'_> {
+    /// A statement on a block that cannot be read is shared, so peers compare it instead.
+    fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
+        let stored = self.0.read_limited_blocks(epoch, height, 1, 0).ok()?.blocks.pop()?;
+        Some(stored.block).filter(|block| block.header.height == height)
+    }
+}
