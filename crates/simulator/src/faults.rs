@@ -268,6 +268,15 @@ impl Simulation {
         self.hosts[index].counter_lane_delay = delay;
     }
 
+    /// Requires [`Fault::Behaviors`] in the scenario.
+    pub fn set_behaviors(&mut self, index: HostIndex, names: &str) {
+        self.hosts[index].set_behaviors(names.into());
+    }
+
+    pub fn restart_enclave(&mut self, index: HostIndex) {
+        self.hosts[index].kill_enclave(Duration::ZERO, &mut self.environment);
+    }
+
     pub fn restart_host(&mut self, index: HostIndex) {
         self.hosts[index].cut_power(Duration::ZERO, &mut self.environment);
     }

@@ -66,6 +66,11 @@ impl Simulation {
         }
     }
 
+    /// The time since the start of the run.
+    pub fn get_time(&self) -> Timestamp {
+        self.environment.now
+    }
+
     /// Panics if the host is down.
     pub fn get_status(&self, host_index: HostIndex) -> Status {
         self.hosts[host_index].find_status().expect("the host is running")

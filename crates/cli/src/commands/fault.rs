@@ -20,6 +20,7 @@ Behaviors:
   withhold-batches  Send batches to the leader alone, and as leader to nobody
   censor            As leader, leave out the submissions of member 0
   slow-leader       As leader, delay proposals
+  abuse-rejoins     End views with rejoin records, and be silent as leader
   forge-entries     Send entries that no member signed
 
 Example:

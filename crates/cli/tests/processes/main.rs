@@ -15,7 +15,7 @@ mod faults;
 mod init;
 mod read;
 mod reconfiguration;
-mod recovery;
+mod rejoin;
 mod relays;
 mod storage;
 mod support;

@@ -8,7 +8,7 @@ use nuvale_types::{
     VerifyError,
 };
 
-use super::Replica;
+use super::{Replica, ReplicaOptions};
 use crate::evidence::Witness;
 use crate::rejoin::{Context, Event, Rejoin};
 use crate::{Message, NodeState, PollReply};
@@ -55,13 +55,16 @@ impl Replica {
         }
     }
 
+    pub fn sign_rejoin_record(&self, nonce: Digest) -> ControlRecord {
+        let ReplicaOptions { node_id, host_key, .. } = &self.options;
+        ControlRecord::Rejoin(RejoinRecord::sign(&self.config.committee, *node_id, nonce, host_key))
+    }
+
     fn submit_rejoin_record(&mut self, nonce: Digest) {
         let (committee, node_id) = (&self.config.committee, self.options.node_id);
-        let record = RejoinRecord::sign(committee, node_id, nonce, &self.options.host_key);
+        let record = self.sign_rejoin_record(nonce);
         // The record is invalid if the epoch does not list this node's key.
-        if let Ok(batch) =
-            VerifiedBatch::from_control_record(committee, node_id, 0, ControlRecord::Rejoin(record))
-        {
+        if let Ok(batch) = VerifiedBatch::from_control_record(committee, node_id, 0, record) {
             self.handle_batch(node_id, batch);
         }
     }

@@ -9,3 +9,4 @@ mod equivocation;
 mod late_evidence;
 mod leader_change;
 mod random_faults;
+mod rejoin;

@@ -4,6 +4,7 @@
 //! they drop, delay and add inputs and outputs, and sign through the enclave's test switch. The
 //! node's log therefore holds only valid blocks, and it works again once the behaviors are removed.
 
+mod abuse_rejoins;
 mod behavior;
 mod censor;
 mod equivocate;

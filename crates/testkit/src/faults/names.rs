@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
+use super::abuse_rejoins::AbuseRejoins;
 use super::behavior::Behavior;
 use super::censor::Censor;
 use super::equivocate::Equivocate;
@@ -17,11 +18,12 @@ type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 6] = [
+const BEHAVIORS: [(&str, Constructor); 7] = [
     ("slow-leader", build_behavior::<SlowLeader>),
     ("censor", build_behavior::<Censor>),
     ("forge-entries", build_behavior::<ForgeEntries>),
     ("withhold-batches", build_behavior::<WithholdBatches>),
+    ("abuse-rejoins", build_behavior::<AbuseRejoins>),
     ("hide-votes", build_behavior::<HideVotes>),
     ("equivocate", build_behavior::<Equivocate>),
 ];
