@@ -45,6 +45,14 @@ fn one_node_that_loses_state_is_not_named() {
 }
 
 #[test]
+fn a_node_that_knows_of_its_loss_is_not_named_by_f_byzantine_nodes() {
+    for size @ (_, byzantine_count) in [(4, 1), (7, 2), (9, 2), (10, 3)] {
+        let scope = SigningScope { byzantine_count, ..build_signing_scope(size, 1, 4) };
+        run_checker(scope).assert_no_discovery(NO_CONFLICT);
+    }
+}
+
+#[test]
 fn two_nodes_that_lose_state_are_not_named() {
     run_checker(build_signing_scope((4, 1), 2, 3)).assert_properties();
     run_checker(build_signing_scope((7, 2), 2, 2)).assert_properties();
@@ -75,6 +83,7 @@ fn each_signing_mutation_gets_an_honest_node_named() {
         (ReportBeforeVote, one_signer),
         (SignAtViewBound, one_signer),
         (FaultEndsBelowTimeout, two_signers),
+        (CountSelfAfterLoss, SigningScope { byzantine_count: 2, ..one_signer }),
         (ExtraFault, SigningScope { byzantine_count: 2, ..one_signer }),
     ];
     for (mutation, scope) in cases {

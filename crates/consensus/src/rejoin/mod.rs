@@ -54,7 +54,7 @@ pub(crate) enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// R1: waits for the replies that give the view bound.
+    /// R1: waits for the replies of `quorum - 1` other voters.
     Polling,
     /// R1: fetches the ledger up to the highest certificate in those replies.
     CatchingUp { height: Height },
@@ -73,6 +73,8 @@ pub(crate) struct Rejoin {
     poll: Poll,
     /// R2: the highest view of a statement of this node's enclave that the counter lacks.
     lost_view: Option<View>,
+    /// R4: the highest view in which the node may have signed before this start.
+    view_bound: Option<View>,
     has_signed: bool,
     /// The node asks for new views until it votes above the view bound.
     needs_vote: bool,
@@ -109,6 +111,7 @@ impl Rejoin {
             nonces,
             phase: Phase::Polling,
             lost_view: None,
+            view_bound: None,
             has_signed: false,
             needs_vote: true,
             record: None,
@@ -151,8 +154,7 @@ impl Rejoin {
         match self.phase {
             Phase::Polling | Phase::CatchingUp { .. } => false,
             Phase::Waiting { .. } | Phase::Resumed => {
-                self.poll.find_view_bound().is_some_and(|bound| view > bound)
-                    && Some(view) > self.lost_view
+                self.view_bound.is_some_and(|bound| view > bound)
             }
             Phase::Rejoined => true,
         }
@@ -175,6 +177,10 @@ impl Rejoin {
     /// R2: the enclave must record this before it signs again.
     pub fn has_detected_lost_state(&self) -> bool {
         self.lost_view.is_some()
+    }
+
+    fn has_lost_state(&self, context: &Context) -> bool {
+        self.has_detected_lost_state() || context.counter.has_lost_state
     }
 
     fn has_ended_view(&self, view: View) -> bool {
@@ -268,6 +274,8 @@ impl Rejoin {
         }
         if matches!(self.phase, Phase::Waiting { .. } | Phase::Resumed) {
             self.detect_lost_state(context, list_own_statements());
+            let polled_bound = self.poll.find_view_bound(context, self.has_lost_state(context));
+            self.view_bound = polled_bound.map(|view| view.max(self.lost_view.unwrap_or_default()));
             self.try_resume(context);
         }
         if !matches!(self.phase, Phase::Polling | Phase::CatchingUp { .. }) {
@@ -281,7 +289,7 @@ impl Rejoin {
     }
 
     fn advance_catch_up(&mut self, context: &Context) {
-        if self.phase == Phase::Polling && self.poll.find_view_bound().is_some() {
+        if self.phase == Phase::Polling && self.poll.find_view_bound(context, false).is_some() {
             self.phase = Phase::CatchingUp { height: context.certified_height };
         }
         if let Phase::CatchingUp { height } = self.phase
@@ -315,10 +323,9 @@ impl Rejoin {
     /// R3: a node that has not lost state resumes from its own counter once the others need it.
     fn try_resume(&mut self, context: &Context) {
         let Phase::Waiting { last_commit_at } = self.phase else { return };
-        let has_lost_state = self.has_detected_lost_state() || context.counter.has_lost_state;
         let is_needed = context.now >= last_commit_at + context.config.settings.rejoin_timeout
             || !self.is_ledger_current && self.poll.is_quorum_starting(context);
-        if is_needed && !has_lost_state {
+        if is_needed && !self.has_lost_state(context) {
             tracing::info!("resumed from the enclave's counter");
             self.phase = Phase::Resumed;
         }

@@ -37,18 +37,23 @@ pub(super) struct Poll {
     asked_at: BTreeMap<NodeId, Timestamp>,
     /// Only a voter's reply has a `highest_view` or `is_starting` here.
     replies: BTreeMap<NodeId, PollReply>,
-    view_bound: Option<View>,
 }
 
 impl Poll {
     pub fn new(nonce: Digest) -> Self {
-        Self { nonce, asked_at: BTreeMap::new(), replies: BTreeMap::new(), view_bound: None }
+        Self { nonce, asked_at: BTreeMap::new(), replies: BTreeMap::new() }
     }
 
     /// R4: no quorum had timed out for this view when the poll began, so this node has signed in no
     /// higher one. Further replies can lower it, so a faulty peer cannot keep it high.
-    pub fn find_view_bound(&self) -> Option<View> {
-        self.view_bound
+    ///
+    /// A voter whose counter may be current counts itself, because `f` others may never reply.
+    pub fn find_view_bound(&self, context: &Context, has_lost_state: bool) -> Option<View> {
+        let own_count = usize::from(context.config.is_voter && !has_lost_state);
+        let mut views: Vec<_> =
+            self.replies.values().filter_map(|reply| reply.highest_view).collect();
+        views.sort_unstable();
+        views.get(context.config.quorums().quorum - own_count - 1).copied()
     }
 
     /// Whether too many voters are starting for the others to commit, and no further reply is expected.
@@ -92,11 +97,5 @@ impl Poll {
             (reply.highest_view, reply.is_starting) = (None, false);
         }
         self.replies.insert(sender, reply);
-
-        let mut views: Vec<_> =
-            self.replies.values().filter_map(|reply| reply.highest_view).collect();
-        views.sort_unstable();
-        let reply_count = context.config.quorums().quorum - usize::from(context.config.is_voter);
-        self.view_bound = views.get(reply_count - 1).copied();
     }
 }

@@ -235,15 +235,18 @@ fn a_node_resumes_at_once_if_the_others_are_starting_too() {
 }
 
 #[test]
-fn lost_state_prevents_and_ends_resuming() {
+fn a_node_with_lost_state_needs_a_fifth_reply_and_never_resumes() {
     let mut wiped = TestNode::start_with_replies();
     wiped.surroundings.counter.has_lost_state = true;
     wiped.advance(10 * wiped.get_rejoin_timeout());
-    assert_eq!((wiped.rejoin.may_report(), wiped.find_lowest_signing_view()), (false, Some(11)));
+    assert_eq!((wiped.rejoin.may_report(), wiped.find_lowest_signing_view()), (false, None));
+    wiped.deliver_reply(NodeId(5), View(11), false);
+    assert_eq!((wiped.rejoin.may_report(), wiped.find_lowest_signing_view()), (false, Some(12)));
 
     let mut restored = TestNode::start_with_replies();
     restored.advance(restored.get_rejoin_timeout());
     restored.show_lost_vote(View(12));
+    restored.deliver_reply(NodeId(5), VIEW, false);
     restored.advance(10 * restored.get_rejoin_timeout());
     assert!(restored.rejoin.has_detected_lost_state() && !restored.rejoin.may_report());
     assert_eq!(restored.find_lowest_signing_view(), Some(13));

@@ -19,8 +19,10 @@ pub enum SigningMutation {
     VolatileTimeouts,
     /// R1: a reply states the sender's view, and ignores its timeouts.
     ReplyWithoutTimeouts,
-    /// R1: `quorum - 2` voters reply, as if a standby node's reply counted.
+    /// R1: one voter fewer replies, as if a standby node's reply counted.
     OneReplyFewer,
+    /// R1: a node with lost state waits for `quorum - 1` replies, as the others do.
+    CountSelfAfterLoss,
     /// R2: a node resumes from its counter although it has recorded lost state.
     ResumeAfterDetectedLoss,
     /// R3: a node reports before it has voted.
@@ -29,7 +31,7 @@ pub enum SigningMutation {
     SignAtViewBound,
     /// R4: a node stops counting as a fault below a view for which it had timed out.
     FaultEndsBelowTimeout,
-    /// R4: `max_faulty + 1` nodes are Byzantine or have lost state.
+    /// R4: a loss goes undetected while `max_faulty` other nodes are faulty.
     ExtraFault,
 }
 
@@ -124,8 +126,11 @@ impl SigningScope {
         let mut replies: Vec<_> = state.0.iter().enumerate().filter_map(find_reply).collect();
         replies.extend(std::iter::repeat_n(0, self.byzantine_count));
         replies.sort_unstable();
-        let reply_count =
-            self.quorums.quorum - 1 - usize::from(self.has(SigningMutation::OneReplyFewer));
+        let is_own_counted = !state.0[asker_index].counter.has_lost_state
+            || self.has(SigningMutation::CountSelfAfterLoss);
+        let reply_count = self.quorums.quorum
+            - usize::from(is_own_counted)
+            - usize::from(self.has(SigningMutation::OneReplyFewer));
         replies.get(reply_count - 1).copied()
     }
 
@@ -174,8 +179,10 @@ impl SigningScope {
         let rejoining_count = state.0.iter().filter(|node| node.fault_view.is_some()).count();
         let fault_count =
             self.byzantine_count + rejoining_count + usize::from(node.fault_view.is_none());
-        let max_faulty =
-            self.quorums.max_faulty + usize::from(self.has(SigningMutation::ExtraFault));
+        // The only node with an old disk is safe from `max_faulty` others, if it knows of the loss.
+        let is_extra_allowed =
+            is_detected && self.signer_count == 1 || self.has(SigningMutation::ExtraFault);
+        let max_faulty = self.quorums.max_faulty + usize::from(is_extra_allowed);
         (fault_count <= max_faulty).then_some(())?;
         let timeout =
             if self.has(SigningMutation::FaultEndsBelowTimeout) { 0 } else { node.highest_timeout };
