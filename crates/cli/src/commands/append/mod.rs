@@ -33,7 +33,8 @@ const MAX_GROUP_ENTRIES: usize = 16_384;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Prints one receipt per line of JSON, in input order. Exit code 3 means that entries without a
-receipt may be committed: repeat the command with --first-sequence to append each exactly once.
+receipt may be committed. If the stream has no other writer, --first-sequence makes the command
+safe to repeat.
 
 Examples:
   nuvale append payment-1.xml payment-2.xml > receipts.jsonl
@@ -69,7 +70,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let limits = session.client.cluster().get_committee().configuration().limits;
     let payloads = input.into_checked_payloads(limits.max_entry_bytes as usize)?;
 
-    let tally = Tally::new(writer.first_sequence());
+    let tally = Tally::new(stream, writer.first_sequence(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
     let runtime = Handle::current();
     std::thread::spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)));
@@ -111,7 +112,8 @@ async fn print_outcomes(
         let mut entries = Vec::with_capacity(group.len());
         for item in group {
             match item {
-                Ok((outcome, _permit)) => entries.extend(tally.record_outcome(outcome)),
+                Ok((Ok(entry), _permit)) => tally.record_commit(entries.push_mut(entry).sequence),
+                Ok((Err(error), _permit)) => tally.record_failure(error),
                 Err(error) => tally.record_local_error(error),
             }
         }

@@ -1,62 +1,73 @@
-//! Counts the outcomes of one `nuvale append`, and turns them into its error and exit code.
+//! Records the outcomes of one `nuvale append`, and turns them into its error and exit code.
 
 use anyhow::anyhow;
-use nuvale_client::{AppendError, CommittedEntry, Rejection};
+use nuvale_client::{AppendError, Rejection};
+use nuvale_types::StreamId;
 
 use crate::exit::UnavailableError;
 
+/// The most ranges of entries that the error lists.
+const MAX_LISTED_RANGES: usize = 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Committed,
+    /// By this command. With `--first-sequence`, an earlier one may have committed the entry.
+    NotAppended,
+    Unknown,
+}
+
 pub struct Tally {
+    stream_id: StreamId,
+    /// Of the first entry, or of the stream's head at the start if that entry is not committed.
     first_sequence: u64,
-    committed_count: u64,
-    rejected_count: u64,
-    unknown_count: u64,
+    has_fixed_sequences: bool,
+    /// Whether the committed entries are the first of the input and have consecutive sequence
+    /// numbers. Only then does `--first-sequence` give each of them its number again.
+    is_repeatable: bool,
+    entry_count: u64,
+    /// Consecutive entries with one outcome, and their count.
+    ranges: Vec<(Outcome, u64)>,
     /// Later errors mostly follow from the first.
     first_error: Option<anyhow::Error>,
 }
 
 impl Tally {
-    /// `first_sequence` is the sequence number at which the command started.
-    pub fn new(first_sequence: u64) -> Self {
+    /// `has_fixed_sequences` tells whether `first_sequence` is the value of `--first-sequence`.
+    pub fn new(stream_id: StreamId, first_sequence: u64, has_fixed_sequences: bool) -> Self {
         Self {
+            stream_id,
             first_sequence,
-            committed_count: 0,
-            rejected_count: 0,
-            unknown_count: 0,
+            has_fixed_sequences,
+            is_repeatable: true,
+            entry_count: 0,
+            ranges: Vec::new(),
             first_error: None,
         }
     }
 
-    pub fn record_outcome(
-        &mut self,
-        outcome: Result<CommittedEntry, AppendError>,
-    ) -> Option<CommittedEntry> {
-        let error = match outcome {
-            Ok(entry) => {
-                if self.committed_count == 0 && !self.has_failed() {
-                    self.first_sequence = entry.sequence;
-                }
-                self.committed_count += 1;
-                return Some(entry);
-            }
-            Err(error) => error,
-        };
-        match error {
-            AppendError::Rejected(_) => self.rejected_count += 1,
-            AppendError::Unknown(_) => self.unknown_count += 1,
+    pub fn record_commit(&mut self, sequence: u64) {
+        if self.entry_count == 0 {
+            self.first_sequence = sequence;
         }
-        let entry_number = self.committed_count + 1;
+        self.is_repeatable &= self.ranges.iter().all(|range| range.0 == Outcome::Committed)
+            && sequence == self.first_sequence + self.entry_count;
+        self.push_outcome(Outcome::Committed);
+    }
+
+    pub fn record_failure(&mut self, error: AppendError) {
+        self.push_outcome(match error {
+            AppendError::Rejected(_) => Outcome::NotAppended,
+            AppendError::Unknown(_) => Outcome::Unknown,
+        });
+        let entry = format_args!("entry {} of the input", self.entry_count);
         self.first_error.get_or_insert_with(|| match error {
             AppendError::Rejected(Rejection::NotSent(cause)) => {
-                anyhow!(cause).context(format!("entry {entry_number} of the input was not sent"))
+                anyhow!(cause).context(format!("{entry} was not sent"))
             }
-            AppendError::Rejected(cause) => {
-                anyhow!(cause).context(format!("entry {entry_number} of the input was rejected"))
-            }
-            AppendError::Unknown(cause) => {
-                anyhow!("the outcome of entry {entry_number} of the input is unknown: {cause}")
-            }
+            AppendError::Rejected(cause) => anyhow!(cause).context(entry.to_string()),
+            AppendError::Unknown(cause) => anyhow!("the outcome of {entry} is unknown: {cause}"),
         });
-        None
     }
 
     /// Records a failure to read the input, print receipts or save the checkpoint.
@@ -68,19 +79,138 @@ impl Tally {
         self.first_error.is_some()
     }
 
-    pub fn into_result(self) -> anyhow::Result<()> {
-        let Self { first_sequence, committed_count, rejected_count, unknown_count, .. } = self;
-        let Some(error) = self.first_error else { return Ok(()) };
-        let mut summary = format!(
-            "stopped with {committed_count} entries committed, {rejected_count} rejected and \
-             {unknown_count} unknown"
-        );
-        // A rejection would repeat, while a timeout or an input error can be resolved.
-        if committed_count + unknown_count > 0 && !error.is::<Rejection>() {
-            summary +=
-                &format!(" (to resume, repeat the input with --first-sequence {first_sequence})");
+    pub fn into_result(mut self) -> anyhow::Result<()> {
+        let Some(error) = self.first_error.take() else { return Ok(()) };
+        let hint = self.build_hint(&error).map(|hint| format!(" ({hint})")).unwrap_or_default();
+        let error = error.context(self.describe_outcomes() + &hint);
+        Err(if self.count_entries(Outcome::Unknown) > 0 {
+            UnavailableError(error).into()
+        } else {
+            error
+        })
+    }
+
+    fn push_outcome(&mut self, outcome: Outcome) {
+        self.entry_count += 1;
+        match self.ranges.last_mut() {
+            Some((last, count)) if *last == outcome => *count += 1,
+            _ => self.ranges.push((outcome, 1)),
         }
-        let error = error.context(summary);
-        Err(if unknown_count > 0 { UnavailableError(error).into() } else { error })
+    }
+
+    fn count_entries(&self, outcome: Outcome) -> u64 {
+        self.ranges.iter().filter(|range| range.0 == outcome).map(|range| range.1).sum()
+    }
+
+    fn get_label(&self, outcome: Outcome) -> &'static str {
+        match outcome {
+            Outcome::Committed => "committed",
+            Outcome::NotAppended if self.has_fixed_sequences => "not appended by this command",
+            Outcome::NotAppended => "rejected",
+            Outcome::Unknown => "unknown",
+        }
+    }
+
+    fn describe_outcomes(&self) -> String {
+        let [committed, not_appended, unknown] =
+            [Outcome::Committed, Outcome::NotAppended, Outcome::Unknown]
+                .map(|outcome| self.count_entries(outcome));
+        let label = self.get_label(Outcome::NotAppended);
+        let mut text = format!(
+            "stopped with {committed} entries committed, {not_appended} {label} and {unknown} unknown"
+        );
+        let mut last_number = 0;
+        for &(outcome, count) in self.ranges.iter().take(MAX_LISTED_RANGES) {
+            let (first_number, label) = (last_number + 1, self.get_label(outcome));
+            last_number += count;
+            text += &format!("; entries {first_number} to {last_number}: {label}");
+        }
+        text
+    }
+
+    /// How to finish the input without appending an entry twice.
+    fn build_hint(&self, error: &anyhow::Error) -> Option<String> {
+        let Self { stream_id, first_sequence, .. } = self;
+        let list = format!("`nuvale list --stream {stream_id}`");
+        if matches!(error.downcast_ref(), Some(Rejection::SequenceConflict { .. })) {
+            return Some(format!(
+                "an earlier command may have committed the remaining entries under other sequence \
+                 numbers: look for them with {list} before you append them again"
+            ));
+        }
+        if self.has_fixed_sequences {
+            return Some(format!(
+                "an earlier command may have committed the remaining entries: append them only by \
+                 repeating the input with --first-sequence {first_sequence}"
+            ));
+        }
+        let has_unknown = self.count_entries(Outcome::Unknown) > 0;
+        let remedy = match has_unknown {
+            true => format!(
+                "the unknown entries may commit until the stream has a later entry: after that, \
+                 append only those that {list} lacks"
+            ),
+            false if self.count_entries(Outcome::Committed) == 0 => return None,
+            false => "append only the entries that are not committed".to_owned(),
+        };
+        Some(match self.is_repeatable {
+            true => format!(
+                "to resume, repeat the input with --first-sequence {first_sequence}, provided that \
+                 no other writer uses stream {stream_id}; otherwise {remedy}"
+            ),
+            false => format!(
+                "do not repeat the input, because its entries do not have consecutive sequence \
+                 numbers; {remedy}"
+            ),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_client::Error;
+    use nuvale_types::Position;
+
+    use super::*;
+
+    /// `None` stands for an unknown outcome.
+    fn describe_sequences(sequences: &[Option<u64>]) -> String {
+        let mut tally = Tally::new(StreamId(7), 10, false);
+        for sequence in sequences {
+            match sequence {
+                Some(sequence) => tally.record_commit(*sequence),
+                None => tally.record_failure(AppendError::Unknown(Error::Shutdown)),
+            }
+        }
+        let error = tally.into_result().unwrap_err();
+        assert!(error.is::<UnavailableError>());
+        format!("{error:#}")
+    }
+
+    #[test]
+    fn a_repeat_is_suggested_only_if_it_gives_each_committed_entry_its_number() {
+        let message = describe_sequences(&[Some(12), Some(13), None]);
+        assert!(
+            message.contains("entries 1 to 2: committed; entries 3 to 3: unknown"),
+            "{message}"
+        );
+        assert!(message.contains("--first-sequence 12, provided that no other"), "{message}");
+        for sequences in [[Some(10), Some(15), None], [Some(10), None, Some(11)]] {
+            let message = describe_sequences(&sequences);
+            assert!(!message.contains("--first-sequence"), "{message}");
+            assert!(message.contains("nuvale list --stream 7"), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_repeat_reports_no_entry_as_rejected() {
+        let conflict = Rejection::SequenceConflict { sequence: 10, position: Position(3) };
+        for rejection in [conflict, Rejection::NotSent(Error::Shutdown), Rejection::Overloaded] {
+            let mut tally = Tally::new(StreamId(7), 10, true);
+            tally.record_failure(rejection.into());
+            let message = format!("{:#}", tally.into_result().unwrap_err());
+            assert!(!message.contains("rejected"), "{message}");
+            assert!(message.contains("an earlier command may have committed"), "{message}");
+        }
     }
 }
