@@ -54,9 +54,9 @@ impl Audit {
         let (pool, source_count) = (build_thread_pool()?, self.sources.len());
         let start_copy = |(source, items): (&Source, Items)| {
             let throttle = Throttle::new(self.max_bytes_per_second, source.build_length_probe()?);
-            let epochs = start.state.epochs().clone();
+            let (throttle, epochs) = (Arc::new(throttle.into()), start.state.epochs().clone());
             let pipeline = Pipeline::start(items, epochs, pool.clone(), source_count, throttle)?;
-            Ok(LedgerCopy::new(source.get_name(), pipeline, start.state.clone()))
+            Ok(LedgerCopy::new(source, pipeline, start.state.clone()))
         };
         let copies = self.sources.iter().zip(all_items).map(start_copy);
         let mut comparison = Comparison {
@@ -73,6 +73,12 @@ impl Audit {
             verified: comparison.totals,
             skipped: start.totals,
             copies: comparison.copies.iter().map(LedgerCopy::summarize).collect(),
+            node_defects: comparison
+                .copies
+                .iter()
+                .flat_map(LedgerCopy::list_node_defects)
+                .cloned()
+                .collect(),
             epochs: comparison.get_longest_copy().state().epochs().clone(),
             outcome,
         })

@@ -1,18 +1,19 @@
 //! Replays one copy of the ledger, and finds its first bad position.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
 use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
-use nuvale_types::{Batch, VerifiedVotes};
+use nuvale_types::{Batch, Header, VerifiedVotes};
 
+use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
 use crate::verify::{CheckedItem, extract_intact_prefix};
-use crate::{AuditError, CopySummary, Expectations, Finding, FindingKind};
+use crate::{AuditError, CopySummary, Expectations, Finding, FindingKind, NodeDefect, Source};
 
 /// How many records are kept, without their batches, as material for evidence.
 const RECENT_RECORD_COUNT: usize = 16 * PIPELINE_WINDOW as usize;
@@ -32,6 +33,7 @@ pub(crate) struct LedgerCopy {
     pub name: String,
     pub fraction: f64,
     pipeline: Pipeline,
+    failover: Option<Failover>,
     replay: Replay,
     /// Verified blocks that the audit has not taken yet.
     committed_blocks: VecDeque<Arc<ExecutedBlock>>,
@@ -43,9 +45,10 @@ pub(crate) struct LedgerCopy {
 }
 
 impl LedgerCopy {
-    pub fn new(name: String, pipeline: Pipeline, state: CommittedState) -> Self {
+    pub fn new(source: &Source, pipeline: Pipeline, state: CommittedState) -> Self {
         Self {
-            name,
+            name: source.get_name(),
+            failover: source.build_failover(),
             fraction: 0.0,
             pipeline,
             replay: Replay::new(state),
@@ -71,12 +74,73 @@ impl LedgerCopy {
         while self.committed_blocks.is_empty() && !self.has_ended {
             // An interruption is final.
             self.has_ended = true;
-            if let Some(item) = self.pipeline.read_item(self.replay.state().epochs())? {
-                self.apply_item(item)?;
-                self.has_ended = false;
+            match self.apply_next_item() {
+                Ok(has_item) => self.has_ended = !has_item,
+                Err(interruption) => {
+                    self.continue_on_another_node(interruption)?;
+                    self.has_ended = false;
+                }
             }
         }
         Ok(self.committed_blocks.front())
+    }
+
+    /// Returns false at the end of the copy.
+    fn apply_next_item(&mut self) -> Result<bool, Interruption> {
+        match self.pipeline.read_item(self.replay.state().epochs())? {
+            Some(item) => self.apply_item(item)?,
+            None => return Ok(self.check_uncertified_blocks().map(|()| false)?),
+        }
+        Ok(true)
+    }
+
+    fn continue_on_another_node(&mut self, interruption: Interruption) -> Result<(), Interruption> {
+        let Some(failover) = &mut self.failover else { return Err(interruption) };
+        let state = self.replay.state().clone();
+        let items = failover.handle_interruption(interruption, &state)?;
+        self.pipeline.restart(items, state.epochs().clone())?;
+        // A record of the earlier node must not count against the next.
+        (self.replay, self.uncommitted_bytes) = (Replay::new(state), 0);
+        let tip = (self.state().committee().epoch(), self.state().tip().height);
+        self.recent_records.retain(|(record, _)| match record {
+            LogRecord::Block(block) => (block.block.header.epoch, block.id.height) <= tip,
+            _ => true,
+        });
+        Ok(())
+    }
+
+    /// Executes each chain of logged blocks that extends the committed one. A node logs only valid
+    /// blocks, and may have acknowledged these.
+    fn check_uncertified_blocks(&self) -> Result<(), Finding> {
+        let tip = self.state().tip();
+        // By digest: the header of each block that descends from the tip, unless it has a child.
+        let mut last_headers = BTreeMap::from([(tip.digest, None)]);
+        for record in self.iter_recent_records() {
+            if let LogRecord::Block(full_block) = record
+                && let Some(parent) = last_headers.get_mut(&full_block.block.header.parent)
+            {
+                *parent = None;
+                last_headers.entry(full_block.id.digest).or_insert(Some(full_block.block.header));
+            }
+        }
+        for (parent, header) in last_headers {
+            let Some(header) = header else { continue };
+            let child = Header { height: header.height.next(), parent, ..header };
+            if let Err(error) = self.replay.execute_uncommitted(&child, &[]) {
+                let (name, height) = (&self.name, header.height);
+                let description = format!("{name}: the uncertified blocks up to {height}: {error}");
+                return Err(Finding::new(
+                    FindingKind::Invalid,
+                    self.locate_defect(None),
+                    description,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_node_defects(&self) -> &[NodeDefect] {
+        self.failover.as_ref().map_or(&[], |failover| &failover.defects)
     }
 
     /// Called at the end of the copy. A node acknowledges entries before it logs their certificate,
@@ -128,6 +192,9 @@ impl LedgerCopy {
         CheckedItem { item, record, votes }: CheckedItem,
     ) -> Result<(), Finding> {
         self.fraction = item.fraction;
+        if let Some((failover, sender)) = self.failover.as_mut().zip(item.sender) {
+            failover.record_sender(sender);
+        }
         match (record, &item.content) {
             (Some(Ok(record)), _) => self.apply_record(record, votes, &item),
             (Some(Err(error)), content) => {
@@ -136,6 +203,8 @@ impl LedgerCopy {
                     Content::Certificate(_) => self.get_size(),
                     _ => self.locate_defect(None),
                 };
+                // The record is invalid by itself, so no other node's records matter.
+                self.failover.iter_mut().for_each(|failover| failover.keep_sender(item.sender));
                 Err(self.report_invalid_item(&item, position, error))
             }
             (None, Content::Damage(damage, block)) => {
@@ -238,7 +307,9 @@ impl LedgerCopy {
             _ => "a record".into(),
         };
         let location = item.offset.map(|offset| format!(" at {offset}")).unwrap_or_default();
-        let description = format!("{}: {record}{location}: {cause}", self.name);
+        let senders = self.failover.as_ref().and_then(Failover::describe_senders);
+        let description =
+            format!("{}: {record}{location}: {cause}", senders.as_ref().unwrap_or(&self.name));
         Finding::new(FindingKind::Invalid, position, description)
     }
 }

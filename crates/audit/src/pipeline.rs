@@ -44,6 +44,9 @@ pub(crate) struct Pipeline {
     current_chunk: vec::IntoIter<CheckedItem>,
     /// The epochs that the replay has proven, which lag behind the records that workers check.
     epochs: Arc<Mutex<EpochChain>>,
+    pool: Arc<ThreadPool>,
+    source_count: usize,
+    throttle: Arc<Mutex<Throttle>>,
 }
 
 impl Pipeline {
@@ -52,15 +55,35 @@ impl Pipeline {
         epochs: EpochChain,
         pool: Arc<ThreadPool>,
         source_count: usize,
-        throttle: Throttle,
+        throttle: Arc<Mutex<Throttle>>,
     ) -> Result<Self, AuditError> {
         let thread_count = pool.current_num_threads().div_ceil(source_count);
         let (sender, chunks) = sync_channel(CHUNKS_PER_THREAD * thread_count);
         let epochs = Arc::new(Mutex::new(epochs));
-        let reader = Reader { items, epochs: epochs.clone(), pool, throttle, sender };
+        let reader = Reader {
+            items,
+            epochs: epochs.clone(),
+            pool: pool.clone(),
+            throttle: throttle.clone(),
+            sender,
+        };
         let thread = thread::Builder::new().name("audit-reader".into());
         thread.spawn(move || reader.run()).map_err(AuditError::Thread)?;
-        Ok(Self { chunks, current_chunk: vec::IntoIter::default(), epochs })
+        Ok(Self {
+            chunks,
+            current_chunk: vec::IntoIter::default(),
+            epochs,
+            pool,
+            source_count,
+            throttle,
+        })
+    }
+
+    /// Discards what is read so far, and continues with `items`.
+    pub fn restart(&mut self, items: Items, epochs: EpochChain) -> Result<(), AuditError> {
+        let (pool, throttle) = (self.pool.clone(), self.throttle.clone());
+        *self = Self::start(items, epochs, pool, self.source_count, throttle)?;
+        Ok(())
     }
 
     /// `epochs` are those that the items before this one prove.
@@ -87,7 +110,7 @@ struct Reader {
     items: Items,
     epochs: Arc<Mutex<EpochChain>>,
     pool: Arc<ThreadPool>,
-    throttle: Throttle,
+    throttle: Arc<Mutex<Throttle>>,
     sender: SyncSender<ChunkResult>,
 }
 
@@ -108,7 +131,7 @@ impl Reader {
                 if self.sender.send(Ok(self.spawn_job(std::mem::take(&mut chunk)))).is_err() {
                     return;
                 }
-                self.throttle.wait_after_read(std::mem::take(&mut chunk_bytes));
+                self.throttle.lock().wait_after_read(std::mem::take(&mut chunk_bytes));
             }
         };
         let last_chunk = (!chunk.is_empty()).then(|| Ok(self.spawn_job(chunk)));

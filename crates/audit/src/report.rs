@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{Checkpoint, EpochChain, Position, VerifiedEvidence};
+use nuvale_types::{Checkpoint, EpochChain, NodeId, Position, VerifiedEvidence};
 
 use crate::AuditCheckpoint;
 
@@ -14,10 +14,34 @@ pub struct Report {
     /// The part of `verified` that an earlier audit covered and this one skipped.
     pub skipped: Totals,
     pub copies: Vec<CopySummary>,
+    /// Bad responses after which the audit continued on another node.
+    pub node_defects: Vec<NodeDefect>,
     /// The epochs that the longest copy proves.
     pub epochs: EpochChain,
     /// Where a later audit can resume, or the first defect.
     pub outcome: Result<AuditCheckpoint, Finding>,
+}
+
+impl Report {
+    /// The valid entries beyond `verified`, in the copy that has the most.
+    pub fn count_uncertified_entries(&self) -> u64 {
+        let ends = self.copies.iter().map(|copy| copy.entry_count + copy.uncertified_entry_count);
+        ends.max().unwrap_or(0).saturating_sub(self.verified.checkpoint.size)
+    }
+
+    /// Whether the copies show that acknowledged entries may follow `verified`.
+    pub fn may_be_incomplete(&self) -> bool {
+        let size = self.verified.checkpoint.size;
+        let mut longest_copies = self.copies.iter().filter(|copy| copy.entry_count >= size);
+        self.count_uncertified_entries() > 0 || longest_copies.all(|copy| copy.has_torn_tail)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeDefect {
+    /// Absent if the records came from any node. The description then names their senders.
+    pub node_id: Option<NodeId>,
+    pub finding: Finding,
 }
 
 /// A prefix of the ledger.
@@ -31,7 +55,7 @@ pub struct Totals {
 pub struct CopySummary {
     pub name: String,
     pub entry_count: u64,
-    /// Entries in the last logged blocks, which no certificate of this copy commits.
+    /// Entries in the last logged blocks, which pass every check but that of a certificate.
     pub uncertified_entry_count: u64,
     /// Whether the log ends in an incomplete write (R5).
     pub has_torn_tail: bool,

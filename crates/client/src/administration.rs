@@ -52,6 +52,8 @@ pub struct NodeStatus {
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.
 #[derive(Clone, Debug)]
 pub struct BlockPage {
+    /// The node that sent the page.
+    pub node_id: NodeId,
     pub blocks: Vec<(Arc<Block>, Vec<Bytes>)>,
     /// Set if the page reaches the node's last committed block of the epoch.
     pub certificate: Option<VerifiedCertificate>,
@@ -188,7 +190,7 @@ impl Node {
         let decode_block =
             |block: proto::FullBlock| Ok::<_, VerifyError>((decode(&block.block)?, block.batches));
         let blocks = response.blocks.into_iter().map(decode_block).collect::<Result<_, _>>()?;
-        Ok(BlockPage { blocks, certificate })
+        Ok(BlockPage { node_id: self.id, blocks, certificate })
     }
 
     async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::connection::{ConnectionPool, Rpc};
+use crate::read_confirmation::ConfirmationState;
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
@@ -55,6 +56,7 @@ pub(crate) struct ClientState {
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
     pub router: Router,
+    pub confirmation: Mutex<ConfirmationState>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
@@ -85,6 +87,7 @@ impl Client {
             connections: ConnectionPool::default(),
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
+            confirmation: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))
     }

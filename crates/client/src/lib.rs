@@ -30,6 +30,7 @@ mod error;
 mod line_formatter;
 mod proofs;
 mod read;
+mod read_confirmation;
 mod read_stream;
 mod retry;
 mod writer;

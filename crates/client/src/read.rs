@@ -40,11 +40,16 @@ pub struct Page {
 impl Client {
     /// Reads up to `count` leaves from a prefix that extends the highest checkpoint and has at least
     /// `min_size` leaves. The page is shorter at the end of the ledger or at about 2 MiB.
+    ///
+    /// If a leaf arrives as a hash, `max_faulty` further nodes are asked for its content.
     pub async fn read(&self, from: Position, count: u64, min_size: u64) -> Result<Page, Error> {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = min_size > self.get_highest_checkpoint().size;
         let wait = if is_long_poll { LONG_POLL_WAIT } else { Duration::ZERO };
-        self.retry_with_wait(wait, |node| node.read(from, count, min_size)).await
+        let read =
+            |node: Node| async move { Ok((node.id, node.read(from, count, min_size).await?)) };
+        let (origin, page) = self.retry_with_wait(wait, read).await?;
+        self.confirm_page(origin, page).await
     }
 
     /// Reads up to `count` leaves, and at most to the end of the prefix of the first page.
@@ -174,6 +179,7 @@ impl Node {
             let runs = [(from.0, &leaf_hashes[..])];
             range_proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
         }
+        self.client.check_acknowledged(&leaves)?;
         Ok(Page { leaves, certificate, range_proof })
     }
 }

@@ -87,7 +87,7 @@ impl DirectorySource {
             };
             let within_segment = (f64::from(offset.byte) / segment_bytes).min(1.0);
             let fraction = (f64::from(offset.segment) + within_segment) / segment_count;
-            Some(Item { content, offset: Some(offset), fraction })
+            Some(Item { content, offset: Some(offset), sender: None, fraction })
         };
         let items = self.log.scan_existing_segments(start)?;
         Ok(Box::new(

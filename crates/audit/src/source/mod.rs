@@ -8,8 +8,9 @@ use std::sync::Arc;
 pub use directory::DirectorySource;
 pub use node::NodeSource;
 use nuvale_storage::{Damage, DamagedBlock, LogOffset, StoredBlock};
-use nuvale_types::{Certificate, VerifyError};
+use nuvale_types::{Certificate, NodeId, VerifyError};
 
+use crate::failover::Failover;
 use crate::throttle::LengthProbe;
 use crate::{AuditCheckpoint, AuditError};
 
@@ -23,6 +24,8 @@ pub(crate) struct Item {
     pub content: Content,
     /// Absent if the source is a node.
     pub offset: Option<LogOffset>,
+    /// Absent if the source is a directory, or for the certificate at which the audit ends.
+    pub sender: Option<NodeId>,
     /// The share of the source that precedes the item.
     pub fraction: f64,
 }
@@ -43,6 +46,14 @@ impl Source {
         match self {
             Self::Directory(source) => source.get_name(),
             Self::Node(source) => source.get_name(),
+        }
+    }
+
+    /// `None` if the source is one copy, whose defects are findings.
+    pub(crate) fn build_failover(&self) -> Option<Failover> {
+        match self {
+            Self::Node(source) if !source.is_pinned() => Some(Failover::new(source.clone())),
+            Self::Node(_) | Self::Directory(_) => None,
         }
     }
 

@@ -3,12 +3,15 @@
 use std::array;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError};
+use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
 use nuvale_types::{
-    Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate, VerifiedEvidence,
+    Committee, Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate,
+    VerifiedEvidence,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -32,7 +35,8 @@ const TYPICAL_ENTRY_BYTES: u64 = 500;
 pub struct NodeSource {
     /// Each has its own connections, because one thread decrypts all that a connection receives.
     clients: [Client; MAX_PENDING_PAGES],
-    pinned_node: Option<NodeId>,
+    auditor_key: SigningKey,
+    options: ClientOptions,
     /// The audit ends here, however fast the ledger grows.
     target: VerifiedCertificate,
     runtime: Handle,
@@ -47,12 +51,10 @@ impl NodeSource {
         options: ClientOptions,
         mut min_size: u64,
     ) -> Result<Self, ClientError> {
-        let (cluster, pinned_node) = (Cluster::from_epochs(epochs), options.pinned_node);
-        let clients: [_; MAX_PENDING_PAGES] =
-            array::from_fn(|_| Client::new(cluster.clone(), auditor_key.clone(), options.clone()));
+        let clients = build_clients(&Cluster::from_epochs(epochs), auditor_key, &options);
         let client = &clients[0];
         client.get_role().await?;
-        if pinned_node.is_none() {
+        if options.pinned_node.is_none() {
             min_size = min_size.max(fetch_reported_size(client).await);
         }
         let page = match client.read(Position(0), 0, min_size).await {
@@ -61,7 +63,28 @@ impl NodeSource {
             }
             result => result,
         };
-        Ok(Self { target: page?.certificate, clients, pinned_node, runtime: Handle::current() })
+        let (target, auditor_key) = (page?.certificate, auditor_key.clone());
+        Ok(Self { target, clients, auditor_key, options, runtime: Handle::current() })
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.options.pinned_node.is_some()
+    }
+
+    /// The same prefix, from `node_id` alone.
+    pub(crate) fn pin_node(&self, node_id: NodeId) -> Self {
+        let options = ClientOptions { pinned_node: Some(node_id), ..self.options.clone() };
+        let clients = build_clients(self.clients[0].cluster(), &self.auditor_key, &options);
+        Self { clients, options, ..self.clone() }
+    }
+
+    pub(crate) fn get_committee(&self) -> Arc<Committee> {
+        self.clients[0].cluster().get_committee()
+    }
+
+    /// The items that follow the last block of `state`.
+    pub(crate) fn read_from(self, state: &CommittedState) -> Items {
+        Box::new(BlockReader::new(self, state.committee().epoch(), state.tip().height.next()))
     }
 
     /// P5: gives `evidence` to the pinned node, or else to a quorum. They store and gossip it.
@@ -73,7 +96,9 @@ impl NodeSource {
     }
 
     pub(super) fn get_name(&self) -> String {
-        self.pinned_node.map_or_else(|| "the cluster".into(), |node_id| format!("node {node_id}"))
+        self.options
+            .pinned_node
+            .map_or_else(|| "the cluster".into(), |node_id| format!("node {node_id}"))
     }
 
     pub(super) fn build_length_probe(&self) -> LengthProbe {
@@ -93,8 +118,7 @@ impl NodeSource {
             let page = self.runtime.block_on(self.clients[0].read_blocks(epoch, tip.height, 1))?;
             page.blocks.first().is_some_and(|(block, _)| block.header.compute_ref() == tip)
         };
-        let reader = BlockReader::new(self.clone(), epoch, tip.height.next());
-        Ok(has_tip.then(|| Box::new(reader) as Items))
+        Ok(has_tip.then(|| self.clone().read_from(&start.state)))
     }
 
     /// The size of the ledger where the audit of `epoch` ends.
@@ -128,6 +152,14 @@ impl NodeSource {
         }
         Err(AuditError::MissingBlock { name: self.get_name(), epoch, height })
     }
+}
+
+fn build_clients(
+    cluster: &Cluster,
+    key: &SigningKey,
+    options: &ClientOptions,
+) -> [Client; MAX_PENDING_PAGES] {
+    array::from_fn(|_| Client::new(cluster.clone(), key.clone(), options.clone()))
 }
 
 /// The highest size that an honest node is sure to have, so that a faulty one cannot hide the end.
@@ -198,7 +230,7 @@ impl BlockReader {
     fn read_page(&mut self) -> Result<(), AuditError> {
         self.request_pages();
         let Some(mut pending) = self.pending_pages.pop_front() else {
-            self.end_epoch(&self.source.target.clone());
+            self.end_epoch(&self.source.target.clone(), None);
             return Ok(());
         };
         let page = self.source.runtime.block_on(&mut pending.task).expect("a request panicked")?;
@@ -207,13 +239,14 @@ impl BlockReader {
             self.push_item(
                 block.header.checkpoint.size,
                 Content::Block(StoredBlock { block, batches }),
+                Some(page.node_id),
             );
         }
         let page_bytes: usize = self.items.iter().map(get_item_bytes).sum();
         let block_count = (self.items.len() * PAGE_BYTES / page_bytes.max(1)) as u64;
         self.blocks_per_page = block_count.clamp(1, MAX_READ_BLOCKS.min(2 * self.blocks_per_page));
         match page.certificate {
-            Some(certificate) => self.end_epoch(&certificate),
+            Some(certificate) => self.end_epoch(&certificate, Some(page.node_id)),
             None if remaining.is_empty() => {}
             None => {
                 let page = self.request_page(remaining);
@@ -223,18 +256,19 @@ impl BlockReader {
         Ok(())
     }
 
-    fn end_epoch(&mut self, certificate: &VerifiedCertificate) {
+    fn end_epoch(&mut self, certificate: &VerifiedCertificate, sender: Option<NodeId>) {
         self.push_item(
             certificate.checkpoint().size,
             Content::Certificate(certificate.as_shared().clone()),
+            sender,
         );
         self.pending_pages.clear();
         (self.epoch, self.next_height) = (self.epoch.next(), 1);
     }
 
-    fn push_item(&mut self, size: u64, content: Content) {
+    fn push_item(&mut self, size: u64, content: Content, sender: Option<NodeId>) {
         let fraction = size as f64 / self.source.target.checkpoint().size.max(1) as f64;
-        self.items.push_back(Item { content, offset: None, fraction });
+        self.items.push_back(Item { content, offset: None, sender, fraction });
     }
 }
 

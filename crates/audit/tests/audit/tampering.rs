@@ -170,6 +170,22 @@ fn a_certified_entry_with_a_used_sequence_number() {
     expect_finding(chain.write_directory().run_audit(), Invalid, BLOCK_START);
 }
 
+/// Its signatures are valid, and its header has a checkpoint that its entries do not give.
+#[test]
+fn an_uncertified_block_with_a_wrong_checkpoint() {
+    let mut chain = Chain::with_blocks(build_genesis(), BLOCK_INDEX);
+    let stream = chain.commits[0].blocks[0].full_block.batches[0].submissions()[0].stream();
+    let [logged, executed] = ["logged", "executed"].map(|payload| {
+        let submission = chain.builder.sign_next_submission(stream, &[payload]);
+        vec![chain.builder.build_batch(vec![submission], Vec::new())]
+    });
+    let execution = chain.builder.state.execute(&[], &executed);
+    chain.commits.push(chain.builder.commit_execution(logged, execution));
+    let mut records = chain.build_records();
+    records.pop();
+    expect_finding(DataDirectory::write(&chain.genesis, records).run_audit(), Invalid, BLOCK_START);
+}
+
 /// Calls `damage` with the directory, and expects the first position of segment 2.
 fn check_segment_damage(damage: impl FnOnce(&DataDirectory)) {
     let directory = build_chain().write_directory();

@@ -46,6 +46,7 @@ fn a_discarded_block_and_an_uncertified_tail_are_left_out() {
     let report = DataDirectory::write(&chain.genesis, records).run_audit();
     expect_checkpoint(&report, chain.commits[7].certificate.checkpoint());
     assert_eq!(report.copies[0].uncertified_entry_count, 2 * ENTRIES_PER_BLOCK);
+    assert!(report.may_be_incomplete());
 }
 
 #[test]
@@ -59,6 +60,7 @@ fn a_receipt_certifies_the_tail_of_a_crashed_node() {
     let report = run_audit(audit);
     expect_checkpoint(&report, chain.get_checkpoint());
     assert_eq!(report.copies[0].uncertified_entry_count, 0);
+    assert!(!report.may_be_incomplete());
 }
 
 #[test]
@@ -68,7 +70,7 @@ fn a_torn_last_write_is_noted() {
     directory.flip_bit(&chain.commits[4].certificate.votes[0].signature.0);
     let report = directory.run_audit();
     expect_checkpoint(&report, chain.commits[2].certificate.checkpoint());
-    assert!(report.copies[0].has_torn_tail);
+    assert!(report.copies[0].has_torn_tail && report.may_be_incomplete());
 }
 
 #[test]

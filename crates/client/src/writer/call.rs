@@ -121,10 +121,12 @@ impl Call {
             .map(|(transmission, position)| (position.0, transmission.submission.leaf_hashes()));
         let tree = RangeProof { hashes: decode_hashes(&response.hashes)? }.verify(
             std::mem::take(&mut self.frontier),
-            runs,
+            runs.clone(),
             certificate.checkpoint(),
         )?;
         self.node.client.record_extension(self.checkpoint, &certificate)?;
+        let ranges = runs.map(|(start, leaf_hashes)| start..start + leaf_hashes.len() as u64);
+        self.node.client.record_acknowledged(ranges);
         (self.frontier, self.checkpoint) = (tree.frontier().clone(), certificate.checkpoint());
         let proof = Arc::new(StreamProof { stream: self.stream, tree, certificate });
         answers.appended = (appended.into_iter())

@@ -4,7 +4,9 @@ use std::time::Duration;
 use nuvale_api::files::generate_key;
 use nuvale_client::{AppendError, Client, ClientOptions, Error, Reader, Rejection, StreamOptions};
 use nuvale_types::fixtures::{derive_auditor_key, derive_member_key};
-use nuvale_types::{AuditorId, ClientIdentity, Epoch, MemberId, NodeId, Position};
+use nuvale_types::{
+    AuditorId, Checkpoint, ClientIdentity, Digest, Epoch, MemberId, NodeId, Position,
+};
 use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, MockLedger, STREAM, build_payloads};
@@ -182,4 +184,52 @@ async fn wrong_key_role_or_node_is_named() {
     assert!(matches!(auditor.get_member_id().await, Err(Error::NotMember)));
     assert!(matches!(auditor.set_fault(NodeId(1), "none").await, Err(Error::Refused { .. })));
     assert!(matches!(auditor.set_fault(NodeId(9), "none").await, Err(Error::UnknownNode(_))));
+}
+
+#[tokio::test]
+async fn one_node_cannot_hide_an_entry_or_a_configuration_record_behind_its_hash() {
+    let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 10));
+    mock.lock_ledger().commit_entries(STREAM, &payloads);
+    mock.lock_ledger().change_configuration(mock.genesis.clone());
+    mock.set_behavior(0, Behavior::HideContent);
+    mock.set_behavior(1, Behavior::Recovering);
+    let client = mock.build_client();
+    assert_eq!(collect_payloads(client.read_range(Position(0), 10, 0)).await, payloads);
+    assert_eq!(collect_payloads(client.follow(Position(3), 7, 0)).await, payloads[3..]);
+    let page = client.read(Position(10), 1, 0).await.unwrap();
+    assert!(page.leaves[0].configuration_record.is_some());
+}
+
+#[tokio::test]
+async fn read_is_refused_if_only_a_node_that_hides_the_acknowledged_entry_answers() {
+    for pinned_node in [None, Some(NodeId(0))] {
+        let mock = MockCluster::start().await;
+        let timeout = Duration::from_secs(2);
+        let client =
+            mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+        let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+        let position = writer.append("entry".into()).await.unwrap().position;
+        mock.set_all_behaviors(&Behavior::Recovering);
+        mock.set_behavior(0, Behavior::HideContent);
+        let result = client.read(position, 1, 0).await;
+        assert!(matches!(result, Err(Error::Timeout { .. })), "{pinned_node:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_supplied_checkpoint_that_differs_is_no_proof_of_a_fork() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 3));
+    let damaged = Checkpoint { size: 2, root: Digest::ZERO };
+    let client = mock.build_client();
+    let highest = client.read(Position(0), 0, 0).await.unwrap().certificate.checkpoint();
+    let options = ClientOptions { known_checkpoint: Some(damaged), ..Default::default() };
+    for error in [
+        client.get_consistency_proof(damaged, highest).await.unwrap_err(),
+        mock.build_client_with(options).read(Position(0), 0, 0).await.unwrap_err(),
+    ] {
+        assert!(matches!(&error, Error::Fork(fork) if !fork.is_proved()), "{error}");
+        assert!(!error.to_string().contains("fork"), "{error}");
+    }
+    client.read(Position(0), 1, 0).await.unwrap();
 }

@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use nuvale_audit::{CopySummary, Finding, Progress, Report};
+use nuvale_audit::{CopySummary, Finding, NodeDefect, Progress, Report};
 use serde_json::{Value, json};
 
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_progress};
 
 const PROGRESS_STEPS: u64 = 10_000;
+const INCOMPLETE_COPY_REMEDY: &str = "the copy may be incomplete: a node acknowledges entries before \
+    it logs their certificate. To include them, pass each bank's newest receipt with --receipts, \
+    or start the nodes and audit again";
 
 /// A bar on stderr, if that is a terminal, until the value is dropped.
 pub struct ProgressDisplay(ProgressBar);
@@ -36,6 +39,9 @@ impl ProgressDisplay {
 }
 
 pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyhow::Result<()> {
+    for NodeDefect { finding, .. } in &report.node_defects {
+        print_progress(format_args!("warning: a bad response from {}", finding.description));
+    }
     if is_json { print_json(&build_json(report, duration)) } else { print_text(report, duration) }
 }
 
@@ -64,6 +70,10 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "duration_s": duration.as_secs_f64(),
         "epoch": report.epochs.current().epoch(),
         "skipped_entry_count": report.skipped.checkpoint.size,
+        "uncertified_entry_count": report.count_uncertified_entries(),
+        "may_be_incomplete": report.may_be_incomplete(),
+        "remedy": report.may_be_incomplete().then_some(INCOMPLETE_COPY_REMEDY),
+        "bad_responses": Vec::from_iter(report.node_defects.iter().map(|defect| &defect.finding.description)),
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
         "first_bad_position": finding.map(|finding| finding.position),
         "finding": finding.map(describe_finding),
@@ -97,12 +107,15 @@ fn print_text(report: &Report, duration: Duration) -> anyhow::Result<()> {
         }
         if *uncertified_entry_count > 0 {
             print_line(format_args!(
-                "{name} ends with {uncertified_entry_count} uncertified entries"
+                "{name} ends with {uncertified_entry_count} uncertified entries, which pass every other check"
             ))?;
         }
         if *has_torn_tail {
             print_line(format_args!("{name} ends with an incomplete write"))?;
         }
+    }
+    if report.may_be_incomplete() {
+        print_line(INCOMPLETE_COPY_REMEDY)?;
     }
     Ok(())
 }

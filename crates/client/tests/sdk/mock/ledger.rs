@@ -8,7 +8,7 @@ use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_types::encoding::encode;
 use nuvale_types::fixtures::sign_configuration_record;
 use nuvale_types::merkle::{PartialTree, RangeProof, prove_consistency};
-use nuvale_types::{Committee, Configuration, ControlRecord, Entry, StreamKey, Submission};
+use nuvale_types::{Batch, Committee, Configuration, ControlRecord, Entry, StreamKey, Submission};
 use proto::leaf::Content;
 
 /// Small, so that tests cross page boundaries.
@@ -19,13 +19,28 @@ pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
     leaves: Vec<Content>,
+    /// Those of epoch 0, from height 1.
+    blocks: Vec<proto::FullBlock>,
 }
 
 impl MockLedger {
     pub fn new(genesis: &Committee) -> Self {
-        let mut chain = ChainBuilder::new(genesis.clone());
-        chain.commit_batches(Vec::new());
-        Self { chain, tree: PartialTree::default(), leaves: Vec::new() }
+        let (chain, tree) = (ChainBuilder::new(genesis.clone()), PartialTree::default());
+        let mut ledger = Self { chain, tree, leaves: Vec::new(), blocks: Vec::new() };
+        ledger.commit_block(Vec::new());
+        ledger
+    }
+
+    fn commit_block(&mut self, batches: Vec<Arc<Batch>>) {
+        let full_block = self.chain.commit_batches(batches).blocks[0].full_block.clone();
+        let batches = full_block.batches.iter().map(|batch| batch.encoded().clone()).collect();
+        self.blocks.push(proto::FullBlock { block: encode(&full_block.block).into(), batches });
+    }
+
+    pub fn read_blocks(&self, request: proto::ReadBlocksRequest) -> proto::ReadBlocksResponse {
+        let blocks = self.blocks.iter().skip(request.from_height as usize - 1);
+        let blocks = blocks.take(request.max_block_count as usize).cloned().collect();
+        proto::ReadBlocksResponse { blocks, ..Default::default() }
     }
 
     pub fn get_committee(&self) -> Arc<Committee> {
@@ -61,8 +76,7 @@ impl MockLedger {
         }
         submission.clone().verify(&self.get_committee()).expect("the client signs correctly");
         let first_position = self.get_size();
-        self.chain
-            .commit_batches(vec![self.chain.build_batch(vec![submission.clone()], Vec::new())]);
+        self.commit_block(vec![self.chain.build_batch(vec![submission.clone()], Vec::new())]);
         self.tree.push_leaves(submission.leaf_hashes());
         self.leaves.extend(submission.iter_entries().map(Entry::into).map(Content::Entry));
         Ok(first_position)

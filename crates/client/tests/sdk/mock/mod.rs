@@ -38,6 +38,10 @@ pub enum Behavior {
     /// Changes positions and payloads.
     Corrupt,
     OmitConsistencyProofs,
+    /// Sends each leaf of a read as its hash.
+    HideContent,
+    /// Leaves out the second block of the ledger.
+    OmitBlock,
     /// Claims that every stream is empty.
     HideStreams,
     /// Serves this ledger, and ignores the size that the client requires.

@@ -124,12 +124,20 @@ impl Ledger for MockService {
 
     async fn read(&self, request: Request<ReadRequest>) -> Answer<ReadResponse> {
         self.wait_for_size(request.get_ref().freshness).await?;
+        let from_position = request.get_ref().from_position;
         let mut response = self.get_ledger()?.lock().read(request.into_inner());
         if let Behavior::Corrupt = self.get_behavior()
             && let Some(Leaf { content: Some(leaf::Content::Entry(entry)) }) =
                 response.leaves.last_mut()
         {
             entry.payload = "forged".into();
+        }
+        if let Behavior::HideContent = self.get_behavior() {
+            let ledger = self.0.ledger.lock();
+            for (position, leaf) in (from_position..).zip(&mut response.leaves) {
+                let hashes = ledger.tree.get_range_hashes(position..position + 1).unwrap();
+                leaf.content = Some(leaf::Content::LeafHash(encode_hashes(&hashes)));
+            }
         }
         if let Behavior::OmitConsistencyProofs = self.get_behavior() {
             response.prefix.as_mut().unwrap().consistency_proof.clear();
@@ -199,8 +207,17 @@ impl Ledger for MockService {
         Ok(Response::new(GetStatusResponse { epoch, committed_size, ..Default::default() }))
     }
 
-    async fn read_blocks(&self, _: Request<ReadBlocksRequest>) -> Answer<ReadBlocksResponse> {
-        refuse_role()
+    async fn read_blocks(&self, request: Request<ReadBlocksRequest>) -> Answer<ReadBlocksResponse> {
+        let mut request = request.into_inner();
+        let behavior = self.get_behavior();
+        request.from_height +=
+            u64::from(matches!(behavior, Behavior::OmitBlock) && request.from_height == 2);
+        let mut response = self.get_ledger()?.lock().read_blocks(request);
+        if let Behavior::Corrupt = behavior {
+            let batches = response.blocks.iter_mut().flat_map(|block| &mut block.batches);
+            batches.for_each(|batch| *batch = batch.slice(1..));
+        }
+        Ok(Response::new(response))
     }
 
     async fn submit_evidence(
