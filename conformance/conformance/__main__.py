@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .checker import check_record, fetch_final_ledger
 from .cli import Cli, CommandError
-from .encoding import InvalidError
+from .encoding import InvalidError, parse_json
 from .record import read_record
 from .sampler import Sampler
 from .verifier import Verifier, load_verifier
@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_verify(arguments: argparse.Namespace, _: Cli, verifier: Verifier) -> int:
     lines = [line for line in arguments.file.read_bytes().splitlines() if line.strip()]
     for line in lines:
-        verifier.verify_document(json.loads(line))
+        verifier.verify_document(parse_json(line))
     print(f"{len(lines)} lines verify")
     return 0 if lines else 1
 

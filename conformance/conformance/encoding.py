@@ -1,6 +1,7 @@
 """The Borsh encoding of JSON values, with the schemas of docs/formats.md."""
 
 import hashlib
+import json
 from collections.abc import Callable
 from typing import Any
 
@@ -17,6 +18,15 @@ def require(condition: bool, message: str) -> None:
         raise InvalidError(message)
 
 
+def parse_json(text: str | bytes) -> Json:
+    def build_object(pairs: list[tuple[str, Json]]) -> Json:
+        value = dict(pairs)
+        require(len(value) == len(pairs), "an object repeats a field")
+        return value
+
+    return json.loads(text, object_pairs_hook=build_object)
+
+
 def define_integer(byte_count: int) -> Encoder:
     def encode(value: Json) -> bytes:
         is_valid = type(value) is int and 0 <= value < 1 << 8 * byte_count
@@ -29,14 +39,19 @@ def define_integer(byte_count: int) -> Encoder:
 def define_bytes(byte_count: int) -> Encoder:
     def encode(value: Json) -> bytes:
         decoded = bytes.fromhex(value)
-        require(len(decoded) == byte_count, f"{value!r} does not have {byte_count} bytes")
+        is_valid = len(value) == 2 * len(decoded) == 2 * byte_count
+        require(is_valid, f"{value!r} does not have {byte_count} bytes")
         return decoded
 
     return encode
 
 
 def define_list(item: Encoder) -> Encoder:
-    return lambda values: U32(len(values)) + b"".join(map(item, values))
+    def encode(values: Json) -> bytes:
+        require(type(values) is list, f"{values!r} is not an array")
+        return U32(len(values)) + b"".join(map(item, values))
+
+    return encode
 
 
 def define_option(item: Encoder) -> Encoder:
@@ -44,7 +59,13 @@ def define_option(item: Encoder) -> Encoder:
 
 
 def define_structure(**fields: Encoder) -> Encoder:
-    return lambda value: b"".join(encode(value[name]) for name, encode in fields.items())
+    def encode(value: Json) -> bytes:
+        # A field that no signature covers could state anything.
+        different_names = sorted(value.keys() ^ fields.keys())
+        require(not different_names, f"the fields {different_names} are missing or unknown")
+        return b"".join(encode_field(value[name]) for name, encode_field in fields.items())
+
+    return encode
 
 
 def define_union(**variants: Encoder) -> Encoder:
@@ -53,6 +74,11 @@ def define_union(**variants: Encoder) -> Encoder:
         return U8(list(variants).index(name)) + variants[name](fields)
 
     return encode
+
+
+def encode_boolean(value: Json) -> bytes:
+    require(type(value) is bool, f"{value!r} is not a boolean")
+    return U8(int(value))
 
 
 def encode_string(value: Json) -> bytes:
@@ -73,7 +99,7 @@ NODES = define_list(
 CLIENTS = define_list(define_structure(id=U32, key=DIGEST))
 COMPLETE_CONFIGURATION = define_structure(
     format_version=U8,
-    test_ledger=lambda value: U8(int(value)),
+    test_ledger=encode_boolean,
     commit_rule=lambda name: U8(["hybrid", "enclave-only"].index(name)),
     max_faulty=U16,
     limits=define_structure(max_entry_bytes=U32, max_streams_per_member=U32),
@@ -123,6 +149,32 @@ CONFIGURATION_CHANGE = define_structure(
 CONFIGURATION_RECORD = define_structure(
     change=CONFIGURATION_CHANGE,
     signatures=define_list(define_structure(operator_id=U32, signature=SIGNATURE)),
+)
+CERTIFICATE = define_structure(
+    header=HEADER, votes=define_list(define_structure(node_id=U16, signature=SIGNATURE))
+)
+EPOCH_PROOF = define_structure(
+    record=CONFIGURATION_RECORD, inclusion_proof=define_list(DIGEST), certificate=CERTIFICATE
+)
+SIGNED_STATEMENT = define_structure(node_id=U16, statement=STATEMENT, signature=SIGNATURE)
+# These two have no binary form that is signed. Encoding one checks its fields and their types.
+EVIDENCE = define_structure(
+    node_id=U16,
+    kind=encode_string,
+    epoch=U64,
+    first=SIGNED_STATEMENT,
+    second=SIGNED_STATEMENT,
+    headers=define_list(HEADER),
+)
+RECEIPT = define_structure(
+    position=U64,
+    member_id=U32,
+    stream_id=U32,
+    sequence=U64,
+    salt=SALT,
+    payload_base64=encode_string,
+    inclusion_proof=define_list(DIGEST),
+    certificate=CERTIFICATE,
 )
 
 

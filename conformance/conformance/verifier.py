@@ -10,7 +10,10 @@ from .encoding import (
     CONFIGURATION_CHANGE,
     CONFIGURATION_RECORD,
     DIGEST,
+    EPOCH_PROOF,
+    EVIDENCE,
     HEADER,
+    RECEIPT,
     STATEMENT,
     U16,
     U32,
@@ -58,6 +61,7 @@ class Verifier:
             raise InvalidError(f"the document is malformed: {error!r}") from error
 
     def verify_receipt(self, receipt: Json) -> None:
+        RECEIPT(remove_epoch_proofs(receipt))
         checkpoint = self.verify_certificate(receipt["certificate"])
         leaf_hash = hash_entry(receipt, base64.b64decode(receipt["payload_base64"], validate=True))
         verify_inclusion(leaf_hash, receipt["position"], receipt["inclusion_proof"], checkpoint)
@@ -76,6 +80,7 @@ class Verifier:
         return checkpoint
 
     def verify_evidence(self, evidence: Json) -> None:
+        EVIDENCE(remove_epoch_proofs(evidence))
         signed_statements = evidence["first"], evidence["second"]
         for signed in signed_statements:
             require(signed["node_id"] == evidence["node_id"], "a statement has another node_id")
@@ -98,6 +103,7 @@ class Verifier:
             self._verify_epoch_proof(proof)
 
     def _verify_epoch_proof(self, proof: Json) -> None:
+        EPOCH_PROOF(proof)
         record, certificate = proof["record"], proof["certificate"]
         change, number = record["change"], certificate["header"]["epoch"]
         epoch, configuration = (
@@ -152,6 +158,10 @@ class Verifier:
             return header["checkpoint"]
         require(len(votes) >= epoch.get_quorum(), f"{len(votes)} votes are below the quorum")
         return header["prepared"]["checkpoint"]
+
+
+def remove_epoch_proofs(document: Json) -> Json:
+    return {name: value for name, value in document.items() if name != "epoch_proofs"}
 
 
 def load_verifier(cluster_file: Path) -> Verifier:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from conformance.encoding import InvalidError, Json
+from conformance.encoding import InvalidError, Json, parse_json
 from conformance.verifier import Verifier, load_verifier
 
 from support import (
@@ -27,7 +27,10 @@ Output = tuple[Path, dict[str, Json]]
 
 
 def alter_each_value(value: Json) -> Iterator[Json]:
-    """Yields one copy of `value` for each of its scalars, with that scalar altered."""
+    """Yields one copy of `value` for each of its scalars, with that scalar altered, and one for
+    each of its objects, with an unknown field."""
+    if isinstance(value, dict):
+        yield value | {"amount": 5}
     if isinstance(value, dict | list):
         for key in value if isinstance(value, dict) else range(len(value)):
             for item in alter_each_value(value[key]):
@@ -138,3 +141,8 @@ def test_published_vector_verifies_only_unaltered(name: str) -> None:
         assert len(verifier.epochs) == 2
     else:
         assert_only_original_verifies(verifier, vectors[name])
+
+
+def test_repeated_field_is_invalid() -> None:
+    with pytest.raises(InvalidError, match="repeats a field"):
+        parse_json('{"certificate": {"votes": [], "votes": []}}')

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterator, Iterable
 
-from ._base import BaseClient, BaseReader, BaseStreamWriter
+from ._base import MAX_PAGE_RECEIPTS, BaseClient, BaseReader, BaseStreamWriter
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
 from ._native import Leaf, Receipt
@@ -57,7 +57,31 @@ class AsyncClient(BaseClient):
         self, stream_id: int, sequence: int, *, member_id: int | None = None
     ) -> Receipt | None:
         """See `Client.get_receipt`."""
-        return await wait_for_result(self._client.get_receipt(stream_id, sequence, member_id))
+        page = await wait_for_result(self._client.read_stream(stream_id, sequence, 1, member_id))
+        return next(iter(page), None)
+
+    async def list_streams(self, *, member_id: int | None = None) -> list[int]:
+        """See `Client.list_streams`."""
+        return await wait_for_result(self._client.list_streams(member_id))
+
+    async def list_receipts(
+        self, stream_id: int, from_sequence: int = 0, *, member_id: int | None = None
+    ) -> AsyncIterator[Receipt]:
+        """See `Client.list_receipts`."""
+        while page := await wait_for_result(
+            self._client.read_stream(stream_id, from_sequence, MAX_PAGE_RECEIPTS, member_id)
+        ):
+            for receipt in page:
+                yield receipt
+            from_sequence += len(page)
+
+    async def prove_inclusion(self, position: int) -> str:
+        """See `Client.prove_inclusion`."""
+        return await wait_for_result(self._client.prove_inclusion(position))
+
+    async def prove_consistency(self, old_checkpoint: Checkpoint) -> str:
+        """See `Client.prove_consistency`."""
+        return await wait_for_result(self._client.prove_consistency(old_checkpoint))
 
     async def get_next_sequence(self, stream_id: int, *, member_id: int | None = None) -> int:
         """See `Client.get_next_sequence`."""

@@ -5,6 +5,9 @@ from os import PathLike
 from . import _native
 from ._checkpoint import Checkpoint
 
+# A node returns fewer, at most one page.
+MAX_PAGE_RECEIPTS = 16_384
+
 
 class BaseClient:
     def __init__(

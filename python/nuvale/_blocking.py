@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from ._base import BaseClient, BaseReader, BaseStreamWriter
+from ._base import MAX_PAGE_RECEIPTS, BaseClient, BaseReader, BaseStreamWriter
 from ._checkpoint import Checkpoint
 from ._native import Leaf, Receipt
 
@@ -73,7 +73,29 @@ class Client(BaseClient):
 
         An auditor passes `member_id`.
         """
-        return self._client.get_receipt(stream_id, sequence, member_id).wait()
+        return next(iter(self._client.read_stream(stream_id, sequence, 1, member_id).wait()), None)
+
+    def list_streams(self, *, member_id: int | None = None) -> list[int]:
+        """Returns the IDs of a member's streams in ascending order, according to a quorum."""
+        return self._client.list_streams(member_id).wait()
+
+    def list_receipts(
+        self, stream_id: int, from_sequence: int = 0, *, member_id: int | None = None
+    ) -> Iterator[Receipt]:
+        """Yields the receipts of a stream up to its head, one page in memory at a time."""
+        while page := self._client.read_stream(
+            stream_id, from_sequence, MAX_PAGE_RECEIPTS, member_id
+        ).wait():
+            yield from page
+            from_sequence += len(page)
+
+    def prove_inclusion(self, position: int) -> str:
+        """Returns a line of JSON that proves the leaf hash at `position`, and shows no payload."""
+        return self._client.prove_inclusion(position).wait()
+
+    def prove_consistency(self, old_checkpoint: Checkpoint) -> str:
+        """Returns a line of JSON that proves that the ledger extends `old_checkpoint`."""
+        return self._client.prove_consistency(old_checkpoint).wait()
 
     def get_next_sequence(self, stream_id: int, *, member_id: int | None = None) -> int:
         """Returns the number of committed entries of a stream, according to a quorum."""

@@ -50,7 +50,7 @@ class ForkError(NuvaleError):
 
 
 class CheckpointMismatchError(ForkError):
-    """The ledger does not extend `known_checkpoint`, which has no certificate.
+    """The ledger does not extend a checkpoint that the caller supplied without a certificate.
 
     That proves no fork, because the saved value may be damaged or of another ledger. A receipt
     from before the checkpoint was saved decides it: pass one to `nuvale audit --receipts`.

@@ -15,7 +15,7 @@ use crate::errors::{ConfigurationError, convert_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::reader::Reader;
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, format_line};
 use crate::writer::OpenedWriter;
 
 #[pyclass(frozen, module = "nuvale._native")]
@@ -54,17 +54,44 @@ impl Client {
         })
     }
 
-    fn get_receipt(
+    /// Resolves to the receipts of one page.
+    fn read_stream(
         &self,
         stream_id: u32,
-        sequence: u64,
+        from_sequence: u64,
+        max_count: u64,
         member_id: Option<u32>,
     ) -> PyResult<Operation> {
         self.start_request(move |client| async move {
             let stream = resolve_stream(&client, member_id, stream_id).await?;
-            let receipt = client.read_stream(stream, sequence, 1).await?.pop();
-            Ok(receipt
-                .map(|receipt| Receipt::from_verified(receipt, client.cluster().get_epochs())))
+            let receipts = client.read_stream(stream, from_sequence, max_count).await?;
+            let epochs = client.cluster().get_epochs();
+            let convert = |receipt| Receipt::from_verified(receipt, epochs.clone());
+            Ok(Vec::from_iter(receipts.into_iter().map(convert)))
+        })
+    }
+
+    fn list_streams(&self, member_id: Option<u32>) -> PyResult<Operation> {
+        self.start_request(move |client| async move {
+            let stream_ids = client.list_streams(resolve_member(&client, member_id).await?).await?;
+            Ok(Vec::from_iter(stream_ids.into_iter().map(|stream_id| stream_id.0)))
+        })
+    }
+
+    fn prove_inclusion(&self, position: u64) -> PyResult<Operation> {
+        self.start_request(move |client| async move {
+            let proof = client.prove_inclusion(Position(position)).await?;
+            Ok(format_line(&proof, &client.cluster().get_epochs()))
+        })
+    }
+
+    fn prove_consistency(&self, old_checkpoint: CheckpointTuple) -> PyResult<Operation> {
+        if old_checkpoint.0.size == 0 {
+            return Err(PyValueError::new_err("old_checkpoint has size 0, expected at least 1"));
+        }
+        self.start_request(move |client| async move {
+            let proof = client.prove_consistency(old_checkpoint.0).await?;
+            Ok(format_line(&proof, &client.cluster().get_epochs()))
         })
     }
 
@@ -123,9 +150,16 @@ async fn resolve_stream(
     member_id: Option<u32>,
     stream_id: u32,
 ) -> Result<StreamKey, nuvale_client::Error> {
-    let member_id = match member_id {
-        Some(member_id) => MemberId(member_id),
-        None => client.get_member_id().await?,
-    };
+    let member_id = resolve_member(client, member_id).await?;
     Ok(StreamKey { member_id, stream_id: StreamId(stream_id) })
+}
+
+async fn resolve_member(
+    client: &nuvale_client::Client,
+    member_id: Option<u32>,
+) -> Result<MemberId, nuvale_client::Error> {
+    match member_id {
+        Some(member_id) => Ok(MemberId(member_id)),
+        None => client.get_member_id().await,
+    }
 }

@@ -11,6 +11,7 @@ mod cluster;
 mod errors;
 mod executor;
 mod operation;
+mod pickling;
 mod reader;
 mod receipt;
 mod receipt_file;
@@ -24,6 +25,8 @@ mod native {
     use crate::cluster::Cluster;
     #[pymodule_export]
     use crate::operation::{Operation, WakeQueue};
+    #[pymodule_export]
+    use crate::pickling::load_receipt;
     #[pymodule_export]
     use crate::reader::{Leaf, Reader};
     #[pymodule_export]

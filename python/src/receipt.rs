@@ -4,7 +4,11 @@ use std::sync::Arc;
 
 use nuvale_client::{CommittedEntry, LineFormatter};
 use nuvale_types::{EpochChain, StreamKey};
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use serde::Serialize;
+
+use crate::pickling::encode_epochs;
 
 /// Proof that an entry is committed at a position. Every instance has passed verification.
 #[pyclass(frozen, module = "nuvale")]
@@ -88,12 +92,13 @@ impl Receipt {
 
     /// Returns one line of JSON that `Cluster.verify_receipt` and `nuvale verify` accept.
     fn to_json(&self) -> String {
-        let mut line = Vec::new();
-        LineFormatter::default()
-            .format_proof(&mut line, &self.build_receipt(), &self.epochs)
-            .expect("a receipt is valid JSON");
-        line.pop();
-        String::from_utf8(line).expect("JSON is UTF-8")
+        format_line(&self.build_receipt(), &self.epochs)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let load = py.import("nuvale._native")?.getattr("load_receipt")?;
+        let json = serde_json::to_string(&self.build_receipt()).expect("a receipt is valid JSON");
+        (load, (encode_epochs(py, &self.epochs), json)).into_bound_py_any(py)
     }
 
     fn __repr__(&self) -> String {
@@ -103,4 +108,13 @@ impl Receipt {
             "Receipt(position={position}, member_id={member_id}, stream_id={stream_id}, sequence={sequence})"
         )
     }
+}
+
+/// Returns one line of JSON, without its line end, that verifies by itself.
+pub fn format_line(content: &impl Serialize, epochs: &EpochChain) -> String {
+    let mut line = Vec::new();
+    let result = LineFormatter::default().format_proof(&mut line, content, epochs);
+    result.expect("a receipt or proof is valid JSON");
+    line.pop();
+    String::from_utf8(line).expect("JSON is UTF-8")
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nuvale_execution::{ExecutedBlock, LogRecord};
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{Committee, Epoch, Height};
+use nuvale_types::{Committee, Epoch, EpochChain, Height};
 
 use crate::copy::{Interruption, LedgerCopy};
 use crate::evidence::find_evidence;
@@ -82,6 +82,19 @@ impl Audit {
             epochs: comparison.get_longest_copy().state().epochs().clone(),
             outcome,
         })
+    }
+
+    /// The epochs that the sources prove. Nodes serve the proofs, and a directory has to be audited.
+    /// Blocks like [`Audit::run`].
+    pub fn read_epochs(self) -> Result<EpochChain, AuditError> {
+        let served = self.sources.iter().filter_map(|source| match source {
+            Source::Node(node) => Some(node.get_epochs()),
+            Source::Directory(_) => None,
+        });
+        match served.max_by_key(|epochs| epochs.current().epoch()) {
+            Some(epochs) => Ok(Arc::unwrap_or_clone(epochs)),
+            None => Ok(self.run(|_| {})?.epochs),
+        }
     }
 
     /// Resumes if every source has the earlier audit's last block and no receipt is older.

@@ -48,7 +48,7 @@ impl Failover {
         interruption: Interruption,
         state: &CommittedState,
     ) -> Result<Items, Interruption> {
-        let committee = self.source.get_committee();
+        let committee = self.source.get_epochs().current().clone();
         match &interruption {
             Interruption::Finding(finding) => {
                 let (node_id, finding) = (self.pinned_node, finding.clone());

@@ -1,32 +1,25 @@
-//! Verifies a file of receipts, evidence and proofs, in bounded memory.
+//! Reads a file of receipts, evidence and proofs, in bounded memory.
 
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
 use anyhow::Context;
-use nuvale_client::{FileVerifier, MAX_DOCUMENT_BYTES, Verdict, read_document_group};
-use nuvale_types::EpochChain;
+use nuvale_client::{Line, MAX_DOCUMENT_BYTES, read_document_group};
 
 use crate::lines::{LineReader, open_input};
 
-/// Calls `visit` with the verdicts on the documents of the file `path`, in order.
-pub fn verify_file(
-    epochs: &mut EpochChain,
+/// Yields the documents of the file `path` in groups. Another thread reads one group ahead.
+pub fn read_document_groups(
     path: &Path,
-    mut visit: impl FnMut(Verdict) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Vec<Line>>>> {
     let mut lines = LineReader::new(open_input(path)?, MAX_DOCUMENT_BYTES);
     let (sender, groups) = mpsc::sync_channel(0);
-    let reader = thread::Builder::new().spawn(move || {
-        let mut groups = std::iter::from_fn(|| read_document_group(&mut lines).transpose());
-        groups.try_for_each(|group| sender.send(group)).ok()
-    })?;
-    let mut verifier = FileVerifier::default();
-    for group in groups {
-        let group = group.with_context(|| format!("cannot read {path:?}"))?;
-        verifier.verify_group(epochs, &group).into_iter().try_for_each(&mut visit)?;
-    }
-    reader.join().expect("the reader thread has panicked");
-    verifier.finish().map_or(Ok(()), visit)
+    thread::Builder::new()
+        .spawn(move || while sender.send(read_document_group(&mut lines)).is_ok() {})?;
+    Ok(std::iter::from_fn(move || {
+        // Only the explicit end counts, so that a reader's panic cannot pass for a short file.
+        let group = groups.recv().expect("the reader thread has panicked");
+        group.with_context(|| format!("cannot read {path:?}")).transpose()
+    }))
 }

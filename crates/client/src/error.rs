@@ -99,7 +99,13 @@ pub enum Error {
         "first_sequence {first_sequence} is past the head of the stream, which is {next_sequence}"
     )]
     SequencePastHead { first_sequence: u64, next_sequence: u64 },
-    #[error("the member already has max_streams_per_member = {limit} streams: use one of them")]
+    #[error("the ledger has {size} entries, and the proof needs {required_size}")]
+    BeyondLedger { size: u64, required_size: u64 },
+    #[error(
+        "the member already has max_streams_per_member = {limit} streams, and a stream is never \
+         deleted: append to one of them (`nuvale list` shows each stream_id), or ask the operators \
+         to raise the limit with `nuvale configuration propose --max-streams-per-member`"
+    )]
     TooManyStreams { limit: u32 },
     #[error("the runtime shut down")]
     Shutdown,

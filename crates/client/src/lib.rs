@@ -28,6 +28,7 @@ mod connection;
 mod documents;
 mod error;
 mod line_formatter;
+mod proof_documents;
 mod proofs;
 mod read;
 mod read_confirmation;
@@ -47,6 +48,7 @@ pub use documents::{
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{LineFormatter, ReservedLines};
 pub use nuvale_api::files::read_key_file;
+pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};
 pub use writer::{Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter};

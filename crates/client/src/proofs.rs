@@ -203,7 +203,7 @@ impl Node {
         Ok(InclusionProof { leaf_hash, hashes })
     }
 
-    async fn get_consistency_proof(
+    pub async fn get_consistency_proof(
         mut self,
         old: &TrustedCheckpoint,
         new: &TrustedCheckpoint,

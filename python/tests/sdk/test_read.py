@@ -1,3 +1,4 @@
+import asyncio
 import json
 
 import pytest
@@ -60,3 +61,25 @@ def test_errors_name_the_cause(shared_cluster, stopped_cluster, tmp_path):
         shared_cluster.create_client(pinned_node=9).open_stream()
     with pytest.raises(nuvale.UnavailableError, match="200ms"):
         next(stopped_cluster.create_client(timeout=0.2).read())
+
+
+def test_receipts_and_proofs_are_fetched_again(shared_cluster, client, stream_id):
+    payloads = [b"%60000d" % index for index in range(50)]
+    receipts = client.open_stream(stream_id).append_many(payloads)
+    position, checkpoint = receipts[3].position, client.get_checkpoint()
+    assert stream_id in client.list_streams()
+    assert [receipt.payload for receipt in client.list_receipts(stream_id, 2)] == payloads[2:]
+    lines = [client.prove_inclusion(position), client.prove_consistency(checkpoint)]
+    with pytest.raises(nuvale.RefusedError, match="the proof needs"):
+        client.prove_inclusion(2**50)
+
+    cluster = nuvale.Cluster(shared_cluster.cluster_file)
+
+    async def fetch_lines():
+        client = nuvale.AsyncClient(cluster, shared_cluster.get_key_file())
+        assert stream_id in await client.list_streams()
+        lines = [receipt.to_json() async for receipt in client.list_receipts(stream_id)]
+        proofs = client.prove_inclusion(position), client.prove_consistency(checkpoint)
+        return lines + await asyncio.gather(*proofs)
+
+    assert cluster.verify_lines(lines + asyncio.run(fetch_lines())) == 54

@@ -1,6 +1,8 @@
 import io
 import json
+import pickle
 import shutil
+import sys
 
 import pytest
 
@@ -68,6 +70,7 @@ def test_receipt_of_a_later_epoch_needs_only_the_genesis(cluster, tmp_path):
     line = receipts[1].to_json()
     assert json.loads(line)["certificate"]["header"]["epoch"] == 1
     assert nuvale.Cluster(genesis_file).verify_receipt(line).to_json() == line
+    assert pickle.loads(pickle.dumps(receipts[1])).to_json() == line
     file = io.BytesIO()
     nuvale.write_receipts(receipts, file)
     assert nuvale.Cluster(genesis_file).verify_lines(file.getvalue().splitlines()) == 2
@@ -130,3 +133,14 @@ def test_write_receipts_completes_short_writes_or_raises(verifier, lines):
     for result_when_full in (None, 0):
         with pytest.raises(OSError, match="incomplete"):
             nuvale.write_receipts(receipts, ShortWriteFile(200, result_when_full))
+
+
+def test_pickled_receipts_load_in_another_process_only_unaltered(client, stream_id, tmp_path):
+    receipts = client.open_stream(stream_id).append_many([b"a", b"b"])
+    path = tmp_path / "receipts.pickle"
+    path.write_bytes(pickle.dumps(receipts))
+    script = "import pickle, sys\nfor item in pickle.load(open(sys.argv[1], 'rb')): "
+    output = run_command(sys.executable, "-c", script + "print(item.to_json())", path, cwd=tmp_path)
+    assert output.splitlines() == [receipt.to_json() for receipt in receipts]
+    with pytest.raises(nuvale.VerificationError):
+        pickle.loads(path.read_bytes().replace(b'"YQ=="', b'"Yg=="'))

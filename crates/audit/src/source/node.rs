@@ -10,8 +10,7 @@ use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientEr
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
 use nuvale_types::{
-    Committee, Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate,
-    VerifiedEvidence,
+    Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate, VerifiedEvidence,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -78,8 +77,8 @@ impl NodeSource {
         Self { clients, options, ..self.clone() }
     }
 
-    pub(crate) fn get_committee(&self) -> Arc<Committee> {
-        self.clients[0].cluster().get_committee()
+    pub(crate) fn get_epochs(&self) -> Arc<EpochChain> {
+        self.clients[0].cluster().get_epochs()
     }
 
     /// The items that follow the last block of `state`.
@@ -112,7 +111,7 @@ impl NodeSource {
     pub(super) fn read_after(&self, start: &AuditCheckpoint) -> Result<Option<Items>, AuditError> {
         let (epoch, tip) = (start.state.committee().epoch(), start.state.tip());
         let has_tip = if tip.height == Height(0) {
-            let epochs = self.clients[0].cluster().get_epochs();
+            let epochs = self.get_epochs();
             epochs.get_committee(epoch).is_ok_and(|committee| committee.genesis_block() == tip)
         } else {
             let page = self.runtime.block_on(self.clients[0].read_blocks(epoch, tip.height, 1))?;
@@ -123,7 +122,7 @@ impl NodeSource {
 
     /// The size of the ledger where the audit of `epoch` ends.
     fn get_end_size(&self, epoch: Epoch) -> u64 {
-        let epochs = self.clients[0].cluster().get_epochs();
+        let epochs = self.get_epochs();
         let epoch_end = epochs.get_committee(epoch.next()).map(|next| next.genesis_block());
         self.target.checkpoint().size.min(epoch_end.map_or(u64::MAX, |end| end.checkpoint.size))
     }

@@ -1,9 +1,7 @@
 //! `nuvale prove`.
 
-use anyhow::{Context, ensure};
-use nuvale_client::Client;
-use nuvale_types::{Certificate, Checkpoint, Digest, Position, VerifiedCertificate};
-use serde_json::{Value, json};
+use anyhow::Context;
+use nuvale_types::{Checkpoint, Digest, Position};
 
 use crate::options::ClientOptions;
 use crate::proof_printer::ProofPrinter;
@@ -53,45 +51,12 @@ pub async fn run(Arguments { proof }: Arguments) -> anyhow::Result<()> {
     let (Proof::Inclusion { client, .. } | Proof::Consistency { client, .. }) = &proof;
     let mut session = Session::open(client).await?;
     let line = match proof {
-        Proof::Inclusion { position, .. } => prove_inclusion(&session.client, position).await?,
+        Proof::Inclusion { position, .. } => session.client.prove_inclusion(position).await?,
         Proof::Consistency { old_size: size, old_root: root, .. } => {
-            prove_consistency(&session.client, Checkpoint { size, root }).await?
+            let proof = session.client.prove_consistency(Checkpoint { size, root }).await;
+            proof.context("no proof for --old-size and --old-root; check both values")?
         }
     };
     session.save_checkpoint().await?;
     ProofPrinter::new(session.client.cluster()).print_proof(&line)
-}
-
-async fn prove_inclusion(client: &Client, position: Position) -> anyhow::Result<Value> {
-    let certificate = fetch_certificate(client, position.next().0).await?;
-    let proof = client.get_inclusion_proof(position, certificate.checkpoint()).await?;
-    Ok(json!({
-        "position": position,
-        "leaf_hash": proof.leaf_hash,
-        "inclusion_proof": proof.hashes,
-        "certificate": Certificate::clone(&certificate),
-    }))
-}
-
-async fn prove_consistency(client: &Client, old_checkpoint: Checkpoint) -> anyhow::Result<Value> {
-    let certificate = fetch_certificate(client, old_checkpoint.size).await?;
-    let proof = client.get_consistency_proof(old_checkpoint, certificate.checkpoint()).await;
-    Ok(json!({
-        "old_checkpoint": old_checkpoint,
-        "consistency_proof": proof.context("no proof for --old-size and --old-root; check both values")?,
-        "certificate": Certificate::clone(&certificate),
-    }))
-}
-
-async fn fetch_certificate(
-    client: &Client,
-    required_size: u64,
-) -> anyhow::Result<VerifiedCertificate> {
-    let certificate = client.read(Position(0), 0, 0).await?.certificate;
-    let size = certificate.checkpoint().size;
-    ensure!(
-        size >= required_size,
-        "the ledger has {size} entries, and the proof needs {required_size}"
-    );
-    Ok(certificate)
 }

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use nuvale_client::Verdict;
+use indicatif::ProgressBar;
+use nuvale_client::{FileVerifier, Verdict};
 use nuvale_types::EpochChain;
 
 use crate::options::ClusterOption;
 use crate::output::{print_line, print_progress, start_progress_counter};
-use crate::proof_file::verify_file;
+use crate::proof_file::read_document_groups;
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;
@@ -54,20 +55,30 @@ struct Verifier {
 impl Verifier {
     fn verify_file(&mut self, path: &Path) -> anyhow::Result<()> {
         let progress = start_progress_counter("lines verified");
-        verify_file(&mut self.epochs, path, |Verdict { line_number, document_count, result }| {
-            self.line_count += document_count;
-            progress.inc(document_count);
-            let Err(error) = result else { return Ok(()) };
-            self.invalid_count += document_count;
-            self.error_count += 1;
-            if self.error_count <= MAX_REPORTED_ERRORS {
-                let message = format!("{:.MAX_ERROR_CHARACTERS$}", format!("{error:#}"));
-                let message = message.replace(char::is_control, " ");
-                progress.suspend(|| {
-                    print_progress(format_args!("{}:{line_number}: {message}", path.display()))
-                });
+        let mut verifier = FileVerifier::default();
+        for group in read_document_groups(path)? {
+            for verdict in verifier.verify_group(&mut self.epochs, &group?) {
+                self.record_verdict(path, verdict, &progress);
             }
-            Ok(())
-        })
+        }
+        verifier
+            .finish()
+            .into_iter()
+            .for_each(|verdict| self.record_verdict(path, verdict, &progress));
+        Ok(())
+    }
+
+    fn record_verdict(&mut self, path: &Path, verdict: Verdict, progress: &ProgressBar) {
+        let Verdict { line_number, document_count, result } = verdict;
+        self.line_count += document_count;
+        progress.inc(document_count);
+        let Err(error) = result else { return };
+        self.invalid_count += document_count;
+        self.error_count += 1;
+        if self.error_count <= MAX_REPORTED_ERRORS {
+            let message = format!("{:.MAX_ERROR_CHARACTERS$}", format!("{error:#}"));
+            let (path, message) = (path.display(), message.replace(char::is_control, " "));
+            progress.suspend(|| print_progress(format_args!("{path}:{line_number}: {message}")));
+        }
     }
 }

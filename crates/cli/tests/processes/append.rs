@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::support::{Outcome, TestCluster, decode_payload, get_numbers};
 
@@ -123,4 +123,38 @@ async fn a_closed_stdout_loses_no_entry() {
     let mut read = cluster.invoke_as_member(0, "read --follow").spawn();
     drop(read.stdout.take());
     assert_eq!(Outcome::collect(read).await.expect_exit_code(0).stderr, "");
+}
+
+#[tokio::test]
+async fn lines_with_a_nul_byte_append_nothing() {
+    let cluster = TestCluster::start(4).await;
+    let path = cluster.get_directory().path().join("utf-16.txt");
+    fs::write(&path, Vec::from_iter("one\ntwo\n".encode_utf16().flat_map(u16::to_le_bytes)))
+        .unwrap();
+    let append = || cluster.invoke_as_member(0, "append --lines");
+    append().with_arguments([&path]).expect_error(1, "line 1 has a NUL byte").await;
+    let from_pipe = append().with_arguments(["-"]).with_input(fs::read(&path).unwrap());
+    from_pipe.expect_error(1, "line 1 has a NUL byte").await;
+    cluster.assert_ledger_equals(&cluster.append_lines(0, "text").await).await;
+}
+
+#[tokio::test]
+async fn on_a_shared_stream_no_committed_entry_is_reported_as_rejected() {
+    let cluster = TestCluster::start(4).await;
+    let mut append = cluster.invoke_as_member(0, "append --timeout 60s --lines -").spawn();
+    let mut input = append.stdin.take().unwrap();
+    let mut receipts = BufReader::new(append.stdout.take().unwrap()).lines();
+    for line in ["first\n", "second\n"] {
+        input.write_all(line.as_bytes()).await.unwrap();
+        receipts.next_line().await.unwrap().unwrap();
+        cluster.append_lines(0, "of another writer").await;
+    }
+    input.write_all(b"\0\n").await.unwrap();
+    let stderr = Outcome::collect(append).await.expect_exit_code(1).stderr;
+    assert!(stderr.contains("entries 1 to 2: committed (do not repeat the input"), "{stderr}");
+
+    let repeat = cluster.invoke_as_member(0, "append --first-sequence 0 --lines -");
+    let outcome =
+        repeat.with_input("first\nsecond").expect_error(1, "other sequence numbers").await;
+    assert!(!outcome.stderr.contains("rejected"), "{}", outcome.stderr);
 }

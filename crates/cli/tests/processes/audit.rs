@@ -82,3 +82,23 @@ async fn a_receipt_shows_a_truncated_copy_and_bad_files_are_named() {
     audit().with_path("--resume", &other_file).expect_error(2, "not an audit checkpoint").await;
     audit().with_path("--data-dir", cluster.get_directory().path()).expect_error(1, "no log").await;
 }
+
+#[tokio::test]
+async fn a_receipt_without_epoch_proofs_is_checked_with_the_epochs_of_the_ledger() {
+    let cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--revoke member:3").await;
+    let mut receipt = cluster.append_lines(0, "in epoch 1").await.remove(0);
+    receipt.as_object_mut().unwrap().remove("epoch_proofs").unwrap();
+    let data_directory = cluster.get_state_path(NodeId(1), StatePart::Data);
+    cluster.invoke_as_auditor("read --node 1 --min-size 2 --timeout 60s").read_json().await;
+
+    let arguments = "audit --json --timeout 60s --receipts - --key auditor.key";
+    for audit in [
+        cluster.invoke_as_operator(arguments),
+        cluster.invoke_from_genesis(arguments),
+        cluster.invoke_from_genesis(arguments).with_path("--data-dir", data_directory),
+    ] {
+        let result = audit.with_input(receipt.to_string()).read_json().await.remove(0);
+        assert_eq!((&result["entry_count"], &result["epoch"]), (&2.into(), &1.into()));
+    }
+}

@@ -3,10 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
-use nuvale_types::{Checkpoint, Digest, EpochChain, EpochProof, Position, VerifiedCertificate};
+use nuvale_types::{
+    Checkpoint, Digest, EpochChain, EpochProof, Position, VerifiedCertificate, VerifyError,
+};
 use rayon::prelude::*;
 
 use super::claim::{Claim, Document, TreeClaim, parse_document};
@@ -42,7 +44,8 @@ pub(super) fn check_documents(
         Claim::Leaf { position, leaf_hash } => Ok(Checked::Leaf { position, leaf_hash }),
         Claim::Certified { certificate, claim } => {
             let certificate = (certificates[certificate].as_ref())
-                .map_err(|error| anyhow!("invalid certificate: {error:#}"))?;
+                .map_err(VerifyError::clone)
+                .context("invalid certificate")?;
             verify_claim(&claim, certificate.checkpoint())?;
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
@@ -80,7 +83,7 @@ fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Docume
         {
             match add_proofs(json) {
                 Ok(()) => last_verified_json = Some(json),
-                Err(error) => *document = Err(anyhow!("invalid `epoch_proofs`: {error:#}")),
+                Err(error) => *document = Err(error.context("invalid `epoch_proofs`")),
             }
         }
     }
@@ -90,7 +93,7 @@ fn extend_epochs(epochs: &mut EpochChain, documents: &mut [anyhow::Result<Docume
 fn verify_certificates<'text>(
     epochs: &EpochChain,
     documents: &[anyhow::Result<Document<'text>>],
-) -> HashMap<&'text str, anyhow::Result<VerifiedCertificate>> {
+) -> HashMap<&'text str, Result<VerifiedCertificate, VerifyError>> {
     let find_certificate = |document: &Document<'text>| match document.claim {
         Claim::Certified { certificate, .. } => Some(certificate),
         Claim::Evidence(_) | Claim::Leaf { .. } => None,
@@ -98,7 +101,11 @@ fn verify_certificates<'text>(
     let mut certificates: Vec<_> =
         documents.iter().flatten().filter_map(find_certificate).collect();
     certificates.dedup();
-    let verify_certificate = |json| Ok(epochs.verify_certificate(parse_json(json)?)?);
+    let verify_certificate = |json| {
+        let certificate =
+            parse_json(json).map_err(|error| VerifyError::Malformed(error.to_string()));
+        epochs.verify_certificate(certificate?)
+    };
     let distinct_certificates: HashSet<_> = certificates.into_iter().collect();
     distinct_certificates.into_par_iter().map(|json| (json, verify_certificate(json))).collect()
 }

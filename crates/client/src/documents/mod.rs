@@ -60,12 +60,13 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
 }
 
 /// Verifies the documents of one file in order, in bounded memory.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct FileVerifier {
     open_read: Option<OpenRead>,
 }
 
 /// Leaves that wait for their checkpoint.
+#[derive(Clone)]
 struct OpenRead {
     line_number: u64,
     leaf_count: u64,

@@ -1,21 +1,21 @@
 //! `nuvale audit`: verifies every entry, and compares copies, receipts and an earlier audit.
 
+mod receipts;
 mod summary;
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
-    Audit, AuditCheckpoint, AuditError, DirectorySource, Expectations, NodeSource, Report, Source,
+    Audit, AuditCheckpoint, AuditError, DirectorySource, NodeSource, Report, Source,
 };
-use nuvale_client::{ClientOptions, Verdict};
+use nuvale_client::ClientOptions;
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
 use self::summary::{ProgressDisplay, print_summary};
@@ -23,7 +23,6 @@ use self::summary::{ProgressDisplay, print_summary};
 use crate::exit::{ClassifyError, UnavailableError};
 use crate::options::{ClusterOption, TimeoutOption};
 use crate::output::print_progress;
-use crate::proof_file::verify_file;
 use crate::proof_printer::format_proof;
 
 /// Verify every entry of the ledger, and compare its copies
@@ -108,6 +107,21 @@ impl Arguments {
         }
     }
 
+    async fn open_sources(
+        &self,
+        genesis: &Committee,
+        min_size: u64,
+    ) -> anyhow::Result<Vec<Source>> {
+        let mut sources = Vec::new();
+        for path in &self.data_directories {
+            fs::read_dir(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
+            sources.push(Source::Directory(DirectorySource::open(path, genesis.ledger_id())?));
+        }
+        let connect = |pinned_node| self.connect_node(pinned_node, min_size);
+        sources.extend(try_join_all(self.list_pinned_nodes().into_iter().map(connect)).await?);
+        Ok(sources)
+    }
+
     async fn connect_node(
         &self,
         pinned_node: Option<NodeId>,
@@ -133,21 +147,10 @@ async fn prepare_audit(arguments: &Arguments, genesis: &Committee) -> anyhow::Re
             .with_context(|| format!("cannot resume from {path:?}"))
             .or_usage_error()?;
     }
-    // As in `nuvale verify`, the saved epochs and those of each file apply to all later files.
-    let mut epochs = arguments.cluster.load_epochs()?;
-    for path in &arguments.receipt_files {
-        load_receipts(path, &mut epochs, &mut audit.expectations)?;
-    }
-    for path in &arguments.data_directories {
-        fs::read_dir(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
-        audit.sources.push(Source::Directory(DirectorySource::open(path, genesis.ledger_id())?));
-    }
+    audit.expectations = receipts::load_expectations(arguments, &audit).await?;
     let earlier_size = audit.earlier.as_ref().map_or(0, |earlier| earlier.totals.checkpoint.size);
     let min_size = audit.expectations.get_highest_size().max(earlier_size);
-    let connect = |pinned_node| arguments.connect_node(pinned_node, min_size);
-    audit
-        .sources
-        .extend(try_join_all(arguments.list_pinned_nodes().into_iter().map(connect)).await?);
+    audit.sources = arguments.open_sources(genesis, min_size).await?;
     Ok(audit)
 }
 
@@ -156,25 +159,6 @@ fn load_checkpoint(path: &Path, genesis: &Committee) -> anyhow::Result<Option<Au
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         bytes => Ok(Some(AuditCheckpoint::decode(genesis.clone(), &bytes?)?)),
     }
-}
-
-fn load_receipts(
-    path: &Path,
-    epochs: &mut EpochChain,
-    expectations: &mut Expectations,
-) -> anyhow::Result<()> {
-    let (origin, mut receipt_count) = (Arc::from(format!("{path:?}")), 0_u64);
-    verify_file(epochs, path, |Verdict { line_number, result, .. }| {
-        if let Some(line) =
-            result.with_context(|| format!("line {line_number} of {path:?} is invalid"))?
-        {
-            expectations.insert(&origin, &line.certificate, line.leaf)?;
-            receipt_count += 1;
-        }
-        Ok(())
-    })?;
-    ensure!(receipt_count > 0, "{path:?} contains no receipt or proof");
-    Ok(())
 }
 
 fn classify_error(error: AuditError) -> anyhow::Error {

@@ -1,0 +1,91 @@
+//! Turns the files of `--receipts` into expectations.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use nuvale_audit::{Audit, Expectations};
+use nuvale_client::{FileVerifier, Verdict};
+use nuvale_types::{EpochChain, VerifyError};
+
+use super::{Arguments, classify_error};
+use crate::output::print_progress;
+use crate::proof_file::read_document_groups;
+
+/// A receipt may lack its epoch proofs. They then come from the saved epochs, from an earlier line
+/// or file, or else from the copies under audit.
+pub async fn load_expectations(
+    arguments: &Arguments,
+    audit: &Audit,
+) -> anyhow::Result<Expectations> {
+    let (mut epochs, mut expectations) =
+        (arguments.cluster.load_epochs()?, Expectations::default());
+    let mut has_epochs_of_copies = false;
+    for path in &arguments.receipt_files {
+        let (mut verifier, mut receipt_count) = (FileVerifier::default(), 0);
+        for group in read_document_groups(path)? {
+            let (group, earlier_verifier) = (group?, verifier.clone());
+            let mut verdicts = verifier.verify_group(&mut epochs, &group);
+            if !has_epochs_of_copies && verdicts.iter().any(has_unknown_epoch) {
+                add_epochs_of_copies(arguments, audit, &mut epochs).await?;
+                (has_epochs_of_copies, verifier) = (true, earlier_verifier);
+                verdicts = verifier.verify_group(&mut epochs, &group);
+            }
+            receipt_count += insert_verdicts(&mut expectations, path, verdicts)?;
+        }
+        insert_verdicts(&mut expectations, path, verifier.finish())?;
+        ensure!(receipt_count > 0, "{path:?} contains no receipt or proof");
+    }
+    Ok(expectations)
+}
+
+fn has_unknown_epoch(verdict: &Verdict) -> bool {
+    let error = verdict.result.as_ref().err().and_then(|error| error.downcast_ref());
+    matches!(error, Some(VerifyError::UnknownEpoch(_)))
+}
+
+async fn add_epochs_of_copies(
+    arguments: &Arguments,
+    audit: &Audit,
+    epochs: &mut EpochChain,
+) -> anyhow::Result<()> {
+    if !arguments.data_directories.is_empty() {
+        print_progress(
+            "a receipt lacks its epoch proofs, so the audit first reads them from the ledger; \
+             cluster.epochs.json beside cluster.toml saves that pass",
+        );
+    }
+    let search = Audit {
+        earlier: audit.earlier.clone(),
+        max_bytes_per_second: audit.max_bytes_per_second,
+        ..Audit::new(audit.genesis.clone(), arguments.open_sources(&audit.genesis, 0).await?)
+    };
+    let found =
+        tokio::task::spawn_blocking(|| search.read_epochs()).await?.map_err(classify_error)?;
+    Ok(found.proofs().iter().try_for_each(|proof| epochs.extend(proof.clone()))?)
+}
+
+/// Returns the number of receipts and proofs.
+fn insert_verdicts(
+    expectations: &mut Expectations,
+    path: &Path,
+    verdicts: impl IntoIterator<Item = Verdict>,
+) -> anyhow::Result<u64> {
+    let (origin, mut receipt_count) = (Arc::from(format!("{path:?}")), 0);
+    for verdict in verdicts {
+        let problem = match has_unknown_epoch(&verdict) {
+            true => {
+                "is of an epoch that no copy proves: each may be truncated or damaged before it"
+            }
+            false => "is invalid",
+        };
+        let Verdict { line_number, result, .. } = verdict;
+        if let Some(line) =
+            result.with_context(|| format!("line {line_number} of {path:?} {problem}"))?
+        {
+            expectations.insert(&origin, &line.certificate, line.leaf)?;
+            receipt_count += 1;
+        }
+    }
+    Ok(receipt_count)
+}

@@ -1,0 +1,67 @@
+//! Merkle proofs about the current ledger, with the certificate that makes them verify offline.
+
+use std::sync::Arc;
+
+use nuvale_types::{Certificate, Checkpoint, Digest, Position, VerifiedCertificate};
+use serde::Serialize;
+
+use crate::client::Node;
+use crate::{Client, Error, Page, TrustedCheckpoint};
+
+/// As a line of [`crate::LineFormatter`], it passes [`crate::verify_lines`].
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum ProofDocument {
+    Inclusion {
+        position: Position,
+        leaf_hash: Digest,
+        inclusion_proof: Vec<Digest>,
+        certificate: Arc<Certificate>,
+    },
+    Consistency {
+        old_checkpoint: Checkpoint,
+        consistency_proof: Vec<Digest>,
+        certificate: Arc<Certificate>,
+    },
+}
+
+impl Client {
+    /// Proves which leaf hash is at `position`. It discloses no payload.
+    pub async fn prove_inclusion(&self, position: Position) -> Result<ProofDocument, Error> {
+        let certificate = self.fetch_certificate(position.0.saturating_add(1)).await?;
+        let proof = self.get_inclusion_proof(position, certificate.checkpoint()).await?;
+        Ok(ProofDocument::Inclusion {
+            position,
+            leaf_hash: proof.leaf_hash,
+            inclusion_proof: proof.hashes,
+            certificate: certificate.as_shared().clone(),
+        })
+    }
+
+    /// Proves that `old_checkpoint` is a prefix of the ledger.
+    pub async fn prove_consistency(
+        &self,
+        old_checkpoint: Checkpoint,
+    ) -> Result<ProofDocument, Error> {
+        let certificate = self.fetch_certificate(old_checkpoint.size).await?;
+        let (old, new) = (
+            TrustedCheckpoint { checkpoint: old_checkpoint, certificate: None },
+            certificate.clone().into(),
+        );
+        let consistency_proof = self.retry(|node| node.get_consistency_proof(&old, &new)).await?;
+        let certificate = certificate.as_shared().clone();
+        Ok(ProofDocument::Consistency { old_checkpoint, consistency_proof, certificate })
+    }
+
+    /// That the ledger is shorter than `required_size` has no proof, so a quorum must report it.
+    async fn fetch_certificate(&self, required_size: u64) -> Result<VerifiedCertificate, Error> {
+        let get_size = |page: &Page| page.certificate.checkpoint().size;
+        let read = |node: Node| node.read(Position(0), 0, 0);
+        let pages = self.ask_quorum(read, |page| get_size(page) >= required_size).await?;
+        let page = pages.into_iter().max_by_key(get_size).expect("a quorum has answered");
+        match get_size(&page) {
+            size if size < required_size => Err(Error::BeyondLedger { size, required_size }),
+            _ => Ok(page.certificate),
+        }
+    }
+}
