@@ -45,6 +45,9 @@ pub struct Edits {
     /// The number of broken enclaves to tolerate [default: unchanged]
     #[arg(long, value_name = "F")]
     max_faulty: Option<u16>,
+    /// The most streams that one member may have, up to 65,536 [default: unchanged]
+    #[arg(long, value_name = "N")]
+    max_streams_per_member: Option<u32>,
 }
 
 fn parse_addresses(text: &str) -> anyhow::Result<(NodeId, String, String)> {
@@ -91,6 +94,8 @@ impl Edits {
             }?;
         }
         configuration.max_faulty = self.max_faulty.unwrap_or(configuration.max_faulty);
+        let stream_limit = &mut configuration.limits.max_streams_per_member;
+        *stream_limit = self.max_streams_per_member.unwrap_or(*stream_limit);
         configuration.nodes.sort_by_key(|node| node.id);
         configuration.standby_nodes.sort_by_key(|node| node.id);
         configuration.operators.sort_by_key(|operator| operator.id);

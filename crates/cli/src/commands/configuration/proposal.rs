@@ -112,10 +112,10 @@ impl Proposal {
         file.epoch_proofs.iter().try_for_each(|proof| epochs.extend(proof.clone()))?;
         let committee = epochs.get_committee(Epoch(file.epoch_proofs.len() as u64))?.clone();
         file.action.validate(&committee)?;
-        if matches!(&file.action, Action::Recovery(plan) if !plan.record.signatures.is_empty()) {
-            return Err(VerifyError::InvalidEpochChange(
-                "the record of a recovery plan has signatures, which nothing would verify",
-            ));
+        // The record has signatures if the plan completes a change that was in flight.
+        if let Action::Recovery(plan) = &file.action {
+            let message = plan.record.change.encode_signed_bytes();
+            committee.verify_operator_signatures(&message, &plan.record.signatures)?;
         }
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;

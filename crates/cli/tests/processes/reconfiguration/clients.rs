@@ -65,3 +65,17 @@ async fn revoked_keys_cannot_connect_append_read_or_sign() {
     sign.expect_error(1, "not that of an operator of epoch 1").await;
     cluster.verify_from_genesis(&load.finish().await).await;
 }
+
+#[tokio::test]
+async fn the_remedy_for_too_many_streams_works() {
+    let cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--max-streams-per-member 1").await;
+    let append = |stream_id: u32| {
+        let arguments = format!("append --timeout 60s --stream {stream_id} --lines -");
+        cluster.invoke_as_member(0, &arguments).with_input("instruction")
+    };
+    append(5).read_json().await;
+    append(0).expect_error(1, "--max-streams-per-member").await;
+    cluster.change_configuration("--max-streams-per-member 2").await;
+    assert_eq!(append(0).read_json().await[0]["stream_id"], 0);
+}
