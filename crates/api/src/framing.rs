@@ -1,4 +1,5 @@
-//! `Append` as length-prefixed messages on a connection of its own. See `FramedAppendResponse`.
+//! `Append` and `Read` as length-prefixed messages on connections of their own. See
+//! `FramedAppendResponse` and `FramedReadRequest`.
 
 use std::io;
 use std::marker::PhantomData;
@@ -11,10 +12,13 @@ use tokio::net::TcpStream;
 use tokio_util::codec::{Decoder, Encoder, LengthDelimitedCodec};
 use tonic::Status;
 
-use crate::proto::{AppendResponse, FramedAppendResponse};
+use crate::proto::{AppendResponse, FramedAppendResponse, FramedReadResponse, ReadResponse};
 
 pub const FRAMED_APPEND_PROTOCOL: &[u8] = b"nuvale-append/1";
+pub const FRAMED_READ_PROTOCOL: &[u8] = b"nuvale-read/1";
 pub const GRPC_PROTOCOL: &[u8] = b"h2";
+/// The most requests without a response on one connection for framed reads.
+pub const MAX_PIPELINED_READS: usize = 1024;
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
@@ -70,6 +74,20 @@ impl From<Result<AppendResponse, Status>> for FramedAppendResponse {
 
 impl FramedAppendResponse {
     pub fn into_result(self) -> Result<AppendResponse, Status> {
+        self.response.ok_or_else(|| Status::new(self.status_code.into(), self.status_message))
+    }
+}
+
+impl FramedReadResponse {
+    pub fn new(request_id: u32, result: Result<ReadResponse, Status>) -> Self {
+        let (status_code, status_message) = (result.as_ref().err())
+            .map_or_else(Default::default, |status| {
+                (status.code().into(), status.message().into())
+            });
+        Self { request_id, response: result.ok(), status_code, status_message }
+    }
+
+    pub fn into_result(self) -> Result<ReadResponse, Status> {
         self.response.ok_or_else(|| Status::new(self.status_code.into(), self.status_message))
     }
 }

@@ -1,4 +1,5 @@
-//! Mutual TLS connections: a lazy one for gRPC per client and node, and one per framed `Append` call.
+//! Mutual TLS connections: per client and node a lazy one for gRPC and one for framed reads, and
+//! one per framed `Append` call.
 
 use std::io;
 use std::sync::Arc;
@@ -6,8 +7,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use hyper_util::rt::TokioIo;
-use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL, enable_keepalive};
+use nuvale_api::framing::{
+    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, enable_keepalive,
+};
 use nuvale_api::proto::ledger_client::LedgerClient;
+use nuvale_api::proto::{ReadRequest, ReadResponse};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
 use nuvale_types::{NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
@@ -20,6 +24,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::NodeError;
 use crate::client::Node;
+use crate::read_channel::ReadChannel;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps firewalls from dropping the connection of an idle writer.
@@ -40,6 +45,7 @@ pub(crate) type Connection = TlsStream<BufReader<TcpStream>>;
 pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
+    read_channels: Mutex<HashMap<NodeId, (NodeIdentity, Arc<ReadChannel>)>>,
 }
 
 impl Default for ConnectionPool {
@@ -47,6 +53,7 @@ impl Default for ConnectionPool {
         Self {
             framed_call_permits: Arc::new(Semaphore::new(MAX_FRAMED_CALLS)),
             connections: Mutex::default(),
+            read_channels: Mutex::default(),
         }
     }
 }
@@ -65,9 +72,29 @@ impl ConnectionPool {
         }
     }
 
+    /// Like [`ConnectionPool::get_connection`], and also replaces a channel that has failed.
+    pub fn get_read_channel(&self, node: &NodeIdentity, key: &SigningKey) -> Arc<ReadChannel> {
+        let mut channels = self.read_channels.lock();
+        match channels.get(&node.id) {
+            Some((identity, channel)) if identity == node && !channel.has_failed() => {
+                channel.clone()
+            }
+            _ => {
+                let connect = connect_framed(node, key, FRAMED_READ_PROTOCOL);
+                let connect = tokio::time::timeout(CONNECT_TIMEOUT, connect);
+                let channel = Arc::new(ReadChannel::open(async {
+                    connect.await.unwrap_or(Err(NodeError::Timeout))
+                }));
+                channels.insert(node.id, (node.clone(), channel.clone()));
+                channel
+            }
+        }
+    }
+
     /// Makes the next request connect again. Calls in progress continue.
     pub fn discard_connection(&self, node_id: NodeId) {
         self.connections.lock().remove(&node_id);
+        self.read_channels.lock().remove(&node_id);
     }
 }
 
@@ -81,13 +108,38 @@ impl Node {
         let Some((permit, node)) = permit.zip(committee.find_node(self.id)) else {
             return Ok(None);
         };
-        let protocols = [FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL];
-        let config = tls::build_client_config(&state.key, node.host_key, &protocols);
-        let connection = connect_tls(&node.client_address, config.into()).await;
-        let connection =
-            connection.map_err(|error| describe_connect_error(&node.client_address, &error))?;
-        let is_framed = connection.get_ref().1.alpn_protocol() == Some(FRAMED_APPEND_PROTOCOL);
-        Ok(is_framed.then_some((connection, permit)))
+        let connection = connect_framed(node, &state.key, FRAMED_APPEND_PROTOCOL).await?;
+        Ok(connection.map(|connection| (connection, permit)))
+    }
+
+    /// Sends `request` on the connection for framed reads, or through gRPC if the node has none.
+    pub(crate) async fn send_read(
+        &mut self,
+        request: ReadRequest,
+    ) -> Result<ReadResponse, NodeError> {
+        let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
+        if let Some(node) = committee.find_node(self.id)
+            && let Some(response) =
+                state.connections.get_read_channel(node, &state.key).read(request).await?
+        {
+            return Ok(response);
+        }
+        Ok(Box::pin(self.rpc.read(request)).await?.into_inner())
+    }
+}
+
+/// Resolves to `None` if the node lacks `protocol`.
+fn connect_framed(
+    node: &NodeIdentity,
+    key: &SigningKey,
+    protocol: &'static [u8],
+) -> impl Future<Output = Result<Option<Connection>, NodeError>> + use<> {
+    let config = tls::build_client_config(key, node.host_key, &[protocol, GRPC_PROTOCOL]);
+    let address = node.client_address.clone();
+    async move {
+        let connection = connect_tls(&address, config.into()).await;
+        let connection = connection.map_err(|error| describe_connect_error(&address, &error))?;
+        Ok((connection.get_ref().1.alpn_protocol() == Some(protocol)).then_some(connection))
     }
 }
 

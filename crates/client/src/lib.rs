@@ -31,6 +31,7 @@ mod line_formatter;
 mod proof_documents;
 mod proofs;
 mod read;
+mod read_channel;
 mod read_confirmation;
 mod read_stream;
 mod retry;

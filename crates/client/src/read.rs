@@ -158,7 +158,7 @@ impl Node {
             max_count,
             use_known_size: false,
         };
-        let response = self.rpc.read(request).await?.into_inner();
+        let response = self.send_read(request).await?;
         let certificate = self.verify_prefix(response.prefix, &known, min_size).await?;
 
         let available_count = certificate.checkpoint().size.saturating_sub(from.0).min(max_count);

@@ -1,6 +1,7 @@
 //! Client connections: their identity and their limits.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context as TaskContext, Poll};
@@ -73,6 +74,13 @@ pub struct ClientConnection {
 impl ClientConnection {
     pub fn get_socket(&self) -> &TcpStream {
         self.stream.get_ref().0.get_ref()
+    }
+
+    /// Makes the calling runtime, not the accepting one, wait for the socket's events.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        let socket = self.stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     pub fn get_protocol(&self) -> Option<&[u8]> {

@@ -5,6 +5,7 @@ mod append;
 mod call;
 mod connection;
 mod framed;
+mod framed_reads;
 mod read;
 mod read_pool;
 
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL};
+use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::proto::ledger_server::{Ledger, LedgerServer};
 use nuvale_api::proto::*;
 use nuvale_api::tls::build_server_config;
@@ -27,6 +28,7 @@ pub use self::admin::Admin;
 use self::call::Call;
 pub use self::call::ServedLedger;
 use self::connection::{ConnectionTable, MAX_REQUEST_BYTES};
+use self::framed_reads::FramedReadThreads;
 pub use self::read_pool::ReadPool;
 use crate::ingress::Ingress;
 use crate::listener::accept_connections;
@@ -46,13 +48,19 @@ pub async fn serve_clients(
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
     let membership = served.membership.clone();
     let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
-    let tls = build_server_config(&host_key, is_allowed, &[FRAMED_APPEND_PROTOCOL, GRPC_PROTOCOL]);
+    let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
+    let tls = build_server_config(&host_key, is_allowed, &protocols);
+    let mut read_threads = FramedReadThreads::start(&served)?;
     let mut table = ConnectionTable::new();
     let service = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
     let select_grpc = move |(key, stream)| {
         let connection = table.admit(key, stream)?;
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
             tokio::spawn(framed::serve_framed_append(served.clone(), ingress.clone(), connection));
+            return None;
+        }
+        if connection.get_protocol() == Some(FRAMED_READ_PROTOCOL) {
+            read_threads.add_connection(connection);
             return None;
         }
         Some(Ok::<_, Infallible>(connection))

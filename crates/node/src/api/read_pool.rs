@@ -11,8 +11,9 @@ use tokio::sync::{Semaphore, oneshot};
 
 /// Each has one read of the disk in progress, so this is also the queue depth of reads.
 const THREAD_COUNT: usize = 16;
-/// Against a thread of the default priority, a read gets a tenth of a contended core.
-const NICE_INCREMENT: i32 = 10;
+/// Against a thread of the default priority, a read gets a quarter of a contended core. Less
+/// would delay commits, which wait for a read that is preempted while it has the index locked.
+const NICE_INCREMENT: i32 = 5;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -73,7 +74,7 @@ impl ReadPool {
 }
 
 /// Only Linux gives each thread a nice value of its own.
-fn lower_thread_priority() {
+pub fn lower_thread_priority() {
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(NICE_INCREMENT)
     {

@@ -1,0 +1,152 @@
+//! Serves pipelined `Read` requests on a connection without HTTP/2. One task reads, answers and
+//! writes, on a thread that carries no append and no peer's message.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::thread;
+
+use bytes::BytesMut;
+use foldhash::HashMap;
+use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, SinkExt, StreamExt};
+use nuvale_api::framing::{MAX_PIPELINED_READS, MessageCodec, enable_keepalive};
+use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
+use tokio::sync::mpsc;
+use tokio_util::codec::Framed;
+use tonic::Status;
+use tonic::transport::server::Connected;
+
+use super::call::{Call, ServedLedger};
+use super::connection::{Caller, ClientConnection};
+use super::read::read;
+use super::read_pool::lower_thread_priority;
+
+/// Each has a runtime of its own, because work stealing costs more in wake-ups than a read does.
+const THREAD_COUNT: usize = 4;
+/// Above the longest encoding of a request.
+const MAX_REQUEST_BYTES: usize = 256;
+/// A connection lets the others of its thread run after this many requests.
+const REQUESTS_PER_TURN: usize = 64;
+/// A longer write buffer is released once it is empty.
+const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
+
+/// The threads that serve framed reads. Dropping it closes their connections.
+pub struct FramedReadThreads {
+    /// The limit on connections bounds these queues.
+    queues: Vec<mpsc::UnboundedSender<ClientConnection>>,
+    next_index: usize,
+}
+
+impl FramedReadThreads {
+    pub fn start(served: &Arc<ServedLedger>) -> io::Result<Self> {
+        let start_thread = |_| {
+            let (served, (queue, mut connections)) = (served.clone(), mpsc::unbounded_channel());
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            thread::Builder::new().name("read-network".into()).spawn(move || {
+                lower_thread_priority();
+                runtime.block_on(async {
+                    while let Some(connection) = connections.recv().await {
+                        tokio::spawn(serve_connection(served.clone(), connection));
+                    }
+                });
+            })?;
+            Ok(queue)
+        };
+        let queues = (0..THREAD_COUNT).map(start_thread).collect::<io::Result<_>>()?;
+        Ok(Self { queues, next_index: 0 })
+    }
+
+    pub fn add_connection(&mut self, connection: ClientConnection) {
+        self.next_index = (self.next_index + 1) % self.queues.len();
+        self.queues[self.next_index].send(connection).ok();
+    }
+}
+
+async fn serve_connection(
+    served: Arc<ServedLedger>,
+    mut connection: ClientConnection,
+) -> io::Result<()> {
+    connection.move_to_current_runtime()?;
+    enable_keepalive(connection.get_socket())?;
+    let caller = connection.connect_info();
+    let mut frames = Framed::new(connection, MessageCodec::new(MAX_REQUEST_BYTES));
+    // In TLS 1.3 the client learns only from the first data that its key was accepted.
+    frames.send(FramedReadResponse::default()).await?;
+    let (reads, cancellations) = Default::default();
+    let mut session = Session { served, caller, frames, reads, cancellations };
+    poll_fn(|task| session.poll_until_closed(task)).await
+}
+
+struct Session {
+    served: Arc<ServedLedger>,
+    caller: Arc<Caller>,
+    frames: Framed<ClientConnection, MessageCodec<FramedReadRequest>>,
+    reads: FuturesUnordered<BoxFuture<'static, FramedReadResponse>>,
+    /// One for each of `reads`, by request ID.
+    cancellations: HashMap<u32, AbortHandle>,
+}
+
+impl Session {
+    /// While the client does not take its responses, no read starts and no request is read.
+    fn poll_until_closed(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        for _ in 0..REQUESTS_PER_TURN {
+            ready!(self.poll_finished_reads(task))?;
+            match self.frames.poll_next_unpin(task)? {
+                Poll::Ready(Some(request)) => self.handle_request(request)?,
+                Poll::Ready(None) => return Poll::Ready(Ok(())),
+                Poll::Pending => {
+                    ready!(self.poll_flush(task))?;
+                    return Poll::Pending;
+                }
+            }
+        }
+        task.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Queues the response of each read that has one. Pending while the write buffer is full.
+    fn poll_finished_reads(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            ready!(SinkExt::<FramedReadResponse>::poll_ready_unpin(&mut self.frames, task))?;
+            let Poll::Ready(Some(response)) = self.reads.poll_next_unpin(task) else {
+                return Poll::Ready(Ok(()));
+            };
+            self.cancellations.remove(&response.request_id);
+            self.frames.start_send_unpin(response)?;
+        }
+    }
+
+    fn poll_flush(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(SinkExt::<FramedReadResponse>::poll_flush_unpin(&mut self.frames, task))?;
+        if self.frames.write_buffer_mut().try_reclaim(MAX_IDLE_BUFFER_BYTES) {
+            *self.frames.write_buffer_mut() = BytesMut::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle_request(&mut self, frame: FramedReadRequest) -> io::Result<()> {
+        let FramedReadRequest { request_id, request } = frame;
+        let Some(request) = request else {
+            self.cancellations.get(&request_id).inspect(|read| read.abort());
+            return Ok(());
+        };
+        let (served, caller) = (self.served.clone(), self.caller.clone());
+        let (result, cancellation) =
+            abortable(async move { read(Call::start_for_caller(&served, caller)?, request).await });
+        let is_repeated = self.cancellations.insert(request_id, cancellation).is_some();
+        if is_repeated || self.cancellations.len() > MAX_PIPELINED_READS {
+            return Err(io::Error::other(format!(
+                "request_id {request_id} is in use, or exceeds {MAX_PIPELINED_READS} open requests"
+            )));
+        }
+        let response = result.map(move |result| {
+            let result = result.unwrap_or_else(|Aborted| Err(Status::cancelled("cancelled")));
+            FramedReadResponse::new(request_id, result)
+        });
+        self.reads.push(response.boxed());
+        Ok(())
+    }
+}
