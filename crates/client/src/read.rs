@@ -41,7 +41,9 @@ impl Client {
     /// Reads up to `count` leaves from a prefix that extends the highest checkpoint and has at least
     /// `min_size` leaves. The page is shorter at the end of the ledger or at about 2 MiB.
     ///
-    /// If a leaf arrives as a hash, `max_faulty` further nodes are asked for its content.
+    /// If a leaf arrives as a hash, `max_faulty` further nodes are asked for its content. If the
+    /// highest checkpoint has the whole range, the page is proved against that checkpoint, which
+    /// needs no signature check. A `count` of 0 fetches a node's newest certificate.
     pub async fn read(&self, from: Position, count: u64, min_size: u64) -> Result<Page, Error> {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = min_size > self.get_highest_checkpoint().size;
@@ -151,15 +153,40 @@ impl Node {
         min_size: u64,
     ) -> Result<Page, NodeError> {
         let known = self.client.get_trusted_checkpoint();
-        let freshness = Some(build_freshness(&known, min_size));
+        let end = from.0.saturating_add(max_count).max(min_size);
         let request = proto::ReadRequest {
-            freshness,
+            freshness: Some(build_freshness(&known, min_size)),
             from_position: from.0,
             max_count,
-            use_known_size: false,
+            use_known_size: known.certificate.is_some()
+                && max_count > 0
+                && end <= known.checkpoint.size,
         };
+        let result = self.fetch_page(request, &known, min_size).await;
+        if request.use_known_size && matches!(result, Err(NodeError::Invalid(_))) {
+            // Only the node's own certificate tells a fork from a faulty node.
+            let probe = proto::ReadRequest { max_count: 0, use_known_size: false, ..request };
+            if let Err(fork @ NodeError::Fork(_)) =
+                Box::pin(self.fetch_page(probe, &known, min_size)).await
+            {
+                return Err(fork);
+            }
+        }
+        result
+    }
+
+    async fn fetch_page(
+        &mut self,
+        request: proto::ReadRequest,
+        known: &TrustedCheckpoint,
+        min_size: u64,
+    ) -> Result<Page, NodeError> {
+        let (from, max_count) = (Position(request.from_position), request.max_count);
         let response = self.send_read(request).await?;
-        let certificate = self.verify_prefix(response.prefix, &known, min_size).await?;
+        let certificate = match (response.prefix, &known.certificate) {
+            (None, Some(certificate)) if request.use_known_size => certificate.clone(),
+            (prefix, _) => self.verify_prefix(prefix, known, min_size).await?,
+        };
 
         let available_count = certificate.checkpoint().size.saturating_sub(from.0).min(max_count);
         let leaf_count = response.leaves.len() as u64;

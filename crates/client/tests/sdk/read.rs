@@ -96,6 +96,23 @@ async fn fork_is_proved_and_permanent() {
 }
 
 #[tokio::test]
+async fn a_range_within_the_highest_checkpoint_is_proved_against_that_checkpoint() {
+    let (mock, branch) = start_forked_cluster(3, 5).await;
+    let client = mock.build_client();
+    let known = client.read(Position(0), 0, 0).await.unwrap().certificate;
+    mock.lock_ledger().commit_entries(STREAM, &["later".into()]);
+    assert_eq!(client.read(Position(1), 2, 3).await.unwrap().certificate, known);
+    for (count, min_size) in [(3, 0), (2, 4), (0, 0)] {
+        let other = mock.build_client();
+        other.record_certificate(&known).unwrap();
+        let page = other.read(Position(1), count, min_size).await.unwrap();
+        assert_eq!(page.certificate.checkpoint().size, 4, "count {count}, min_size {min_size}");
+    }
+    mock.set_all_behaviors(&branch);
+    assert!(matches!(client.read(Position(0), 1, 0).await, Err(Error::Fork(_))));
+}
+
+#[tokio::test]
 async fn writer_stops_at_a_fork() {
     let (mock, branch) = start_forked_cluster(3, 5).await;
     let client = mock.build_client();

@@ -121,6 +121,13 @@ impl MockLedger {
             .map(|content| proto::Leaf { content: Some(content.clone()) })
             .collect();
         let run = (!leaves.is_empty()).then_some((request.from_position, leaves.len() as u64));
+        if request.use_known_size {
+            let (start, count) = run.unwrap();
+            let sizes = 0..request.freshness.unwrap().known_size;
+            let proof = RangeProof::prove(&self.tree, sizes, std::iter::once(start..start + count));
+            let range_proof = encode_hashes(&proof.unwrap().hashes);
+            return proto::ReadResponse { prefix: None, leaves, range_proof };
+        }
         let range_proof = self.prove_runs(0, run);
         proto::ReadResponse { prefix: self.certify_prefix(request.freshness), leaves, range_proof }
     }
