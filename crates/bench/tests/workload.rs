@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::schedule::{
     Arrival, Schedule, SizeSampler, plan_connections, split_connections, sum_shares,
 };
@@ -57,12 +58,19 @@ fn assert_close(actual: usize, expected: f64) {
 }
 
 #[test]
-fn shipped_workloads_are_valid() {
+fn shipped_workloads_and_fault_schedules_are_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let paths: Vec<_> = directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(!paths.is_empty());
-    for path in paths {
+    let list_files = |directory: &Path| {
+        let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
+        assert!(!paths.is_empty());
+        paths
+    };
+    for path in list_files(&directory) {
         assert_eq!(*Workload::load(&path, 1.0).unwrap().name, *path.file_stem().unwrap());
+    }
+    for path in list_files(&directory.join("faults")) {
+        assert!(!FaultSchedule::load(&path).unwrap().steps.is_empty());
     }
 }
 
