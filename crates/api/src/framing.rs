@@ -52,11 +52,16 @@ impl<Incoming, Outgoing: Message> Encoder<Outgoing> for MessageCodec<Incoming> {
     type Error = io::Error;
 
     fn encode(&mut self, message: Outgoing, buffer: &mut BytesMut) -> io::Result<()> {
-        let length = message.encoded_len();
-        buffer.reserve(size_of::<u32>() + length);
-        buffer.put_u32(length.try_into().map_err(io::Error::other)?);
-        Ok(message.encode(buffer)?)
+        encode_frame(&message, buffer)
     }
+}
+
+/// Appends the length of `message` (`u32`, big-endian), and then `message`.
+pub fn encode_frame(message: &impl Message, buffer: &mut BytesMut) -> io::Result<()> {
+    let length = message.encoded_len();
+    buffer.reserve(size_of::<u32>() + length);
+    buffer.put_u32(length.try_into().map_err(io::Error::other)?);
+    Ok(message.encode(buffer)?)
 }
 
 impl From<Result<AppendResponse, Status>> for FramedAppendResponse {

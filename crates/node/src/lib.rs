@@ -13,8 +13,10 @@
 
 mod api;
 mod archive;
+mod budget;
 mod clock;
 mod committer;
+mod descriptors;
 mod driver;
 mod enclave;
 mod events;
@@ -29,6 +31,7 @@ mod recovery_files;
 mod settings;
 mod startup;
 mod stored_blocks;
+mod threads;
 mod timings;
 
 pub use self::enclave::EnclaveSource;

@@ -47,6 +47,9 @@ pub struct Metrics {
     pub dropped_frames: Counter,
     pub forwarded_frames: Counter,
     pub enclave_connected: Gauge,
+    pub client_connections: Gauge,
+    pub client_memory_bytes: Gauge,
+    pub budget_refusals: Counter,
     last_step_uptime_us: AtomicU64,
 }
 
@@ -64,12 +67,18 @@ impl Metrics {
         );
         let commits = Family::<Labels, Counter>::default();
         registry.register("commits", "Commits by the path of their certificate", commits.clone());
-        let enclave_connected = Gauge::default();
+        let mut register_gauge = |name, help| {
+            let gauge = Gauge::default();
+            registry.register(name, help, gauge.clone());
+            gauge
+        };
+        let enclave_connected =
+            register_gauge("enclave_connected", "1 while the node has a connection to its enclave");
         enclave_connected.set(1);
-        registry.register(
-            "enclave_connected",
-            "1 while the node has a connection to its enclave",
-            enclave_connected.clone(),
+        let client_connections = register_gauge("client_connections", "Open client connections");
+        let client_memory_bytes = register_gauge(
+            "client_memory_bytes",
+            "Memory that is charged to clients' connections, requests and responses",
         );
         let mut register_counter = |name, help| {
             let counter = Counter::default();
@@ -106,7 +115,13 @@ impl Metrics {
                 "peer_forwarded_frames",
                 "Frames that peers gave this node to relay",
             ),
+            budget_refusals: register_counter(
+                "budget_refusals",
+                "Connections and calls refused because their key was over its share of memory or descriptors",
+            ),
             enclave_connected,
+            client_connections,
+            client_memory_bytes,
             last_step_uptime_us: AtomicU64::new(0),
             registry,
         }

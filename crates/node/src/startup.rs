@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, anyhow};
+use anyhow::Context as _;
 use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{Input, Replica, ReplicaOptions, StateMachine, TestSwitch};
@@ -15,10 +15,13 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use crate::api::{Admin, ReadPool, ServedLedger, Service, serve_clients};
+use crate::api::{
+    Admin, ClientPort, ConnectionTable, ReadPool, ServedLedger, Service, serve_clients,
+};
 use crate::archive::Archiver;
 use crate::clock::Clock;
 use crate::committer::Committer;
+use crate::descriptors::SocketLimits;
 use crate::driver::Driver;
 use crate::enclave::{EnclaveClient, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions};
 use crate::events::{Event, create_event_queue};
@@ -32,6 +35,7 @@ use crate::progress::{CommittedSize, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::settings::NodeSettings;
 use crate::stored_blocks::StoredBlocks;
+use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
 
 /// How many commits may wait for the committer before consensus waits too.
@@ -83,6 +87,13 @@ pub async fn run_node(
         )?;
     let committee = recovered.state.committee().clone();
     let initial_committee = select_newest_committee(&known_epochs, recovered.state.epochs())?;
+    let socket_limits = SocketLimits::from_process_limit(
+        initial_committee.configuration().iter_all_nodes().count(),
+    )?;
+    tracing::info!(
+        max_client_connections = socket_limits.client_connections,
+        "divided the limit on open files"
+    );
     let identity = initial_committee.find_node(node_id);
     let peer_listener =
         bind_node_listener(settings.peer_listen_address, identity, |node| &node.peer_address)?;
@@ -194,9 +205,15 @@ pub async fn run_node(
         inbound,
         metrics: metrics.clone(),
     };
-    tokio::spawn(run_peers(connector, peer_listener));
+    tokio::spawn(run_peers(
+        connector,
+        peer_listener,
+        socket_limits.peer_handshakes,
+        DedicatedRuntime::start("peer-handshake", 1)?,
+    ));
     tokio::spawn(stored_blocks.request_repairs());
 
+    let table = ConnectionTable::new(socket_limits.client_connections, &metrics);
     let sources = SnapshotSources {
         clock,
         membership: membership.clone(),
@@ -214,8 +231,16 @@ pub async fn run_node(
     let read_pool = ReadPool::start()?;
     let served = Arc::new(ServedLedger { ledger, membership, status, committed_size, read_pool });
     let admin = Admin { clock, evidence, peers, events: events.clone() };
-    let api =
-        tokio::spawn(serve_clients(Service { served, ingress, admin }, host_key, client_listener));
+    let handshake_runtime =
+        DedicatedRuntime::start("handshake", settings.get_worker_thread_count().div_ceil(2))?;
+    let port = ClientPort {
+        listener: client_listener,
+        host_key,
+        max_handshakes: socket_limits.client_handshakes,
+        handshake_runtime,
+        table,
+    };
+    let api = tokio::spawn(serve_clients(Service { served, ingress, admin }, port));
     tokio::spawn(async move {
         shutdown.await;
         events.send_input(Input::Shutdown);
@@ -251,21 +276,4 @@ fn bind_node_listener(
         derive_listen_address(get_advertised(identity))
     };
     bind_listener(setting.map_or_else(derive, Ok)?)
-}
-
-/// Runs `body` on a new thread that may use the Tokio runtime. The future completes when it ends.
-fn spawn_thread<F>(name: &'static str, body: F) -> impl Future<Output = anyhow::Result<()>> + use<F>
-where
-    F: FnOnce() -> anyhow::Result<()> + Send + 'static,
-{
-    let runtime = tokio::runtime::Handle::current();
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    let spawned = std::thread::Builder::new().name(name.into()).spawn(move || {
-        let _runtime = runtime.enter();
-        let _ = sender.send(body());
-    });
-    async move {
-        spawned?;
-        receiver.await.map_err(|_| anyhow!("the {name} thread panicked"))?
-    }
 }

@@ -9,7 +9,6 @@ use nuvale_api::files::{ClusterDirectory, read_key_file, read_toml_file};
 use nuvale_node::{EnclaveSource, NodeOptions, NodeSettings, run_node};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::exit::ClassifyError;
 use crate::options::ClusterDirectoryOption;
@@ -70,9 +69,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = load_options(arguments).or_usage_error()?;
-    // Each client connection is a file descriptor.
-    let limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.settings.get_worker_thread_count())
         .thread_name("network")

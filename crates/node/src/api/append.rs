@@ -23,7 +23,6 @@ use crate::ingress::Ingress;
 
 /// How long a new call waits for the node to reach the client's size.
 const START_WAIT_MS: u32 = 200;
-const MAX_SUBMISSIONS_PER_REQUEST: usize = 16_384;
 
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
@@ -141,11 +140,6 @@ impl AppendCall {
     }
 
     fn receive_submissions(&mut self, submissions: Vec<Bytes>) -> Result<(), Status> {
-        if submissions.len() > MAX_SUBMISSIONS_PER_REQUEST {
-            return Err(Status::invalid_argument(format!(
-                "a request has more than {MAX_SUBMISSIONS_PER_REQUEST} submissions"
-            )));
-        }
         self.call.check_role()?;
         self.unanswered_count += submissions.len();
         let submissions = submissions.into_iter().map(Submission::decode).collect();

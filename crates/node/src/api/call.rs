@@ -11,6 +11,7 @@ use tonic::{Request, Status};
 
 use super::connection::Caller;
 use super::read_pool::{ReadPool, ReadShare};
+use crate::budget::Charge;
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
 
@@ -103,6 +104,11 @@ impl Call {
             return Err(Status::unavailable(format!("the node has fewer than {size} entries")));
         }
         self.check_role()
+    }
+
+    /// Waits until the caller has read enough of its responses to be given one of `max_bytes`.
+    pub async fn reserve_response(&self, max_bytes: usize) -> Charge {
+        self.caller.responses.wait_for_charge(max_bytes).await
     }
 
     /// Runs `read` in the read pool, within the caller's share of it.

@@ -1,24 +1,32 @@
 //! Client connections: their identity and their limits.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context as TaskContext, Poll};
 
 use foldhash::HashMap;
+use nuvale_api::framing::enable_keepalive;
 use nuvale_types::PublicKey;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::server::TlsStream;
-use tonic::transport::server::Connected;
 
+use super::message::TRANSFER_TIMEOUT;
 use super::read_pool::ReadShare;
-use crate::listener::BufferedSocket;
+use crate::budget::{Account, Budget, Charge};
+use crate::listener::{BufferedSocket, move_to_current_runtime};
+use crate::metrics::Metrics;
 
-pub const MAX_REQUEST_BYTES: usize = 5 << 20;
-const MAX_CONNECTIONS: usize = 16_384;
+/// For the connections, requests and responses of all clients. The rest of 1 GiB is the node's own.
+const CLIENT_MEMORY_BYTES: usize = 640 << 20;
+/// One account may hold up to 71 MiB, and the three accounts of one key 190 MiB.
+const MEMORY_SHARE_DIVISOR: usize = 8;
+/// What a connection's socket and TLS buffers are charged.
+const CONNECTION_COST_BYTES: usize = 32 << 10;
+const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;
 const MAX_CONNECTIONS_PER_KEY: usize = 1024;
 /// Every stream that a member may have, twice, because a failed call can linger.
 const MAX_CALLS_PER_KEY: usize = 2048;
@@ -29,70 +37,96 @@ const MAX_READS_PER_KEY: usize = 4;
 pub struct Caller {
     pub key: PublicKey,
     connections: Arc<Semaphore>,
+    descriptors: Arc<Account>,
+    /// The memory of connections and calls. The three are apart so that none starves another.
+    pub sessions: Arc<Account>,
+    pub requests: Arc<Account>,
+    pub responses: Arc<Account>,
     pub calls: Arc<Semaphore>,
     pub reads: ReadShare,
     pub reads_for_appends: ReadShare,
 }
 
 pub struct ConnectionTable {
-    connections: Arc<Semaphore>,
+    descriptors: Arc<Budget>,
+    memory: Arc<Budget>,
     callers: HashMap<[u8; 32], Arc<Caller>>,
 }
 
 impl ConnectionTable {
-    pub fn new() -> Self {
-        Self { connections: Arc::new(Semaphore::new(MAX_CONNECTIONS)), callers: HashMap::default() }
+    pub fn new(max_connections: usize, metrics: &Metrics) -> Self {
+        let build_budget = |unit, capacity, share_divisor, used| {
+            let refusals = metrics.budget_refusals.clone();
+            Arc::new(Budget { unit, capacity, share_divisor, used, refusals })
+        };
+        let (connections, bytes) =
+            (metrics.client_connections.clone(), metrics.client_memory_bytes.clone());
+        Self {
+            descriptors: build_budget("connections", max_connections, 1, connections),
+            memory: build_budget("bytes", CLIENT_MEMORY_BYTES, MEMORY_SHARE_DIVISOR, bytes),
+            callers: HashMap::default(),
+        }
     }
 
     /// Returns `None`, which closes the connection, if the node or the key is at its limit.
     pub fn admit(
         &mut self,
         key: PublicKey,
-        stream: TlsStream<BufferedSocket>,
+        mut stream: TlsStream<BufferedSocket>,
     ) -> Option<ClientConnection> {
         let caller = self.callers.entry(*key.as_bytes()).or_insert_with(|| {
             Arc::new(Caller {
                 key,
                 connections: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
+                descriptors: Account::open(&self.descriptors),
+                sessions: Account::open(&self.memory),
+                requests: Account::open(&self.memory),
+                responses: Account::open(&self.memory),
                 calls: Arc::new(Semaphore::new(MAX_CALLS_PER_KEY)),
                 reads: ReadShare::new(MAX_READS_PER_KEY),
                 reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
             })
         });
-        let acquire = |semaphore: &Arc<Semaphore>| semaphore.clone().try_acquire_owned().ok();
-        let permits = [acquire(&self.connections)?, acquire(&caller.connections)?];
-        Some(ClientConnection { stream, caller: caller.clone(), _permits: permits })
+        let _permit = caller.connections.clone().try_acquire_owned().ok()?;
+        let _charges = [
+            caller.descriptors.try_charge(1).ok()?,
+            caller.sessions.try_charge(CONNECTION_COST_BYTES).ok()?,
+        ];
+        let (socket, tls) = stream.get_mut();
+        tls.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
+        enable_keepalive(socket.get_ref()).ok()?;
+        // The kernel closes a connection whose client accepts no data for this long.
+        set_tcp_user_timeout(socket.get_ref(), TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
+        let (caller, is_write_blocked) = (caller.clone(), Arc::default());
+        Some(ClientConnection { stream, caller, is_write_blocked, _permit, _charges })
     }
 }
 
 pub struct ClientConnection {
     stream: TlsStream<BufferedSocket>,
-    caller: Arc<Caller>,
-    _permits: [OwnedSemaphorePermit; 2],
+    pub caller: Arc<Caller>,
+    /// Whether the last write or flush had to wait.
+    pub is_write_blocked: Arc<AtomicBool>,
+    _permit: OwnedSemaphorePermit,
+    _charges: [Charge; 2],
 }
 
 impl ClientConnection {
-    pub fn get_socket(&self) -> &TcpStream {
-        self.stream.get_ref().0.get_ref()
-    }
-
-    /// Makes the calling runtime, not the accepting one, wait for the socket's events.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        let socket = self.stream.get_mut().0.get_mut();
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
+        move_to_current_runtime(self.stream.get_mut().0)
     }
 
     pub fn get_protocol(&self) -> Option<&[u8]> {
         self.stream.get_ref().1.alpn_protocol()
     }
-}
 
-impl Connected for ClientConnection {
-    type ConnectInfo = Arc<Caller>;
-
-    fn connect_info(&self) -> Arc<Caller> {
-        self.caller.clone()
+    fn poll_output<T>(
+        &mut self,
+        poll: impl FnOnce(Pin<&mut TlsStream<BufferedSocket>>) -> Poll<T>,
+    ) -> Poll<T> {
+        let result = poll(Pin::new(&mut self.stream));
+        self.is_write_blocked.store(result.is_pending(), Ordering::Relaxed);
+        result
     }
 }
 
@@ -112,7 +146,7 @@ impl AsyncWrite for ClientConnection {
         task: &mut TaskContext<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(task, bytes)
+        self.poll_output(|stream| stream.poll_write(task, bytes))
     }
 
     fn poll_write_vectored(
@@ -120,7 +154,7 @@ impl AsyncWrite for ClientConnection {
         task: &mut TaskContext<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(task, slices)
+        self.poll_output(|stream| stream.poll_write_vectored(task, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -128,7 +162,7 @@ impl AsyncWrite for ClientConnection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, task: &mut TaskContext<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(task)
+        self.poll_output(|stream| stream.poll_flush(task))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut TaskContext<'_>) -> Poll<io::Result<()>> {

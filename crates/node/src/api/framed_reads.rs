@@ -12,17 +12,17 @@ use foldhash::HashMap;
 use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
-use nuvale_api::framing::{MAX_PIPELINED_READS, MessageCodec, enable_keepalive};
+use nuvale_api::framing::{MAX_PIPELINED_READS, MessageCodec};
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
 use tokio::sync::mpsc;
 use tokio_util::codec::Framed;
 use tonic::Status;
-use tonic::transport::server::Connected;
 
 use super::call::{Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
 use super::read::read;
 use super::read_pool::lower_thread_priority;
+use crate::budget::Charge;
 
 /// Each has a runtime of its own, because work stealing costs more in wake-ups than a read does.
 const THREAD_COUNT: usize = 4;
@@ -70,13 +70,13 @@ async fn serve_connection(
     mut connection: ClientConnection,
 ) -> io::Result<()> {
     connection.move_to_current_runtime()?;
-    enable_keepalive(connection.get_socket())?;
-    let caller = connection.connect_info();
+    let caller = connection.caller.clone();
     let mut frames = Framed::new(connection, MessageCodec::new(MAX_REQUEST_BYTES));
     // In TLS 1.3 the client learns only from the first data that its key was accepted.
     frames.send(FramedReadResponse::default()).await?;
     let (reads, cancellations) = Default::default();
-    let mut session = Session { served, caller, frames, reads, cancellations };
+    let charge = caller.responses.create_empty_charge();
+    let mut session = Session { served, caller, frames, charge, reads, cancellations };
     poll_fn(|task| session.poll_until_closed(task)).await
 }
 
@@ -84,6 +84,8 @@ struct Session {
     served: Arc<ServedLedger>,
     caller: Arc<Caller>,
     frames: Framed<ClientConnection, MessageCodec<FramedReadRequest>>,
+    /// The memory of a write buffer that is longer than an idle one.
+    charge: Charge,
     reads: FuturesUnordered<BoxFuture<'static, FramedReadResponse>>,
     /// One for each of `reads`, by request ID.
     cancellations: HashMap<u32, AbortHandle>,
@@ -116,6 +118,10 @@ impl Session {
             };
             self.cancellations.remove(&response.request_id);
             self.frames.start_send_unpin(response)?;
+            let buffered_bytes = self.frames.write_buffer().len();
+            if buffered_bytes > MAX_IDLE_BUFFER_BYTES.max(self.charge.get_amount()) {
+                self.charge.try_resize(buffered_bytes).map_err(io::Error::other)?;
+            }
         }
     }
 
@@ -123,6 +129,7 @@ impl Session {
         ready!(SinkExt::<FramedReadResponse>::poll_flush_unpin(&mut self.frames, task))?;
         if self.frames.write_buffer_mut().try_reclaim(MAX_IDLE_BUFFER_BYTES) {
             *self.frames.write_buffer_mut() = BytesMut::new();
+            self.charge = self.caller.responses.create_empty_charge();
         }
         Poll::Ready(Ok(()))
     }

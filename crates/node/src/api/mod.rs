@@ -6,16 +6,17 @@ mod call;
 mod connection;
 mod framed;
 mod framed_reads;
+mod grpc;
+mod grpc_requests;
+mod message;
 mod read;
 mod read_pool;
 
-use std::convert::Infallible;
-use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::proto::ledger_server::{Ledger, LedgerServer};
 use nuvale_api::proto::*;
@@ -27,54 +28,50 @@ use tonic::{Request, Response, Status, Streaming};
 pub use self::admin::Admin;
 use self::call::Call;
 pub use self::call::ServedLedger;
-use self::connection::{ConnectionTable, MAX_REQUEST_BYTES};
+pub use self::connection::ConnectionTable;
 use self::framed_reads::FramedReadThreads;
+use self::grpc::GrpcServer;
+use self::message::MAX_REQUEST_BYTES;
 pub use self::read_pool::ReadPool;
 use crate::ingress::Ingress;
-use crate::listener::accept_connections;
+use crate::listener::{accept_connections, accept_tls};
+use crate::threads::DedicatedRuntime;
 
-/// What a client may have sent that the node has not read, per call and per connection.
-const WINDOW_BYTES: u32 = 2 << 20;
-const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
-const MAX_CALLS_PER_CONNECTION: u32 = 2048;
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 
-pub async fn serve_clients(
-    service: Service,
-    host_key: SigningKey,
-    listener: TcpListener,
-) -> anyhow::Result<()> {
+/// What accepts and admits clients' connections.
+pub struct ClientPort {
+    pub listener: TcpListener,
+    pub host_key: SigningKey,
+    pub max_handshakes: usize,
+    pub handshake_runtime: DedicatedRuntime,
+    pub table: ConnectionTable,
+}
+
+pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result<()> {
+    let ClientPort { listener, host_key, max_handshakes, handshake_runtime, mut table } = port;
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
     let membership = served.membership.clone();
     let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
     let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
     let tls = build_server_config(&host_key, is_allowed, &protocols);
     let mut read_threads = FramedReadThreads::start(&served)?;
-    let mut table = ConnectionTable::new();
-    let service = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
-    let select_grpc = move |(key, stream)| {
-        let connection = table.admit(key, stream)?;
+    let handshake =
+        move |socket| accept_tls(tls.clone(), socket, SOCKET_BUFFER_BYTES).map(Result::ok);
+    let mut connections =
+        pin!(accept_connections(listener, max_handshakes, handshake_runtime, handshake));
+    let unary = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let grpc = Arc::new(GrpcServer { unary, served: served.clone(), ingress: ingress.clone() });
+    while let Some((key, stream)) = connections.next().await {
+        let Some(connection) = table.admit(key, stream) else { continue };
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
             tokio::spawn(framed::serve_framed_append(served.clone(), ingress.clone(), connection));
-            return None;
-        }
-        if connection.get_protocol() == Some(FRAMED_READ_PROTOCOL) {
+        } else if connection.get_protocol() == Some(FRAMED_READ_PROTOCOL) {
             read_threads.add_connection(connection);
-            return None;
+        } else {
+            tokio::spawn(grpc.clone().serve_connection(connection));
         }
-        Some(Ok::<_, Infallible>(connection))
-    };
-    let connections =
-        accept_connections(listener, tls, SOCKET_BUFFER_BYTES).map(select_grpc).filter_map(ready);
-    tonic::transport::Server::builder()
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
-        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
-        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
-        .serve_with_incoming(service, connections)
-        .await?;
+    }
     Ok(())
 }
 
@@ -90,14 +87,8 @@ type Reply<T> = Result<Response<T>, Status>;
 impl Ledger for Service {
     type AppendStream = BoxStream<'static, Result<AppendResponse, Status>>;
 
-    async fn append(
-        &self,
-        request: Request<Streaming<AppendRequest>>,
-    ) -> Reply<Self::AppendStream> {
-        let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(
-            append::start_append(call, self.ingress.clone(), request.into_inner().boxed()).await?,
-        ))
+    async fn append(&self, _: Request<Streaming<AppendRequest>>) -> Reply<Self::AppendStream> {
+        unreachable!("GrpcServer serves this method without tonic")
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadResponse> {

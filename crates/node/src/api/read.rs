@@ -66,6 +66,9 @@ async fn read_page<T: Send + 'static>(
     leaf_count: u64,
     read: impl Read<T>,
 ) -> Result<T, Status> {
+    let limits = call.served.membership.get_committee().configuration().limits;
+    let max_bytes = leaf_count.saturating_mul(limits.max_entry_bytes.into());
+    let _reservation = call.reserve_response(MAX_PAGE_BYTES.min(max_bytes as usize)).await;
     match leaf_count <= MAX_BRIEF_PAGE_LEAVES {
         true => call.read_briefly(read).await,
         false => call.read_ledger(read).await,
@@ -226,6 +229,7 @@ pub async fn read_blocks(
     call.require(matches!(call.role, ClientRole::Auditor(_)), "only an auditor may read blocks")?;
     let (epoch, from_height) = (Epoch(request.epoch), Height(request.from_height));
     let max_count = request.max_block_count.into();
+    let _reservation = call.reserve_response(MAX_BLOCK_PAGE_BYTES).await;
     let page = call
         .read_ledger(move |reader| {
             reader.ledger().read_limited_blocks(epoch, from_height, max_count, MAX_BLOCK_PAGE_BYTES)

@@ -20,6 +20,7 @@ use tokio::net::TcpListener;
 use self::resources::Resources;
 use self::snapshot::Snapshot;
 pub use self::snapshot::SnapshotSources;
+use crate::listener::serve_http;
 
 /// Far above the heartbeat interval, at which an idle consensus thread still steps.
 const MAX_STEP_AGE: Duration = Duration::from_secs(10);
@@ -32,7 +33,7 @@ pub struct Monitor {
     pub segment_bytes: u32,
 }
 
-pub async fn serve_monitor(monitor: Monitor, listener: TcpListener) -> std::io::Result<()> {
+pub async fn serve_monitor(monitor: Monitor, listener: TcpListener) {
     let router = Router::new()
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", serve_asset("text/css; charset=utf-8", include_str!("page.css")))
@@ -41,7 +42,7 @@ pub async fn serve_monitor(monitor: Monitor, listener: TcpListener) -> std::io::
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness));
-    axum::serve(listener, router.with_state(Arc::new(monitor))).await
+    serve_http(listener, router.with_state(Arc::new(monitor))).await
 }
 
 fn serve_asset(content_type: &'static str, content: &'static str) -> MethodRouter<Arc<Monitor>> {

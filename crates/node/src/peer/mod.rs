@@ -12,7 +12,7 @@ mod topology;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use nuvale_api::tls::build_server_config;
 use nuvale_types::PublicKey;
 use tokio::net::TcpListener;
@@ -23,10 +23,16 @@ pub use self::frame::{Frame, RepairBlock};
 pub use self::inbound::{Inbound, RepairHandler};
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::topology::Peers;
-use crate::listener::accept_connections;
+use crate::listener::{accept_connections, accept_tls};
+use crate::threads::DedicatedRuntime;
 
 /// Keeps the links in step with the configuration, and hands them the connections that peers open.
-pub async fn run_peers(connector: Connector, listener: TcpListener) {
+pub async fn run_peers(
+    connector: Connector,
+    listener: TcpListener,
+    max_handshakes: usize,
+    handshake_runtime: DedicatedRuntime,
+) {
     let connector = Arc::new(connector);
     let (peers, mut membership) = (&connector.inbound.peers, connector.inbound.membership.clone());
     let is_allowed = {
@@ -34,7 +40,10 @@ pub async fn run_peers(connector: Connector, listener: TcpListener) {
         Arc::new(move |key: &PublicKey| peers.find_link(key).is_some())
     };
     let tls = build_server_config(&connector.host_key, is_allowed, &[ALPN_PROTOCOL]);
-    let mut connections = pin!(accept_connections(listener, tls, SOCKET_BUFFER_BYTES));
+    let mut connections =
+        pin!(accept_connections(listener, max_handshakes, handshake_runtime, move |socket| {
+            accept_tls(tls.clone(), socket, SOCKET_BUFFER_BYTES).map(Result::ok)
+        }));
     loop {
         peers.apply_committee(
             &membership.get_newest_committee(),

@@ -4,6 +4,7 @@
 
 mod clients;
 pub mod peers;
+mod resources;
 mod submissions;
 
 use std::fs;

@@ -86,11 +86,16 @@ impl TestCluster {
         self.list_running_nodes().into_iter().filter(|&node_id| node_id != leader).collect()
     }
 
-    /// Returns the status line, headers and body of a GET request to the node's monitoring port.
-    pub async fn request_monitor(&self, node_id: NodeId, path: &str) -> String {
+    pub fn get_monitor_address(&self, node_id: NodeId) -> SocketAddr {
         let client_address = &self.get_genesis().nodes[usize::from(node_id.0)].client_address;
         let mut address: SocketAddr = client_address.parse().unwrap();
         address.set_port(address.port() + 1);
+        address
+    }
+
+    /// Returns the status line, headers and body of a GET request to the node's monitoring port.
+    pub async fn request_monitor(&self, node_id: NodeId, path: &str) -> String {
+        let address = self.get_monitor_address(node_id);
         let (mut socket, mut response) =
             (TcpStream::connect(address).await.unwrap(), String::new());
         socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
