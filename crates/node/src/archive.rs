@@ -9,7 +9,7 @@ use nuvale_consensus::{
     load_archive,
 };
 use nuvale_storage::{ArchiveFile, ArchiveTable, Ledger};
-use nuvale_types::{Block, Epoch, Height};
+use nuvale_types::{Block, Epoch, Header, Height};
 
 use crate::events::EventSender;
 
@@ -64,9 +64,13 @@ impl ArchiveStore for Store<'_, '_> {
 struct Blocks<'ledger>(&'ledger Ledger);
 
 impl CommittedBlocks for Blocks<'_> {
-    /// A statement on a block that cannot be read is shared, so peers compare it instead.
     fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
         let stored = self.0.read_limited_blocks(epoch, height, 1, 0).ok()?.blocks.pop()?;
         Some(stored.block).filter(|block| block.header.height == height)
+    }
+
+    /// A statement on a block whose header is unreadable or damaged is shared, so peers compare it.
+    fn find_header(&self, epoch: Epoch, height: Height) -> Option<Header> {
+        self.0.read_header(epoch, height).ok()?
     }
 }

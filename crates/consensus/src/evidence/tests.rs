@@ -237,6 +237,25 @@ fn votes_of_two_heights_conflict_once_the_linking_headers_commit() {
 }
 
 #[test]
+fn votes_that_misstate_the_view_of_a_committed_block_mask_no_conflict() {
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [1, 2, 3, 0], [0, 3, 1, 2]] {
+        for is_committed_late in [false, true] {
+            let mut node = Node::new(9);
+            Arc::make_mut(&mut node.ledger.0[8]).header.view = View(2);
+            let [lower, higher] =
+                [4, 6].map(|height| BlockId { view: View(2), ..node.get_committed_id(height) });
+            let votes = [invent_block(2, 2), lower, higher, node.get_committed_id(9)];
+            let later_blocks = node.ledger.0.split_off(if is_committed_late { 1 } else { 9 });
+            order.into_iter().for_each(|index| node.receive_vote(votes[index]));
+            node.archive_statements();
+            node.ledger.0.extend(later_blocks);
+            node.receive_signed_vote(PEER_ID, votes[3], Signature::ZERO);
+            assert_eq!(node.archive_statements(), CONFLICTING_VOTES, "order {order:?}");
+        }
+    }
+}
+
+#[test]
 fn a_conflict_with_a_log_that_is_older_than_the_archive_is_found() {
     let mut node = Node::new(10);
     let branch = build_chain(node.epochs.current(), Some(&node.ledger.0[4]), 1, 1);

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nuvale_types::{Certificate, Epoch, Height};
+use nuvale_types::encoding::decode_prefix;
+use nuvale_types::{Certificate, Epoch, Header, Height};
 
 use super::Ledger;
 use super::entries::count_within;
 use crate::index::{BlockRow, TableId};
+use crate::log::RECORD_HEADER_BYTES;
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock};
 
 /// The most blocks that one read returns.
@@ -76,6 +78,22 @@ impl Ledger {
         let certificate =
             certificate.filter(|certificate| is_complete && certificate.header.epoch == epoch);
         Ok(BlockPage { blocks, certificate })
+    }
+
+    /// Reads only the start of a committed block's record, so it verifies no checksum. The caller
+    /// compares the header's digest with one that it knows.
+    pub fn read_header(
+        &self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<Option<Header>, StorageError> {
+        let mut epoch_rows = self.index.read().get_block_rows(epoch).unwrap_or_default();
+        let row_index = height.0.checked_sub(1).and_then(|offset| epoch_rows.nth(offset as usize));
+        let Some(row_index) = row_index else { return Ok(None) };
+        let extent = self.get_reader().read_row::<BlockRow>(TableId::Blocks, row_index)?.extent;
+        let length = extent.length.min((RECORD_HEADER_BYTES + size_of::<Header>()) as u32);
+        let bytes = self.log.read_extent(Extent { length, ..extent })?;
+        Ok(bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok()))
     }
 
     pub(super) fn parse_block(&self, extent: Extent, bytes: &Bytes) -> Option<StoredBlock> {

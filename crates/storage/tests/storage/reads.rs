@@ -128,6 +128,19 @@ fn read_blocks_attaches_the_certificate_only_at_the_end_of_an_epoch() {
 }
 
 #[test]
+fn read_header_finds_exactly_the_committed_blocks() {
+    let (history, node, _directory) = open_ledger();
+    let read = |epoch, height| node.storage.ledger.read_header(epoch, height).unwrap();
+    for block in history.commits.iter().flat_map(|commit| &commit.blocks) {
+        let header = block.full_block.block.header;
+        assert_eq!(read(header.epoch, header.height), Some(header));
+    }
+    for (epoch, height) in [(0, 0), (1, 0), (0, 152), (0, u64::MAX), (3, 1)] {
+        assert_eq!(read(Epoch(epoch), Height(height)), None);
+    }
+}
+
+#[test]
 fn hashes_that_have_left_memory_are_read_from_the_table_files() {
     let mut history = History::with_blocks(3);
     (0..40).for_each(|_| history.add_entries(build_stream(0, 0), &[b"x"; 4096]));

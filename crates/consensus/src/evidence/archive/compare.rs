@@ -32,6 +32,12 @@ fn get_evidence_key(epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> Key 
     Key::new(Table::Evidence, &[epoch.0, signer_id.0.into(), kind as u64])
 }
 
+/// The prefix of the keys of all statements with the signer, kind and view of `signed`.
+fn get_view_key(epoch: Epoch, signed: &SignedStatement) -> Key {
+    get_kind_key(Table::Statements, epoch, signed.node_id, get_kind(&signed.statement))
+        .with_numbers(&[signed.statement.view().0])
+}
+
 fn get_reports_key(epoch: Epoch, signer_id: NodeId) -> Key {
     Key::new(Table::HidingReports, &[epoch.0, signer_id.0.into()])
 }
@@ -58,19 +64,49 @@ impl Archive<'_> {
         new: StoredStatement,
         is_stored: bool,
     ) {
-        let (signed, key) = (new.signed, get_statement_key(epoch, &new.signed));
-        let view_key =
-            get_kind_key(Table::Statements, epoch, signed.node_id, get_kind(&signed.statement))
-                .with_numbers(&[signed.statement.view().0]);
-        let before = self.tables.find_last(view_key.clone()..key.clone());
-        let after = self.tables.find_first(key.get_end()..view_key.get_end());
-        if let Some((_, lower)) = before {
-            self.compare_neighbors(epoch, lower, new, is_stored);
+        self.compare_with_lower(epoch, new, is_stored);
+        self.compare_with_higher(epoch, new, is_stored);
+        self.find_hidden_vote(epoch, new.signed);
+    }
+
+    fn compare_with_lower(&mut self, epoch: Epoch, higher: StoredStatement, is_stored: bool) {
+        let mut keys =
+            get_view_key(epoch, &higher.signed)..get_statement_key(epoch, &higher.signed);
+        let mut ancestors = Vec::new();
+        for _ in 0..MAX_EVIDENCE_HEADERS {
+            let Some((key, lower)) = self.tables.find_last(keys.clone()) else { return };
+            self.compare_neighbors(epoch, lower, higher, is_stored, &mut ancestors);
+            if !self.is_view_misstated(epoch, lower) {
+                return;
+            }
+            keys.end = key;
         }
-        if let Some((_, higher)) = after {
-            self.compare_neighbors(epoch, new, higher, is_stored);
+    }
+
+    fn compare_with_higher(&mut self, epoch: Epoch, lower: StoredStatement, is_stored: bool) {
+        let mut keys = get_statement_key(epoch, &lower.signed).get_end()
+            ..get_view_key(epoch, &lower.signed).get_end();
+        for _ in 0..MAX_EVIDENCE_HEADERS {
+            let Some((key, higher)) = self.tables.find_first(keys.clone()) else { return };
+            self.compare_neighbors(epoch, lower, higher, is_stored, &mut Vec::new());
+            if !self.is_view_misstated(epoch, higher) {
+                // The header that shows the misstatement may be newer than both neighbors.
+                if self.is_view_misstated(epoch, lower) {
+                    self.compare_with_lower(epoch, higher, is_stored);
+                }
+                return;
+            }
+            keys.start = key.get_end();
         }
-        self.find_hidden_vote(epoch, signed);
+    }
+
+    /// Whether the statement names a known header with another view than its own. It is then the
+    /// higher statement of no evidence, so it does not count as a neighbor.
+    fn is_view_misstated(&mut self, epoch: Epoch, stored: StoredStatement) -> bool {
+        let block = find_signed_block(&stored.signed.statement).filter(|_| !stored.is_committed);
+        block.is_some_and(|BlockId { view, height, digest }| {
+            self.find_header(epoch, height, digest).is_some_and(|header| header.view != view)
+        })
     }
 
     fn compare_neighbors(
@@ -79,20 +115,17 @@ impl Archive<'_> {
         lower: StoredStatement,
         higher: StoredStatement,
         are_stored: bool,
+        ancestors: &mut Vec<Header>,
     ) {
         let (first, second) = (lower.signed, higher.signed);
         let blocks = find_signed_block(&first.statement).zip(find_signed_block(&second.statement));
         let Some((lower_block, higher_block)) = blocks else {
             return self.keep_conflict(epoch, first, second, Vec::new());
         };
-        let kind = match get_kind(&first.statement) {
-            StatementKind::Proposal => EvidenceKind::ConflictingProposals,
-            _ => EvidenceKind::ConflictingVotes,
-        };
-        if lower.is_committed && higher.is_committed || self.is_proven(epoch, first.node_id, kind) {
+        if lower.is_committed && higher.is_committed || self.is_fork_proven(epoch, &first) {
             return;
         }
-        match self.link_blocks(epoch, lower_block, higher_block) {
+        match self.link_blocks(epoch, lower_block, higher_block, ancestors) {
             Link::Fork(headers) => self.keep_conflict(epoch, first, second, headers),
             Link::MissingHeader(height, digest) if are_stored => {
                 let key = get_header_key(Table::AwaitedHeaders, epoch, height, digest)
@@ -103,34 +136,45 @@ impl Archive<'_> {
         }
     }
 
-    /// Walks from `higher` down to the height of `lower`, first through uncommitted headers.
-    fn link_blocks(&mut self, epoch: Epoch, lower: BlockId, higher: BlockId) -> Link {
+    /// Walks from `higher` down to the height of `lower`. `ancestors` has the headers that earlier
+    /// calls for `higher` have found, highest first.
+    fn link_blocks(
+        &mut self,
+        epoch: Epoch,
+        lower: BlockId,
+        higher: BlockId,
+        ancestors: &mut Vec<Header>,
+    ) -> Link {
         if higher.height.0 - lower.height.0 > MAX_EVIDENCE_HEADERS as u64 {
             return Link::NoConflict;
         }
-        let (mut headers, mut digest) = (Vec::new(), higher.digest);
-        for height in (lower.height.0..higher.height.0).rev().map(|below| Height(below + 1)) {
-            let header = match self.find_stored_header(epoch, height, digest) {
-                Some(header) => header,
-                None => match self.find_committed_header(epoch, height) {
-                    Some(header) if header.compute_digest() != digest => {
-                        return Link::MissingHeader(height, digest);
-                    }
-                    // Below a committed block, one read tells that the rest need not be read.
-                    Some(_) if self.is_committed_digest(epoch, lower) => return Link::NoConflict,
-                    Some(header) => header,
-                    None => return Link::MissingHeader(height, digest),
-                },
+        loop {
+            let height = Height(higher.height.0 - ancestors.len() as u64);
+            let digest = ancestors.last().map_or(higher.digest, |child| child.parent);
+            if height == lower.height {
+                return match digest == lower.digest {
+                    true => Link::NoConflict,
+                    false => Link::Fork(ancestors.iter().rev().copied().collect()),
+                };
+            }
+            let Some(header) = self.find_header(epoch, height, digest) else {
+                return Link::MissingHeader(height, digest);
             };
-            // A statement that misstates its block's view is the higher one of no evidence.
-            if headers.is_empty() && header.view != higher.view {
+            // Two committed blocks need none of the headers between them read.
+            let are_committed = self.find_committed_header(epoch, height) == Some(header)
+                && self.is_committed_digest(epoch, lower);
+            if are_committed || ancestors.is_empty() && header.view != higher.view {
                 return Link::NoConflict;
             }
-            digest = header.parent;
-            headers.push(header);
+            ancestors.push(header);
         }
-        headers.reverse();
-        if digest == lower.digest { Link::NoConflict } else { Link::Fork(headers) }
+    }
+
+    fn find_header(&mut self, epoch: Epoch, height: Height, digest: Digest) -> Option<Header> {
+        self.find_stored_header(epoch, height, digest).or_else(|| {
+            let committed = self.find_committed_header(epoch, height);
+            committed.filter(|header| header.compute_digest() == digest)
+        })
     }
 
     fn is_committed_digest(&mut self, epoch: Epoch, block: BlockId) -> bool {
@@ -227,6 +271,15 @@ impl Archive<'_> {
         for (vote, report) in pairs {
             self.keep_conflict(epoch, vote, report, Vec::new());
         }
+    }
+
+    /// Whether evidence shows that the signer of this proposal or vote has signed two chains of them.
+    pub(super) fn is_fork_proven(&self, epoch: Epoch, signed: &SignedStatement) -> bool {
+        let kind = match signed.statement {
+            Statement::Proposal(_) => EvidenceKind::ConflictingProposals,
+            _ => EvidenceKind::ConflictingVotes,
+        };
+        self.is_proven(epoch, signed.node_id, kind)
     }
 
     fn is_proven(&self, epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> bool {

@@ -182,7 +182,7 @@ impl Archive<'_> {
     }
 
     fn find_committed_header(&mut self, epoch: Epoch, height: Height) -> Option<Header> {
-        let read_header = || self.ledger.find_block(epoch, height).map(|block| block.header);
+        let read_header = || self.ledger.find_header(epoch, height);
         *self.committed_headers.entry((epoch, height)).or_insert_with(read_header)
     }
 
@@ -270,7 +270,7 @@ impl Archive<'_> {
             && Header::is_chain(headers)
     }
 
-    /// Returns false if the signer has exhausted its quota, which no honest node does.
+    /// Returns false if the signer has exhausted its quota.
     fn charge_quota(&mut self, record: &StatementRecord) -> bool {
         let (epoch, signer_id) = (record.epoch, record.signed.node_id);
         let ending_proof = self.epochs.proofs().get(epoch.0 as usize);
@@ -283,7 +283,7 @@ impl Archive<'_> {
         }
         let usage = usage + record.get_weight() as u64;
         if usage >= quota {
-            tracing::warn!(%signer_id, %epoch, quota, "a node has signed more statements outside the ledger than an honest one can: replace it");
+            tracing::warn!(%signer_id, %epoch, quota, "the archive stores no more of this signer's statements on blocks outside the log");
         }
         self.tables.insert_value(&key, &usage);
         true
@@ -295,6 +295,7 @@ impl Archive<'_> {
         let Some(block) = find_signed_block(&signed.statement) else { return };
         let committed = self.find_committed_header(epoch, block.height);
         if committed.is_none_or(|header| header.view != block.view)
+            || self.is_fork_proven(epoch, signed)
             || !self.searched_signers.insert(signed.node_id)
         {
             return;

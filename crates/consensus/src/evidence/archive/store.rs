@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode, encode};
-use nuvale_types::{Block, Digest, Epoch, Height};
+use nuvale_types::{Block, Digest, Epoch, Header, Height};
 
 pub type KeyValue = (Vec<u8>, Vec<u8>);
 
@@ -23,6 +23,11 @@ pub trait ArchiveStore {
 /// The committed blocks on disk, which may trail the replica's.
 pub trait CommittedBlocks {
     fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>>;
+
+    /// A faulty peer can cause many of these calls, so a driver should not read the whole block.
+    fn find_header(&self, epoch: Epoch, height: Height) -> Option<Header> {
+        self.find_block(epoch, height).map(|block| block.header)
+    }
 }
 
 /// The store of simulations and tests.
