@@ -11,6 +11,20 @@ use rand_distr::weighted::WeightedAliasIndex;
 use crate::workload::{Phase, SizeRange, Workload};
 
 pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+/// The generator's CPU time for an entry, a submission, a read and each further leaf of a read.
+/// They only size and balance the threads.
+const ENTRY_COST_S: f64 = 6e-6;
+const SUBMISSION_COST_S: f64 = 20e-6;
+const READ_COST_S: f64 = 40e-6;
+const LEAF_COST_S: f64 = 0.4e-6;
+/// A random read finds other members' entries, which the SDK has two more of seven nodes confirm.
+const REQUESTS_PER_RANDOM_READ: f64 = 3.0;
+/// The SDK groups the entries of a stream into about this many submissions per second at most.
+const MAX_SUBMISSION_RATE: f64 = 1000.0;
+/// The queue limits of all connections add up to about this, in proportion to their rates.
+const TOTAL_QUEUE_BYTES: f64 = (2u64 << 30) as f64;
+/// Each queue also has room for this many bursts of the longest entry.
+const QUEUED_BURST_COUNT: usize = 4;
 
 /// One independent client of a member.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +54,38 @@ pub fn plan_connections(workload: &Workload) -> Vec<ConnectionPlan> {
 
 pub fn sum_shares(connections: &[ConnectionPlan]) -> f64 {
     connections.iter().map(|connection| connection.share).sum()
+}
+
+/// The connection's entries per second at the workload's busiest time for it.
+fn find_peak_rate(workload: &Workload, connection: &ConnectionPlan) -> f64 {
+    let ConnectionPlan { member_index, share, .. } = *connection;
+    let rates = workload.phases.iter().map(|phase| {
+        let shares = phase.split_share(member_index, share, workload.connections_per_member);
+        shares.iter().sum::<f64>() * phase.rate_start.max(phase.rate_end)
+    });
+    rates.fold(share, f64::max)
+}
+
+/// The cores that the generator needs for the connection at its highest rate.
+pub fn estimate_cost(workload: &Workload, connection: &ConnectionPlan) -> f64 {
+    let (rate, reads) = (find_peak_rate(workload, connection), workload.reads);
+    let submission_rate = 1.0 / (1.0 / rate + 1.0 / MAX_SUBMISSION_RATE);
+    let own_read_rate =
+        rate * reads.read_after_append_fraction + connection.share * reads.own_entry_read_rate;
+    let random_request_rate = REQUESTS_PER_RANDOM_READ * reads.random_read_rate
+        / f64::from(workload.get_connection_count());
+    rate * ENTRY_COST_S
+        + submission_rate * SUBMISSION_COST_S
+        + own_read_rate * READ_COST_S
+        + random_request_rate * (READ_COST_S + reads.range_length as f64 * LEAF_COST_S)
+}
+
+/// How many bytes of entries the connection's writer may hold.
+pub fn get_max_queued_bytes(workload: &Workload, connection: &ConnectionPlan) -> usize {
+    let share = find_peak_rate(workload, connection) / workload.get_peak_rate().max(1.0);
+    let burst_bytes =
+        workload.get_max_burst_size() as usize * workload.get_max_entry_bytes() as usize;
+    (share * TOTAL_QUEUE_BYTES) as usize + QUEUED_BURST_COUNT * burst_bytes
 }
 
 /// Gives each connection, busiest first, to the group with the lowest total `get_cost`.
@@ -72,31 +118,53 @@ pub struct Arrival {
 
 /// The arrivals of some connections, in time order.
 pub struct Schedule {
-    phases: Vec<Phase>,
-    default_burst_size: u32,
-    share: f64,
-    connections: WeightedAliasIndex<f64>,
+    workload: Workload,
+    connections: Vec<ConnectionPlan>,
     random: SmallRng,
     phase_index: usize,
     phase_start_s: f64,
+    /// `None` if these connections send nothing in the phase.
+    sources: Option<Sources>,
     /// The integral of the whole workload's rate from the start of the phase to the last arrival.
     expected_entry_count: f64,
+}
+
+/// The Poisson processes of one phase: for each connection its single entries, then its bursts.
+struct Sources {
+    weights: WeightedAliasIndex<f64>,
+    /// Their arrivals together, per entry of the whole workload.
+    arrivals_per_entry: f64,
+    burst_size: u32,
 }
 
 impl Schedule {
     /// `connections` must not be empty.
     pub fn new(workload: &Workload, connections: &[ConnectionPlan]) -> Self {
-        let shares = connections.iter().map(|connection| connection.share).collect();
-        Self {
-            phases: workload.phases.clone(),
-            default_burst_size: workload.burst_size,
-            share: sum_shares(connections),
-            connections: WeightedAliasIndex::new(shares).expect("every share is positive"),
+        let mut schedule = Self {
+            workload: workload.clone(),
+            connections: connections.to_vec(),
             random: seed_random(workload, connections, Purpose::Arrivals),
             phase_index: 0,
             phase_start_s: 0.0,
+            sources: None,
             expected_entry_count: 0.0,
-        }
+        };
+        schedule.sources = schedule.build_sources();
+        schedule
+    }
+
+    fn build_sources(&self) -> Option<Sources> {
+        let Workload { connections_per_member, ref phases, .. } = self.workload;
+        let phase = phases.get(self.phase_index)?;
+        let burst_size = phase.burst_size.unwrap_or(self.workload.burst_size);
+        let get_weights = |&ConnectionPlan { member_index, share, .. }| {
+            let [single, burst] = phase.split_share(member_index, share, connections_per_member);
+            [single, burst / f64::from(burst_size)]
+        };
+        let weights: Vec<_> = self.connections.iter().flat_map(get_weights).collect();
+        let arrivals_per_entry = weights.iter().sum();
+        let weights = WeightedAliasIndex::new(weights).ok()?;
+        Some(Sources { weights, arrivals_per_entry, burst_size })
     }
 }
 
@@ -105,20 +173,23 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Arrival> {
         loop {
-            let phase = self.phases.get(self.phase_index)?;
-            let entry_count = phase.burst_size.unwrap_or(self.default_burst_size);
-            let gap: f64 = self.random.sample(Exp1);
-            self.expected_entry_count += gap * f64::from(entry_count) / self.share;
-            if let Some(offset_s) = find_time_s(phase, self.expected_entry_count) {
-                return Some(Arrival {
-                    time_ns: convert_to_ns(self.phase_start_s + offset_s),
-                    local_index: self.random.sample(&self.connections),
-                    entry_count,
-                });
+            let phase = self.workload.phases.get(self.phase_index)?;
+            if let Some(sources) = &self.sources {
+                let gap: f64 = self.random.sample(Exp1);
+                self.expected_entry_count += gap / sources.arrivals_per_entry;
+                if let Some(offset_s) = find_time_s(phase, self.expected_entry_count) {
+                    let source_index = self.random.sample(&sources.weights);
+                    return Some(Arrival {
+                        time_ns: convert_to_ns(self.phase_start_s + offset_s),
+                        local_index: source_index / 2,
+                        entry_count: if source_index % 2 == 0 { 1 } else { sources.burst_size },
+                    });
+                }
             }
             // The process is memoryless, so the next phase may draw afresh.
             self.phase_start_s += phase.duration_s;
             self.phase_index += 1;
+            self.sources = self.build_sources();
             self.expected_entry_count = 0.0;
         }
     }
@@ -145,6 +216,7 @@ pub enum Purpose {
     Arrivals,
     Sizes,
     Reads,
+    OwnEntryReads,
 }
 
 /// No two threads share their first connection, so no two share a sequence.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use nuvale_types::limits::{MAX_CLIENTS, MAX_ENTRY_BYTES};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::BenchError;
 use crate::payload::MIN_PAYLOAD_BYTES;
@@ -19,6 +19,8 @@ pub(crate) const MAX_LIST_LENGTH: f64 = 1000.0;
 const MAX_RANDOM_READ_RATE: f64 = 1_000_000.0;
 const MAX_RANGE_LENGTH: f64 = 1_000_000.0;
 const MAX_TAIL_SUBSCRIBERS: f64 = 1000.0;
+const MAX_HOSTILE_MEMBERS: f64 = 100.0;
+const MAX_HOSTILE_CONNECTIONS: f64 = 4096.0;
 
 /// Why a workload file or a fault schedule is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +55,9 @@ pub struct Workload {
     pub reads: Reads,
     #[serde(default)]
     pub retries: Retries,
+    /// Each uses the key of one member after the first `member_count`.
+    #[serde(default)]
+    pub hostile_members: Vec<HostileMember>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -87,14 +92,36 @@ pub struct Phase {
     pub rate_start: f64,
     pub rate_end: f64,
     pub burst_size: Option<u32>,
+    /// The fraction of the entries that arrive in bursts, by default all. The others arrive singly.
+    pub burst_fraction: Option<f64>,
+    /// The index of the member that sends all bursts. By default, `member_skew` selects one.
+    pub burst_member: Option<u32>,
     #[serde(default)]
     pub warmup: bool,
+}
+
+impl Phase {
+    /// The fraction of the phase's entries that `member_index` sends on one connection singly, and
+    /// the fraction that it sends there in bursts. `share` is that connection's by `member_skew`.
+    pub fn split_share(
+        &self,
+        member_index: u32,
+        share: f64,
+        connections_per_member: u32,
+    ) -> [f64; 2] {
+        let burst_fraction = self.burst_fraction.unwrap_or(1.0);
+        let burst_share = self.burst_member.map_or(share, |burst_member| {
+            f64::from(burst_member == member_index) / f64::from(connections_per_member)
+        });
+        [share * (1.0 - burst_fraction), burst_share * burst_fraction]
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Reads {
     pub read_after_append_fraction: f64,
+    pub own_entry_read_rate: f64,
     pub random_read_rate: f64,
     pub range_length: u64,
     pub tail_subscriber_count: u32,
@@ -104,6 +131,7 @@ impl Default for Reads {
     fn default() -> Self {
         Self {
             read_after_append_fraction: 0.0,
+            own_entry_read_rate: 0.0,
             random_read_rate: 0.0,
             range_length: 1,
             tail_subscriber_count: 0,
@@ -115,6 +143,36 @@ impl Default for Reads {
 #[serde(default, deny_unknown_fields)]
 pub struct Retries {
     pub duplicate_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostileMember {
+    pub behavior: HostileBehavior,
+    #[serde(default = "get_one")]
+    pub connection_count: u32,
+    /// Between two requests of one connection.
+    #[serde(default = "get_default_interval_ms")]
+    pub interval_ms: u64,
+    #[serde(default)]
+    pub start_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HostileBehavior {
+    /// A submission with an invalid signature, and its validly signed successor.
+    InvalidThenValid,
+    /// Validly signed submissions whose predecessors do not exist.
+    SequenceGaps,
+    /// Requests that lack their last byte.
+    PartialRequests,
+    /// Reads of whole pages, whose responses it does not take.
+    UnreadResponses,
+}
+
+fn get_default_interval_ms() -> u64 {
+    50
 }
 
 fn get_one() -> u32 {
@@ -151,11 +209,16 @@ impl Workload {
         workload.validate_sizes()?;
         workload.validate_phases()?;
         workload.validate_reads_and_retries()?;
+        workload.validate_hostile_members()?;
         Ok(workload)
     }
 
     pub fn get_duration_s(&self) -> f64 {
         self.phases.iter().map(|phase| phase.duration_s).sum()
+    }
+
+    pub fn get_connection_count(&self) -> u32 {
+        self.member_count * self.connections_per_member
     }
 
     pub fn get_peak_rate(&self) -> f64 {
@@ -226,11 +289,35 @@ impl Workload {
             check_range(name("rate_end times --rate-scale"), phase.rate_end, 0.0..=MAX_RATE)?;
             let burst_size = phase.burst_size.unwrap_or(self.burst_size);
             check_range(name("burst_size"), burst_size.into(), 1.0..=MAX_BURST_SIZE)?;
+            check_range(name("burst_fraction"), phase.burst_fraction.unwrap_or(1.0), 0.0..=1.0)?;
+            let member_indexes = 0.0..=f64::from(self.member_count - 1);
+            check_range(
+                name("burst_member"),
+                phase.burst_member.unwrap_or(0).into(),
+                member_indexes,
+            )?;
         }
         if self.phases.iter().all(|phase| phase.warmup) {
             return Err(WorkloadError::Inconsistent("every phase has warmup = true"));
         }
         check_range("the sum of duration_s", self.get_duration_s(), 0.001..=MAX_DURATION_S)
+    }
+
+    fn validate_hostile_members(&self) -> Result<(), WorkloadError> {
+        let member_count = self.hostile_members.len() as f64;
+        check_range("the number of hostile_members", member_count, 0.0..=MAX_HOSTILE_MEMBERS)?;
+        for (index, member) in self.hostile_members.iter().enumerate() {
+            let name = |key| format!("hostile_members[{index}].{key}");
+            let connection_count = member.connection_count.into();
+            check_range(name("connection_count"), connection_count, 1.0..=MAX_HOSTILE_CONNECTIONS)?;
+            check_range(
+                name("interval_ms"),
+                member.interval_ms as f64,
+                1.0..=MAX_DURATION_S * 1e3,
+            )?;
+            check_range(name("start_s"), member.start_s, 0.0..=self.get_duration_s())?;
+        }
+        Ok(())
     }
 
     fn validate_reads_and_retries(&self) -> Result<(), WorkloadError> {
@@ -239,6 +326,7 @@ impl Workload {
         let subscriber_count = f64::from(reads.tail_subscriber_count);
         [
             ("reads.read_after_append_fraction", reads.read_after_append_fraction, 0.0..=1.0),
+            ("reads.own_entry_read_rate", reads.own_entry_read_rate, 0.0..=MAX_RANDOM_READ_RATE),
             ("reads.random_read_rate", reads.random_read_rate, 0.0..=MAX_RANDOM_READ_RATE),
             ("reads.range_length", reads.range_length as f64, min_range_length..=MAX_RANGE_LENGTH),
             ("reads.tail_subscriber_count", subscriber_count, 0.0..=MAX_TAIL_SUBSCRIBERS),

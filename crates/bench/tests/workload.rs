@@ -155,3 +155,29 @@ fn sizes_follow_their_weights_and_include_both_bounds() {
     assert_close(lengths.iter().filter(|length| **length == 900).count(), 10_000.0);
     assert_eq!(BTreeSet::from_iter(lengths), BTreeSet::from([200, 201, 202, 203, 900]));
 }
+
+#[test]
+fn one_member_sends_bulk_files_beside_the_single_entries_of_all() {
+    let text =
+        WORKLOAD.replace("size = 10", "size = 100\nburst_fraction = 0.75\nburst_member = 39");
+    let workload = Workload::parse(&text, 1.0).unwrap();
+    let (mut single_count, mut burst_count) = (0, 0);
+    // Only some of these threads have a connection of member 39.
+    for connections in plan_connections(&workload).chunks(7) {
+        let arrivals = Schedule::new(&workload, connections);
+        for Arrival { local_index, entry_count, .. } in
+            arrivals.filter(|it| it.time_ns >= 2_000_000_000)
+        {
+            if entry_count == 1 {
+                single_count += 1;
+            } else {
+                assert_eq!((entry_count, connections[local_index].member_index), (100, 39));
+                burst_count += 1;
+            }
+        }
+    }
+    assert_close(single_count, 50_000.0);
+    assert_close(burst_count, 1500.0);
+    let error = Workload::parse(&text.replace("= 39", "= 40"), 1.0).unwrap_err();
+    assert_eq!(error.to_string(), "phases[1].burst_member is 40, expected 0 to 39");
+}

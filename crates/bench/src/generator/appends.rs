@@ -8,24 +8,22 @@ use nuvale_api::files::read_key_file;
 use nuvale_client::{Completion, StreamOptions, StreamWriter};
 use nuvale_types::StreamId;
 
-use super::clock::PreciseTimer;
-use super::reads::{RandomReads, ReadKind, ReadRequest, Session};
+use super::clock::{MIN_DISPATCH_INTERVAL_NS, PreciseTimer};
+use super::reads::{ReadKind, ReadRequest, ScheduledReads, Session};
 use super::recorder::{OfferedEntry, Recorder, SharedRecorder};
 use super::worker::RunContext;
 use crate::BenchError;
 use crate::history::Record;
 use crate::payload::PayloadSeries;
-use crate::schedule::{Arrival, ConnectionPlan, Purpose, Schedule, SizeSampler, seed_random};
+use crate::schedule::{
+    Arrival, ConnectionPlan, Purpose, Schedule, SizeSampler, get_max_queued_bytes, seed_random,
+    sum_shares,
+};
+use crate::workload::Reads;
 
-/// The shortest time between two timer expirations. Arrivals within it share one wake-up.
-const MIN_DISPATCH_INTERVAL_NS: u64 = 100_000;
 /// A thread that is behind schedule lets the SDK's tasks run after this many entries.
 const MAX_ENTRIES_PER_DISPATCH: u32 = 1024;
 const MAX_CONCURRENT_OPENS: usize = 16;
-/// The queue limits of all connections add up to about this, in proportion to their rates.
-const TOTAL_QUEUE_BYTES: f64 = (2u64 << 30) as f64;
-/// Each queue also has room for this many bursts of the longest entry.
-const QUEUED_BURST_COUNT: usize = 4;
 
 struct Connection {
     session: Arc<Session>,
@@ -49,8 +47,8 @@ impl AppendLoad {
         plans: &[ConnectionPlan],
         recorder: &SharedRecorder,
     ) -> Result<Self, BenchError> {
-        let openings =
-            futures::stream::iter(plans).map(|plan| Connection::open(context, plan, recorder));
+        let openings = futures::stream::iter(plans.iter().enumerate())
+            .map(|(local_index, plan)| Connection::open(context, plan, local_index, recorder));
         Ok(Self {
             connections: openings.buffered(MAX_CONCURRENT_OPENS).try_collect().await?,
             schedule: Schedule::new(context.workload, plans),
@@ -60,27 +58,32 @@ impl AppendLoad {
         })
     }
 
-    /// These connections' share of the workload's random reads.
-    pub fn plan_random_reads(
+    /// These connections' share of the workload's random reads and of its reads of own entries.
+    pub fn plan_reads(
         &self,
         context: &RunContext<'_>,
         plans: &[ConnectionPlan],
-    ) -> Result<RandomReads, BenchError> {
-        let workload = context.workload;
-        let connection_count = workload.member_count * workload.connections_per_member;
-        Ok(RandomReads {
-            sessions: self
-                .connections
-                .iter()
-                .map(|connection| connection.session.clone())
-                .collect(),
-            rate: workload.reads.random_read_rate * plans.len() as f64
-                / f64::from(connection_count),
-            range_length: workload.reads.range_length,
-            duration_s: workload.get_duration_s(),
-            random: seed_random(workload, plans, Purpose::Reads),
-            timer: PreciseTimer::new().map_err(BenchError::Thread)?,
-        })
+    ) -> Result<[ScheduledReads; 2], BenchError> {
+        let (workload, reads) = (context.workload, context.workload.reads);
+        let plan = |range_length, rate, purpose| {
+            Ok::<_, BenchError>(ScheduledReads {
+                sessions: self.connections.iter().map(|it| it.session.clone()).collect(),
+                range_length,
+                rate,
+                duration_s: workload.get_duration_s(),
+                random: seed_random(workload, plans, purpose),
+                timer: PreciseTimer::new().map_err(BenchError::Thread)?,
+            })
+        };
+        let connection_share = plans.len() as f64 / f64::from(workload.get_connection_count());
+        Ok([
+            plan(
+                Some(reads.range_length),
+                reads.random_read_rate * connection_share,
+                Purpose::Reads,
+            )?,
+            plan(None, reads.own_entry_read_rate * sum_shares(plans), Purpose::OwnEntryReads)?,
+        ])
     }
 
     /// Returns after the last arrival.
@@ -112,6 +115,7 @@ impl Connection {
     async fn open(
         context: &RunContext<'_>,
         plan: &ConnectionPlan,
+        local_index: usize,
         recorder: &SharedRecorder,
     ) -> Result<Self, BenchError> {
         let member_id =
@@ -121,6 +125,7 @@ impl Connection {
         let session = Arc::new(Session {
             client: context.build_client(key),
             connection_index,
+            local_index,
             recorder: recorder.clone(),
             timeout_ns: context.options.get_timeout_ns(),
             acknowledged_size: AtomicU64::new(0),
@@ -168,12 +173,10 @@ fn build_stream_options(
     session: Arc<Session>,
 ) -> StreamOptions {
     let (workload, defaults) = (context.workload, StreamOptions::default());
-    let burst_bytes =
-        workload.get_max_burst_size() as usize * workload.get_max_entry_bytes() as usize;
-    let queue_bytes = (plan.share * TOTAL_QUEUE_BYTES) as usize + QUEUED_BURST_COUNT * burst_bytes;
-    let read_fraction = workload.reads.read_after_append_fraction;
+    let queue_bytes = get_max_queued_bytes(workload, plan);
+    let reads = workload.reads;
     let on_completion =
-        move |completions: &[Completion]| record_completions(&session, completions, read_fraction);
+        move |completions: &[Completion]| record_completions(&session, completions, reads);
     StreamOptions {
         max_queued_bytes: queue_bytes.min(defaults.max_queued_bytes),
         duplicate_fraction: workload.retries.duplicate_fraction,
@@ -182,7 +185,7 @@ fn build_stream_options(
     }
 }
 
-fn record_completions(session: &Arc<Session>, completions: &[Completion], read_fraction: f64) {
+fn record_completions(session: &Arc<Session>, completions: &[Completion], reads: Reads) {
     let mut recorder = session.recorder.lock();
     let now_ns = recorder.clock.get_time_ns();
     let mut acknowledged_size = 0;
@@ -190,11 +193,14 @@ fn record_completions(session: &Arc<Session>, completions: &[Completion], read_f
         recorder.complete_entry(*tag, result.as_ref(), now_ns);
         let Ok(committed) = result else { continue };
         acknowledged_size = acknowledged_size.max(committed.position.next().0);
+        if reads.own_entry_read_rate > 0.0 {
+            recorder.acknowledged_entries.insert(session.local_index, committed.position.0);
+        }
         // A leaf hash is salted, so it is a uniform random number that costs nothing.
         let random = u32::from_le_bytes(
             *committed.leaf_hash.0.first_chunk().expect("a digest has 32 bytes"),
         );
-        if f64::from(random) < read_fraction * 2f64.powi(32) {
+        if f64::from(random) < reads.read_after_append_fraction * 2f64.powi(32) {
             let (kind, from_position) = (ReadKind::AfterAppend, committed.position.0);
             session.spawn_read(
                 &mut recorder,

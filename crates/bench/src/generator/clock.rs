@@ -10,6 +10,9 @@ use rustix::time::{
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 
+/// The shortest time between two timer expirations. Arrivals within it share one wake-up.
+pub const MIN_DISPATCH_INTERVAL_NS: u64 = 100_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     pub start: Instant,

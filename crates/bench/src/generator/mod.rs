@@ -3,8 +3,10 @@
 mod appends;
 mod clock;
 mod collector;
+mod hostile;
 mod reads;
 mod recorder;
+mod utilization;
 mod worker;
 
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -21,15 +23,10 @@ use self::collector::Collector;
 use self::worker::{Job, RunContext, StartBarrier, run_job};
 use crate::BenchError;
 use crate::history::HistoryWriter;
-use crate::schedule::{ConnectionPlan, plan_connections, split_connections};
+use crate::schedule::{ConnectionPlan, estimate_cost, plan_connections, split_connections};
 use crate::statistics::Measurements;
 use crate::workload::Workload;
 
-/// The CPU time of an entry and of a submission, which only size and balance the threads.
-const ENTRY_COST_S: f64 = 6e-6;
-const SUBMISSION_COST_S: f64 = 20e-6;
-/// The SDK groups the entries of a stream into about this many submissions per second at most.
-const MAX_SUBMISSION_RATE: f64 = 1000.0;
 /// Waiting for a busy generator thread would add to the measured latency.
 const TARGET_THREAD_UTILIZATION: f64 = 0.35;
 const MAX_SUBSCRIBER_THREADS: usize = 4;
@@ -39,7 +36,7 @@ const MAX_START_DELAY: Duration = Duration::from_secs(24 * 3600);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Threads wait once the collector is this many batches behind, which shows as schedule lag.
 const MAX_QUEUED_BATCHES: usize = 1024;
-/// Descriptors besides one socket per connection: runtimes, timers, files and failover.
+/// Descriptors besides the clients' sockets: runtimes, timers, files and failover.
 const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 
 #[derive(Clone, Debug)]
@@ -90,7 +87,7 @@ pub fn run_workload(
     let context = RunContext { workload, options, cluster };
     validate_run(&context)?;
     let connections = select_connections(workload, options);
-    raise_descriptor_limit(connections.len() as u64 + SPARE_DESCRIPTOR_COUNT)?;
+    raise_descriptor_limit(count_descriptors(&context, connections.len()))?;
     let create_history = |path: &PathBuf| HistoryWriter::create(path, context.cluster.ledger_id());
     let (timeout_ns, instance_count) = (options.get_timeout_ns(), options.instance_count.get());
     let mut collector = Collector {
@@ -113,11 +110,17 @@ fn validate_run(context: &RunContext<'_>) -> Result<(), BenchError> {
     let (limits, member_count) =
         (committee.configuration().limits, committee.configuration().members.len());
     let last_instance = options.instance_count.get() - 1;
-    let connection_count = workload.member_count * workload.connections_per_member;
+    let connection_count = workload.get_connection_count();
     let bounds = [
         (
             "member_count",
             workload.member_count,
+            "the cluster's number of members",
+            member_count as u32,
+        ),
+        (
+            "member_count plus the number of hostile_members",
+            workload.member_count + workload.hostile_members.len() as u32,
             "the cluster's number of members",
             member_count as u32,
         ),
@@ -152,11 +155,18 @@ fn validate_run(context: &RunContext<'_>) -> Result<(), BenchError> {
     Ok(())
 }
 
-/// The cores that the connection needs at the workload's highest rate.
-fn estimate_cost(workload: &Workload, connection: &ConnectionPlan) -> f64 {
-    let rate = connection.share * workload.get_peak_rate().max(1.0);
-    let submission_rate = 1.0 / (1.0 / rate + 1.0 / MAX_SUBMISSION_RATE);
-    rate * ENTRY_COST_S + submission_rate * SUBMISSION_COST_S
+/// A client has a connection for appends and one for reads. It also reads other members' leaves
+/// from `max_faulty` more nodes.
+fn count_descriptors(context: &RunContext<'_>, connection_count: usize) -> u64 {
+    let (workload, quorums) = (context.workload, context.cluster.get_committee().quorums());
+    let confirming_count =
+        if workload.reads.random_read_rate > 0.0 { quorums.max_faulty } else { 0 };
+    let read_count = workload.reads.random_read_rate * workload.get_duration_s();
+    let reader_count = connection_count.min(read_count as usize);
+    let hostile_count: u32 = workload.hostile_members.iter().map(|it| it.connection_count).sum();
+    (2 * connection_count + confirming_count * reader_count) as u64
+        + u64::from(hostile_count)
+        + SPARE_DESCRIPTOR_COUNT
 }
 
 fn select_connections(workload: &Workload, options: &RunOptions) -> Vec<ConnectionPlan> {
@@ -183,7 +193,9 @@ fn plan_jobs(
         let subscriber_count = (own_subscribers.len() - index).div_ceil(MAX_SUBSCRIBER_THREADS);
         Job::FollowTail { subscriber_count }
     });
-    groups.into_iter().map(Job::Append).chain(subscriber_jobs).collect()
+    let has_hostile_members = options.instance == 0 && !workload.hostile_members.is_empty();
+    let hostile_job = has_hostile_members.then_some(Job::HostileMembers);
+    groups.into_iter().map(Job::Append).chain(subscriber_jobs).chain(hostile_job).collect()
 }
 
 fn raise_descriptor_limit(required_count: u64) -> Result<(), BenchError> {

@@ -11,6 +11,7 @@ use slab::Slab;
 
 use super::clock::Clock;
 use super::collector::RecordBatch;
+use super::reads::AcknowledgedEntries;
 use crate::history::{Append, Fingerprint, Outcome, Read, Record};
 use crate::statistics::Observed;
 
@@ -35,6 +36,7 @@ pub struct Recorder {
     /// The entries without an outcome. Their keys are the SDK's tags.
     pub pending_entries: Slab<OfferedEntry>,
     pub pending_read_count: usize,
+    pub acknowledged_entries: AcknowledgedEntries,
     batch: RecordBatch,
     batches: Sender<RecordBatch>,
     last_certificate: Option<VerifiedCertificate>,
@@ -47,6 +49,7 @@ impl Recorder {
             observed: Observed { thread_count: 1, ..Observed::default() },
             pending_entries: Slab::new(),
             pending_read_count: 0,
+            acknowledged_entries: AcknowledgedEntries::default(),
             batch: RecordBatch::default(),
             batches,
             last_certificate: None,

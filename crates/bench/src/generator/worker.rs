@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use nuvale_api::files::read_key_file;
 use nuvale_client::{Client, ClientOptions, Cluster};
 use nuvale_types::{Position, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::RunOptions;
 use super::appends::AppendLoad;
 use super::clock::Clock;
 use super::collector::RecordBatch;
+use super::hostile::HostileLoad;
 use super::reads::follow_tail;
 use super::recorder::{Recorder, SharedRecorder};
+use super::utilization::record_saturation;
 use crate::BenchError;
 use crate::schedule::{ConnectionPlan, convert_to_ns};
 use crate::statistics::Observed;
@@ -56,6 +58,7 @@ pub enum Job {
     FollowTail {
         subscriber_count: usize,
     },
+    HostileMembers,
 }
 
 /// Holds each thread until all are connected.
@@ -92,6 +95,7 @@ pub fn run_job(
         Job::FollowTail { subscriber_count } => {
             runtime.block_on(run_subscribers(context, *subscriber_count, barrier, &recorder))
         }
+        Job::HostileMembers => runtime.block_on(run_hostile_members(context, barrier, &recorder)),
     }?;
     drop(runtime);
     let mut recorder = recorder.lock();
@@ -114,9 +118,10 @@ async fn run_appends(
     recorder: &SharedRecorder,
 ) -> Result<(), BenchError> {
     let mut load = AppendLoad::open(context, plans, recorder).await?;
-    let random_reads = load.plan_random_reads(context, plans)?;
+    let [random_reads, own_entry_reads] = load.plan_reads(context, plans)?;
     let Some(clock) = barrier.wait_for_clock(recorder).await else { return Ok(()) };
-    tokio::join!(load.run(), random_reads.run());
+    tokio::spawn(record_saturation(clock, recorder.clone()));
+    tokio::join!(load.run(), random_reads.run(), own_entry_reads.run());
     sleep_until(context.get_end(clock).into()).await;
 
     let deadline = Instant::now() + context.options.timeout + DRAIN_MARGIN;
@@ -144,9 +149,24 @@ async fn run_subscribers(
         .await
         .map_err(|error| BenchError::Unavailable(format!("cannot read as the auditor: {error}")))?;
     let Some(clock) = barrier.wait_for_clock(recorder).await else { return Ok(()) };
+    tokio::spawn(record_saturation(clock, recorder.clone()));
     for client in clients {
         tokio::spawn(follow_tail(client, recorder.clone()));
     }
     sleep_until(context.get_end(clock).into()).await;
+    Ok(())
+}
+
+async fn run_hostile_members(
+    context: &RunContext<'_>,
+    barrier: StartBarrier,
+    recorder: &SharedRecorder,
+) -> Result<(), BenchError> {
+    let members = HostileLoad::prepare_all(context)?;
+    let Some(clock) = barrier.wait_for_clock(recorder).await else { return Ok(()) };
+    let loads = join_all(members.iter().map(|member| member.run(clock)));
+    timeout_at(context.get_end(clock).into(), loads).await.ok();
+    recorder.lock().observed.hostile_members =
+        members.into_iter().map(HostileLoad::into_figures).collect();
     Ok(())
 }

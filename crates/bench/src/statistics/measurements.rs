@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nuvale_types::{Epoch, View};
+use nuvale_types::{Epoch, MemberId, View};
 use serde::{Deserialize, Serialize};
 
 use super::fault_mark::FaultMark;
@@ -10,7 +10,7 @@ use super::latencies::Latencies;
 use super::timeline::Timeline;
 use crate::history::Outcome;
 use crate::schedule::{NANOSECONDS_PER_SECOND, convert_to_ns};
-use crate::workload::Workload;
+use crate::workload::{HostileBehavior, Workload};
 
 /// The append of one entry.
 #[derive(Clone, Copy, Debug)]
@@ -61,8 +61,27 @@ pub(super) struct RunDescription {
     pub instance_count: u32,
 }
 
+/// What one hostile member did. No other figure includes it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostileFigures {
+    pub member_id: MemberId,
+    pub behavior: HostileBehavior,
+    /// It opens a new connection for each that a node closes.
+    pub connection_count: u64,
+    /// Submissions, or requests if the behavior sends none.
+    pub sent_count: u64,
+    pub refused_count: u64,
+}
+
+impl HostileFigures {
+    pub fn new(member_id: MemberId, behavior: HostileBehavior) -> Self {
+        Self { member_id, behavior, connection_count: 0, sent_count: 0, refused_count: 0 }
+    }
+}
+
 /// What a generator thread observes besides the latency of appends. Warmup is included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Observed {
     pub fast_path_entry_count: u64,
     /// The views of the certificates in receipts.
@@ -71,13 +90,19 @@ pub struct Observed {
     pub fork_count: u64,
     pub stale_read_count: u64,
     pub failed_read_count: u64,
+    /// The part of `failed_read_count` that the generator never sent.
+    pub dropped_read_count: u64,
     pub tail_entry_count: u64,
     pub reads_after_append: Latencies,
+    pub own_entry_reads: Latencies,
     pub random_reads: Latencies,
     /// From each scheduled arrival to its hand-over to the client.
     pub schedule_lag: Latencies,
     pub cpu_time_us: u64,
     pub thread_count: u64,
+    /// The indexes of the seconds in which a thread had no time to spare.
+    pub saturated_seconds: BTreeSet<u64>,
+    pub hostile_members: Vec<HostileFigures>,
 }
 
 impl Observed {
@@ -88,12 +113,16 @@ impl Observed {
         self.fork_count += other.fork_count;
         self.stale_read_count += other.stale_read_count;
         self.failed_read_count += other.failed_read_count;
+        self.dropped_read_count += other.dropped_read_count;
         self.tail_entry_count += other.tail_entry_count;
         self.reads_after_append.merge(&other.reads_after_append);
+        self.own_entry_reads.merge(&other.own_entry_reads);
         self.random_reads.merge(&other.random_reads);
         self.schedule_lag.merge(&other.schedule_lag);
         self.cpu_time_us += other.cpu_time_us;
         self.thread_count += other.thread_count;
+        self.saturated_seconds.extend(&other.saturated_seconds);
+        self.hostile_members.extend(&other.hostile_members);
     }
 }
 

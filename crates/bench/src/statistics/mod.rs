@@ -9,5 +9,5 @@ mod timeline;
 
 pub use fault_mark::FaultMark;
 pub use latencies::{Latencies, Percentiles};
-pub use measurements::{Measurements, Observed, Sample};
+pub use measurements::{HostileFigures, Measurements, Observed, Sample};
 pub use report::{Report, merge_report_files};

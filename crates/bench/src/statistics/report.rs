@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fault_mark::FaultMark;
 use super::latencies::{Latencies, Percentiles};
-use super::measurements::{Appends, Measurements, PhaseInterval};
+use super::measurements::{Appends, HostileFigures, Measurements, PhaseInterval};
 use crate::BenchError;
 use crate::schedule::NANOSECONDS_PER_SECOND;
 
@@ -28,6 +28,7 @@ pub struct Report {
     pub fork_count: u64,
     pub stale_read_count: u64,
     pub reads: ReadFigures,
+    pub hostile_members: Vec<HostileFigures>,
     pub generator: GeneratorFigures,
     pub measurements: Measurements,
 }
@@ -62,13 +63,18 @@ pub struct LatencyFigures {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct ReadFigures {
     pub after_append: LatencyFigures,
+    pub own_entry: LatencyFigures,
     pub random: LatencyFigures,
     pub failed_count: u64,
     pub tail_entry_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct GeneratorFigures {
+    /// Whether the generator, not only the cluster, limited the result: see the next two fields.
+    pub is_limit: bool,
+    pub saturated_seconds: Vec<u64>,
+    pub dropped_read_count: u64,
     pub schedule_lag: LatencyFigures,
     pub cpu_time_s: f64,
     pub thread_count: u64,
@@ -147,11 +153,16 @@ impl From<Measurements> for Report {
             stale_read_count: observed.stale_read_count,
             reads: ReadFigures {
                 after_append: (&observed.reads_after_append).into(),
+                own_entry: (&observed.own_entry_reads).into(),
                 random: (&observed.random_reads).into(),
                 failed_count: observed.failed_read_count,
                 tail_entry_count: observed.tail_entry_count,
             },
+            hostile_members: observed.hostile_members.clone(),
             generator: GeneratorFigures {
+                is_limit: !observed.saturated_seconds.is_empty() || observed.dropped_read_count > 0,
+                saturated_seconds: observed.saturated_seconds.iter().copied().collect(),
+                dropped_read_count: observed.dropped_read_count,
                 schedule_lag: (&observed.schedule_lag).into(),
                 cpu_time_s: observed.cpu_time_us as f64 / 1e6,
                 thread_count: observed.thread_count,

@@ -3,7 +3,8 @@
 use std::fmt::{self, Formatter};
 
 use super::latencies::Percentiles;
-use super::report::{AppendFigures, LatencyFigures, Report};
+use super::measurements::HostileFigures;
+use super::report::{AppendFigures, GeneratorFigures, LatencyFigures, Report};
 
 const NAME_WIDTH: usize = 20;
 
@@ -27,6 +28,7 @@ impl fmt::Display for Report {
         let other_rows = [
             ("refusals", self.refusals),
             ("reads after append", self.reads.after_append),
+            ("reads of own entries", self.reads.own_entry),
             ("random reads", self.reads.random),
             ("schedule lag", self.generator.schedule_lag),
         ];
@@ -39,7 +41,9 @@ impl fmt::Display for Report {
         if !self.faults.is_empty() {
             self.write_timeline(formatter)?;
         }
-        self.write_counters(formatter)
+        self.write_counters(formatter)?;
+        self.write_hostile_members(formatter)?;
+        self.write_generator_limits(formatter)
     }
 }
 
@@ -55,6 +59,39 @@ impl Report {
             write_appends(formatter, &format!("{index} to {} s", index + 1), appends)?;
         }
         faults.try_for_each(|mark| writeln!(formatter, "{mark}"))
+    }
+
+    fn write_hostile_members(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.hostile_members.iter().try_for_each(|figures| {
+            let HostileFigures { member_id, connection_count, sent_count, refused_count, .. } =
+                figures;
+            write!(
+                formatter,
+                "\nhostile member {member_id}, {}: {connection_count} connections, \
+                 {sent_count} sent, {refused_count} refused",
+                serde_json::json!(figures.behavior),
+            )
+        })
+    }
+
+    fn write_generator_limits(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let GeneratorFigures { saturated_seconds, dropped_read_count, .. } = &self.generator;
+        if let Some(first) = saturated_seconds.first() {
+            write!(
+                formatter,
+                "\nthe generator was the limit: a thread was saturated for {} s, first from \
+                 {first} s. Raise --threads if cores are idle, or add instances on other machines",
+                saturated_seconds.len(),
+            )?;
+        }
+        if *dropped_read_count > 0 {
+            write!(
+                formatter,
+                "\nthe generator was the limit: it dropped {dropped_read_count} reads, because a \
+                 thread had too many in progress. Raise --threads",
+            )?;
+        }
+        Ok(())
     }
 
     fn write_counters(&self, formatter: &mut Formatter<'_>) -> fmt::Result {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use nuvale_testkit::local_cluster::ControlServer;
+use nuvale_testkit::local_cluster::{ClusterSpecification, ControlServer};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -19,7 +19,7 @@ phases = [
   { name = "warmup", duration_s = 0.5, rate_start = 100, rate_end = 500, warmup = true },
   { name = "bursts", duration_s = 1.5, rate_start = 500, rate_end = 500, burst_size = 5 },
 ]
-reads = { read_after_append_fraction = 0.1, random_read_rate = 40, range_length = 10, tail_subscriber_count = 1 }
+reads = { read_after_append_fraction = 0.1, own_entry_read_rate = 200, random_read_rate = 40, range_length = 10, tail_subscriber_count = 1 }
 retries = { duplicate_fraction = 0.2 }
 "#;
 
@@ -74,6 +74,7 @@ async fn repeated_and_shared_runs_pass_the_check_on_running_and_stopped_nodes() 
         }
         assert_ne!(report["reads"]["after_append"]["count"], 0);
         assert_ne!(report["reads"]["random"]["count"], 0);
+        assert_eq!(report["reads"]["failed_count"], 0);
     }
     let receipts = cluster.append_lines(0, "stream 0 is still empty\n").await;
     let entry_count: u64 = reports.iter().map(count_acknowledged).sum();
@@ -187,4 +188,35 @@ async fn a_fault_schedule_that_cannot_run_is_refused_before_the_load() {
     ] {
         invoke_bench_with_faults(&cluster, WORKLOAD, steps).expect_error(2, message).await;
     }
+}
+
+#[tokio::test]
+async fn hostile_members_are_reported_apart_and_fail_no_honest_operation() {
+    let specification =
+        ClusterSpecification { node_count: 4, member_count: 8, ..Default::default() };
+    let mut cluster = TestCluster::create_from(specification).await;
+    cluster.start_and_wait().await;
+    let behaviors = ["invalid-then-valid", "sequence-gaps", "partial-requests", "unread-responses"];
+    let members = behaviors.map(|name| format!("{{ behavior = {name:?}, connection_count = 4 }}"));
+    let workload = WORKLOAD.replace("duration_s = 1.5", "duration_s = 4")
+        + &format!("hostile_members = [{}]", members.join(","));
+    let bench = invoke_bench(&cluster, "run", &workload, "--timeout 60s");
+    assert!(bench.run().await.expect_exit_code(0).stdout.contains("hostile member 7"));
+
+    let report = read_report(&cluster, "run");
+    assert_eq!(
+        (&report["total"]["failed_count"], &report["reads"]["failed_count"]),
+        (&json!(0), &json!(0))
+    );
+    assert_ne!(report["reads"]["own_entry"]["count"], 0);
+    for (index, figures) in report["hostile_members"].as_array().unwrap().iter().enumerate() {
+        assert_eq!(
+            (&figures["member_id"], &figures["behavior"]),
+            (&json!(4 + index), &json!(behaviors[index]))
+        );
+        assert!(figures["sent_count"].as_u64() >= Some(4), "{figures}");
+    }
+    assert_ne!(report["hostile_members"][0]["refused_count"], 0);
+    let check = cluster.invoke_in_directory("check");
+    check.with_arguments([get_path(&cluster, "run.history")]).run().await.expect_exit_code(0);
 }
