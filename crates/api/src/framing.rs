@@ -1,4 +1,4 @@
-//! `Append` and `Read` as length-prefixed messages on connections of their own. See
+//! Appends and reads as length-prefixed messages on connections of their own. See
 //! `FramedAppendResponse` and `FramedReadRequest`.
 
 use std::io;
@@ -12,7 +12,9 @@ use tokio::net::TcpStream;
 use tokio_util::codec::{Decoder, Encoder, LengthDelimitedCodec};
 use tonic::Status;
 
-use crate::proto::{AppendResponse, FramedAppendResponse, FramedReadResponse, ReadResponse};
+pub use crate::proto::framed_read_request::Query;
+pub use crate::proto::framed_read_response::Answer;
+use crate::proto::{AppendResponse, FramedAppendResponse, FramedReadResponse};
 
 pub const FRAMED_APPEND_PROTOCOL: &[u8] = b"nuvale-append/1";
 pub const FRAMED_READ_PROTOCOL: &[u8] = b"nuvale-read/1";
@@ -84,16 +86,16 @@ impl FramedAppendResponse {
 }
 
 impl FramedReadResponse {
-    pub fn new(request_id: u32, result: Result<ReadResponse, Status>) -> Self {
+    pub fn new(request_id: u32, result: Result<Answer, Status>) -> Self {
         let (status_code, status_message) = (result.as_ref().err())
             .map_or_else(Default::default, |status| {
                 (status.code().into(), status.message().into())
             });
-        Self { request_id, response: result.ok(), status_code, status_message }
+        Self { request_id, answer: result.ok(), status_code, status_message }
     }
 
-    pub fn into_result(self) -> Result<ReadResponse, Status> {
-        self.response.ok_or_else(|| Status::new(self.status_code.into(), self.status_message))
+    pub fn into_result(self) -> Result<Answer, Status> {
+        self.answer.ok_or_else(|| Status::new(self.status_code.into(), self.status_message))
     }
 }
 

@@ -11,7 +11,6 @@ use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, enable_keepalive,
 };
 use nuvale_api::proto::ledger_client::LedgerClient;
-use nuvale_api::proto::{ReadRequest, ReadResponse};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
 use nuvale_types::{NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
@@ -110,21 +109,6 @@ impl Node {
         };
         let connection = connect_framed(node, &state.key, FRAMED_APPEND_PROTOCOL).await?;
         Ok(connection.map(|connection| (connection, permit)))
-    }
-
-    /// Sends `request` on the connection for framed reads, or through gRPC if the node has none.
-    pub(crate) async fn send_read(
-        &mut self,
-        request: ReadRequest,
-    ) -> Result<ReadResponse, NodeError> {
-        let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
-        if let Some(node) = committee.find_node(self.id)
-            && let Some(response) =
-                state.connections.get_read_channel(node, &state.key).read(request).await?
-        {
-            return Ok(response);
-        }
-        Ok(Box::pin(self.rpc.read(request)).await?.into_inner())
     }
 }
 

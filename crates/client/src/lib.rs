@@ -30,6 +30,7 @@ mod error;
 mod line_formatter;
 mod proof_documents;
 mod proofs;
+mod queries;
 mod read;
 mod read_channel;
 mod read_confirmation;

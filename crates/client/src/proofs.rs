@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use nuvale_api::framing::Query;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::merkle::{Frontier, verify_consistency, verify_inclusion};
@@ -197,7 +198,7 @@ impl Node {
     ) -> Result<InclusionProof, NodeError> {
         let request =
             proto::GetInclusionProofRequest { position: position.0, size: checkpoint.size };
-        let response = self.rpc.get_inclusion_proof(request).await?.into_inner();
+        let response = self.send_proof_query(Query::GetInclusionProof(request)).await?;
         let (leaf_hash, hashes) = (decode(&response.leaf_hash)?, decode_hashes(&response.hashes)?);
         verify_inclusion(leaf_hash, position.0, &hashes, checkpoint)?;
         Ok(InclusionProof { leaf_hash, hashes })
@@ -210,7 +211,7 @@ impl Node {
     ) -> Result<Vec<Digest>, NodeError> {
         let (old_size, new_size) = (old.checkpoint.size, new.checkpoint.size);
         let request = proto::GetConsistencyProofRequest { old_size, new_size };
-        let response = self.rpc.get_consistency_proof(request).await?.into_inner();
+        let response = self.send_proof_query(Query::GetConsistencyProof(request)).await?;
         let proof = decode_hashes(&response.hashes)?;
         self.check_consistency(old, new, &proof).await?;
         Ok(proof)

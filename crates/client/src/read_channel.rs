@@ -1,4 +1,4 @@
-//! Carries a client's `Read` requests to one node, pipelined on a connection without HTTP/2.
+//! Carries a client's reads and requests for proofs to one node, pipelined on a connection without HTTP/2.
 
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -8,8 +8,8 @@ use std::task::{Context, Poll};
 use foldhash::HashMap;
 use futures::{SinkExt, StreamExt};
 use nuvale_api::MAX_MESSAGE_BYTES;
-use nuvale_api::framing::{MAX_PIPELINED_READS, MessageCodec};
-use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, ReadRequest, ReadResponse};
+use nuvale_api::framing::{Answer, MAX_PIPELINED_READS, MessageCodec, Query};
+use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::codec::{Encoder, Framed};
@@ -30,7 +30,7 @@ type Command = (FramedReadRequest, Option<OpenRequest>);
 /// Why a channel carries no more requests.
 enum End {
     Failed(NodeError),
-    /// The node serves `Read` only through gRPC.
+    /// The node serves reads only through gRPC.
     Unsupported,
 }
 
@@ -49,7 +49,7 @@ struct CancelOnDrop<'channel>(&'channel ReadChannel, u32);
 
 impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.commands.send((FramedReadRequest { request_id: self.1, request: None }, None)).ok();
+        self.0.commands.send((FramedReadRequest { request_id: self.1, query: None }, None)).ok();
     }
 }
 
@@ -81,11 +81,11 @@ impl ReadChannel {
     }
 
     /// Returns `None` if the node lacks the protocol.
-    pub async fn read(&self, request: ReadRequest) -> Result<Option<ReadResponse>, NodeError> {
+    pub async fn send_query(&self, query: Query) -> Result<Option<Answer>, NodeError> {
         let _permit = self.permits.clone().acquire_owned().await.expect("the semaphore stays open");
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (reply, response) = oneshot::channel();
-        let frame = FramedReadRequest { request_id, request: Some(request) };
+        let frame = FramedReadRequest { request_id, query: Some(query) };
         // A failure drops `reply`.
         self.commands.send((frame, Some(OpenRequest { reply, _permit }))).ok();
         let cancellation = CancelOnDrop(self, request_id);
@@ -145,6 +145,14 @@ mod tests {
 
     type NodeEnd = Framed<DuplexStream, MessageCodec<FramedReadRequest>>;
 
+    fn build_query() -> Query {
+        Query::Read(Default::default())
+    }
+
+    fn build_answer() -> Answer {
+        Answer::Read(Default::default())
+    }
+
     async fn open_channel() -> (ReadChannel, NodeEnd) {
         let (client_end, node_end) = tokio::io::duplex(1 << 20);
         let mut node = Framed::new(node_end, MessageCodec::new(256));
@@ -160,21 +168,21 @@ mod tests {
             node.send(FramedReadResponse::new(ids[1], Err(Status::unavailable("2"))))
                 .await
                 .unwrap();
-            node.send(FramedReadResponse::new(ids[0], Ok(ReadResponse::default()))).await.unwrap();
+            node.send(FramedReadResponse::new(ids[0], Ok(build_answer()))).await.unwrap();
         };
-        let request = ReadRequest::default();
+        let request = build_query();
         let (first, second, ()) =
-            tokio::join!(channel.read(request), channel.read(request), answer);
-        assert_eq!(first.unwrap(), Some(ReadResponse::default()));
+            tokio::join!(channel.send_query(request), channel.send_query(request), answer);
+        assert_eq!(first.unwrap(), Some(build_answer()));
         assert!(matches!(second, Err(NodeError::Unavailable(detail)) if detail == "2"));
     }
 
     #[tokio::test]
     async fn a_dropped_read_is_cancelled_and_counts_until_the_node_answers() {
         let (channel, mut node) = open_channel().await;
-        assert!(channel.read(ReadRequest::default()).now_or_never().is_none());
+        assert!(channel.send_query(build_query()).now_or_never().is_none());
         let request_id = node.next().await.unwrap().unwrap().request_id;
-        let cancellation = FramedReadRequest { request_id, request: None };
+        let cancellation = FramedReadRequest { request_id, query: None };
         assert_eq!(node.next().await.unwrap().unwrap(), cancellation);
         assert_eq!(channel.permits.available_permits(), MAX_PIPELINED_READS - 1);
         node.send(FramedReadResponse::new(request_id, Err(Status::cancelled("")))).await.unwrap();
@@ -185,14 +193,11 @@ mod tests {
     #[tokio::test]
     async fn an_unrequested_response_or_a_closed_connection_fails_the_open_requests() {
         let (channel, mut node) = open_channel().await;
-        node.send(FramedReadResponse::new(9, Ok(ReadResponse::default()))).await.unwrap();
-        assert!(matches!(channel.read(ReadRequest::default()).await, Err(NodeError::Invalid(_))));
+        node.send(FramedReadResponse::new(9, Ok(build_answer()))).await.unwrap();
+        assert!(matches!(channel.send_query(build_query()).await, Err(NodeError::Invalid(_))));
         assert!(channel.has_failed());
 
         let (channel, _) = open_channel().await;
-        assert!(matches!(
-            channel.read(ReadRequest::default()).await,
-            Err(NodeError::Connection(_))
-        ));
+        assert!(matches!(channel.send_query(build_query()).await, Err(NodeError::Connection(_))));
     }
 }

@@ -99,7 +99,7 @@ impl Node {
             from_sequence,
             max_count,
         };
-        let response = self.rpc.read_stream(request).await?.into_inner();
+        let response = self.send_read_stream(request).await?;
         let certificate = self.verify_prefix(response.prefix, &known, 0).await?;
         let entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
 

@@ -1,4 +1,4 @@
-//! Serves pipelined `Read` requests on a connection without HTTP/2. One task reads, answers and
+//! Serves pipelined reads and proofs on a connection without HTTP/2. One task reads, answers and
 //! writes, on a thread that carries no append and no peer's message.
 
 use std::future::poll_fn;
@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::future::{AbortHandle, Aborted, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
-use nuvale_api::framing::{MAX_PIPELINED_READS, MessageCodec};
+use nuvale_api::framing::{Answer, MAX_PIPELINED_READS, MessageCodec, Query};
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
 use tokio::sync::mpsc;
 use tokio_util::codec::Framed;
@@ -20,7 +20,7 @@ use tonic::Status;
 
 use super::call::{Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
-use super::read::read;
+use super::read;
 use super::read_pool::lower_thread_priority;
 use crate::budget::Charge;
 
@@ -80,6 +80,19 @@ async fn serve_connection(
     poll_fn(|task| session.poll_until_closed(task)).await
 }
 
+async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
+    Ok(match query {
+        Query::Read(request) => Answer::Read(read::read(call, request).await?),
+        Query::ReadStream(request) => Answer::ReadStream(read::read_stream(call, request).await?),
+        Query::GetConsistencyProof(request) => {
+            Answer::Proof(read::get_consistency_proof(call, request).await?)
+        }
+        Query::GetInclusionProof(request) => {
+            Answer::Proof(read::get_inclusion_proof(call, request).await?)
+        }
+    })
+}
+
 struct Session {
     served: Arc<ServedLedger>,
     caller: Arc<Caller>,
@@ -135,14 +148,15 @@ impl Session {
     }
 
     fn handle_request(&mut self, frame: FramedReadRequest) -> io::Result<()> {
-        let FramedReadRequest { request_id, request } = frame;
-        let Some(request) = request else {
+        let FramedReadRequest { request_id, query } = frame;
+        let Some(query) = query else {
             self.cancellations.get(&request_id).inspect(|read| read.abort());
             return Ok(());
         };
         let (served, caller) = (self.served.clone(), self.caller.clone());
-        let (result, cancellation) =
-            abortable(async move { read(Call::start_for_caller(&served, caller)?, request).await });
+        let (result, cancellation) = abortable(async move {
+            answer_query(Call::start_for_caller(&served, caller)?, query).await
+        });
         let is_repeated = self.cancellations.insert(request_id, cancellation).is_some();
         if is_repeated || self.cancellations.len() > MAX_PIPELINED_READS {
             return Err(io::Error::other(format!(

@@ -8,7 +8,7 @@ use futures::{SinkExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use nuvale_api::framing::{
-    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MessageCodec,
+    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MessageCodec, Query,
 };
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, ReadRequest};
 use nuvale_types::NodeIdentity;
@@ -43,7 +43,9 @@ impl HostileLoad {
         let mut interval = self.create_interval();
         for request_id in 0..u32::MAX {
             interval.tick().await;
-            frames.send(FramedReadRequest { request_id, request: Some(LONGEST_READ) }).await?;
+            frames
+                .send(FramedReadRequest { request_id, query: Some(Query::Read(LONGEST_READ)) })
+                .await?;
             self.figures.borrow_mut().sent_count += 1;
         }
         Ok(())

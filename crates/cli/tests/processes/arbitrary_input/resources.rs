@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use h2::client::{ResponseFuture, SendRequest};
 use nuvale_api::files::read_key_file;
+use nuvale_api::framing::Query;
 use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, encode_frame,
 };
@@ -130,8 +131,11 @@ async fn unread_responses_delay_only_the_reads_of_their_key() {
 
     let (mut frames, mut streams) = (BytesMut::new(), Vec::new());
     for request_id in 1..=20 {
-        encode_frame(&FramedReadRequest { request_id, request: Some(request) }, &mut frames)
-            .unwrap();
+        encode_frame(
+            &FramedReadRequest { request_id, query: Some(Query::Read(request)) },
+            &mut frames,
+        )
+        .unwrap();
     }
     for _ in 0..100 {
         streams.push(connect_as_member(&cluster, FRAMED_READ_PROTOCOL).await);
