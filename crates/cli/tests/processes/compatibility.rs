@@ -89,3 +89,26 @@ fn a_version_1_counter_opens() {
     assert_eq!((counter.epoch, counter.last_vote.is_some()), (Epoch(1), true));
     assert_eq!(counter.timeout, Default::default());
 }
+
+#[tokio::test]
+async fn version_1_reports_and_plans_open_and_a_recovered_ledger_passes_the_audit() {
+    let copy = copy_fixture("../version-1-recovery");
+    let invoke = |arguments: &str| {
+        Invocation::new(&format!("{arguments} --cluster .")).with_working_directory(copy.path())
+    };
+    let audit = invoke("audit --json --data-dir data --receipts receipts.jsonl").read_json().await;
+    let expected = read_json_lines("../version-1-recovery/audit.json");
+    for field in ["entry_count", "root", "epoch"] {
+        assert_eq!(audit[0][field], expected[0][field], "{field}");
+    }
+    // Only a copy of the same plan can be merged.
+    for command in [
+        "verify receipts.jsonl",
+        "recovery plan --remove 4 --output new.json 0.report 1.report 2.report 3.report",
+        "configuration merge new.json plan.json",
+        "recovery install new.json",
+        "recovery install plan.json",
+    ] {
+        invoke(command).run().await.expect_exit_code(0);
+    }
+}

@@ -4,6 +4,7 @@ mod certificates;
 mod decoders;
 mod epochs;
 mod evidence;
+mod identities;
 mod merkle;
 mod merkle_vectors;
 mod pinned_bytes;

@@ -1,12 +1,13 @@
 //! Three of seven nodes are destroyed with their disks.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::read_json_file;
 use nuvale_client::{ClientOptions, NodeReport};
-use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
+use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart, copy_directory};
 use nuvale_types::{Epoch, NodeId};
 use serde_json::{Value, json};
 
@@ -16,7 +17,7 @@ use crate::support::{Load, TestCluster, get_numbers, wait_until};
 /// Kills and wipes the leader and two other nodes. After `survival_time` it kills the others too,
 /// which without any time cannot log their last certificates. Returns the lost nodes and the names
 /// of the survivors' reports.
-async fn destroy_site(
+pub async fn destroy_site(
     cluster: &mut TestCluster,
     survival_time: Duration,
 ) -> ([NodeId; 3], Vec<String>) {
@@ -26,10 +27,10 @@ async fn destroy_site(
         cluster.kill_nodes(&lost).unwrap();
         tokio::time::sleep(survival_time).await;
     }
-    (lost, wipe_and_export(cluster, lost).await)
+    (lost, wipe_and_export(cluster, &lost).await)
 }
 
-async fn wipe_and_export(cluster: &mut TestCluster, lost: [NodeId; 3]) -> Vec<String> {
+async fn wipe_and_export(cluster: &mut TestCluster, lost: &[NodeId]) -> Vec<String> {
     cluster.kill_all_nodes();
     let mut reports = Vec::new();
     for node_id in cluster.list_nodes() {
@@ -51,7 +52,7 @@ fn format_export(node_id: NodeId) -> String {
     format!("recovery export --cluster-dir . --node {node_id} --output {node_id}.report")
 }
 
-async fn install_plan(cluster: &TestCluster, reports: &[String], edits: &str) {
+pub async fn install_plan(cluster: &TestCluster, reports: &[String], edits: &str) {
     fs::remove_file(cluster.resolve_path("plan.json")).ok();
     let plan = format!("recovery plan --output plan.json {edits} {}", reports.join(" "));
     eprint!("{}", cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0).stderr);
@@ -66,7 +67,7 @@ async fn generate_replacements(cluster: &mut TestCluster, lost: [NodeId; 3]) -> 
     format!("{add} --replace {first}=7 --replace {second}=8 --replace {third}=9")
 }
 
-fn format_removals(lost: [NodeId; 3]) -> String {
+pub fn format_removals(lost: [NodeId; 3]) -> String {
     lost.map(|node_id| format!("--remove {node_id} ")).concat() + "--max-faulty 1"
 }
 
@@ -91,6 +92,72 @@ async fn new_nodes_replace_a_destroyed_site_and_every_receipt_holds() {
     let audit =
         format!("audit --data-dir nodes/{survivor}/data --data-dir nodes/9/data --key auditor.key");
     cluster.invoke_from_genesis(&audit).run().await.expect_exit_code(0);
+}
+
+async fn wait_for_epoch(cluster: &TestCluster, epoch: Epoch, node_count: usize) {
+    let is_in_epoch =
+        |report: &&NodeReport| report.status.as_ref().is_ok_and(|status| status.epoch == epoch);
+    wait_until("the survivors are in the new epoch", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        reports.iter().filter(is_in_epoch).count() == node_count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_plan_needs_no_help_from_the_only_survivor_with_its_last_block() {
+    let mut cluster = TestCluster::start(7).await;
+    let mut receipts = cluster.append_lines(0, "on all nodes").await;
+    let followers = cluster.find_followers().await;
+    let (lagging, holder) = (&followers[..2], followers[2]);
+    cluster.kill_nodes(lagging).unwrap();
+    receipts.extend(cluster.append_lines(0, "on one survivor").await);
+    let mut lost = cluster.list_running_nodes();
+    lost.retain(|node_id| *node_id != holder);
+    let reports = wipe_and_export(&mut cluster, &lost).await;
+    let removals: String = lost.iter().map(|node_id| format!(" --remove {node_id}")).collect();
+    let edits = cluster.generate_nodes(&[7]).await + &removals + " --promote 7 --max-faulty 1";
+    install_plan(&cluster, &reports, &edits).await;
+    for name in ["plan.json", "cluster.recovery-0.blocks"] {
+        let permissions = fs::metadata(cluster.resolve_path(name)).unwrap().permissions();
+        assert_eq!(permissions.mode() & 0o077, 0, "others can read the payloads in {name}");
+    }
+
+    for node_id in [lagging[0], lagging[1], NodeId(7)] {
+        cluster.start_node(node_id).unwrap();
+    }
+    receipts.extend(cluster.append_lines(0, "after the disaster").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 1, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+    cluster.audit_running_nodes("--receipts verified.jsonl").await;
+}
+
+#[tokio::test]
+async fn a_recovery_proof_from_a_peer_outlasts_a_restart() {
+    let mut cluster = TestCluster::start(7).await;
+    cluster.append_lines(0, "instruction").await;
+    let (lost, reports) = destroy_site(&mut cluster, Duration::from_secs(1)).await;
+    install_plan(&cluster, &reports, &format_removals(lost)).await;
+    let node_ids = cluster.list_nodes();
+    node_ids[1..].iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    cluster.append_lines(0, "after the disaster").await;
+
+    let epoch_file = cluster.resolve_path("cluster.epochs.json");
+    fs::remove_file(&epoch_file).unwrap();
+    let log_path = cluster.get_state_path(node_ids[0], StatePart::Data).join("log");
+    let old_log_path = cluster.resolve_path("old-log");
+    copy_directory(&log_path, &old_log_path).unwrap();
+    cluster.start_node(node_ids[0]).unwrap();
+    wait_for_epoch(&cluster, Epoch(1), 4).await;
+
+    // The node loses power before its log has the recovery block, and starts without any peer.
+    cluster.kill_all_nodes();
+    fs::remove_dir_all(&log_path).unwrap();
+    fs::remove_dir_all(log_path.with_file_name("index")).unwrap();
+    copy_directory(&old_log_path, &log_path).unwrap();
+    assert!(!epoch_file.exists());
+    cluster.start_node(node_ids[0]).unwrap();
+    wait_for_epoch(&cluster, Epoch(1), 1).await;
 }
 
 async fn continue_with_survivors(cluster: &mut TestCluster, shape: LoadShape) -> RecordedLoad {
@@ -157,21 +224,16 @@ async fn a_change_in_flight_is_completed_before_the_requested_one() {
         cluster.create_client(&cluster.resolve_path("operators/0.key"), options).unwrap();
     operator.change_configuration(&serde_json::from_value(record).unwrap()).await.unwrap_err();
 
-    let reports = wipe_and_export(&mut cluster, lost).await;
+    let reports = wipe_and_export(&mut cluster, &lost).await;
     install_plan(&cluster, &reports, &format_removals(lost)).await;
     for node_id in cluster.list_nodes().into_iter().filter(|node_id| !lost.contains(node_id)) {
         cluster.start_node(node_id).unwrap();
     }
-    let is_in_epoch_one =
-        |report: &&NodeReport| report.status.as_ref().is_ok_and(|status| status.epoch == Epoch(1));
-    wait_until("the survivors are in epoch 1", async || {
-        cluster.get_operator_client().get_status().await.iter().filter(is_in_epoch_one).count() == 4
-    })
-    .await;
+    wait_for_epoch(&cluster, Epoch(1), 4).await;
     // A graceful stop lets the survivors log that epoch.
     let survivors = cluster.list_running_nodes();
     cluster.stop_nodes(&survivors).await.unwrap();
-    let reports = wipe_and_export(&mut cluster, lost).await;
+    let reports = wipe_and_export(&mut cluster, &lost).await;
     install_plan(&cluster, &reports, &format_removals(lost)).await;
     cluster.start_and_wait().await;
 

@@ -2,6 +2,8 @@
 
 mod clients;
 mod disaster;
+mod false_reports;
+mod identities;
 mod nodes;
 mod operators;
 mod proposals;

@@ -1,0 +1,106 @@
+//! A malicious survivor signs a false report.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_api::files::{read_key_file, write_cluster_file};
+use nuvale_execution::fixtures::{Branch, Tampering};
+use nuvale_execution::{CommittedState, FullBlock, Recovered};
+use nuvale_types::encoding::{decode, encode};
+use nuvale_types::fixtures::{build_committee, derive_host_key};
+use nuvale_types::{
+    Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
+};
+
+use super::disaster::{destroy_site, format_removals, install_plan};
+use crate::support::{Invocation, Load, TestCluster};
+
+/// The signed part of a report, as `docs/formats.md` specifies it.
+type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
+
+pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
+    let (content, ..): (Content, PublicKey, Signature) = decode(&fs::read(path).unwrap()).unwrap();
+    let (_, _, node_id, state, recent_blocks, uncommitted_blocks) = content;
+    let state = CommittedState::decode(genesis.clone(), &state).unwrap();
+    (node_id, Recovered { state, recent_blocks, uncommitted_blocks, last_vote: None })
+}
+
+fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {
+    let Recovered { state, recent_blocks, uncommitted_blocks, .. } = report;
+    let ledger_id = state.committee().ledger_id();
+    let content: Content =
+        (FORMAT_VERSION, ledger_id, node_id, state.encode(), recent_blocks, uncommitted_blocks);
+    let signature = host_key.sign(&Domain::SurvivorReport.encode(&content));
+    fs::write(path, encode(&(content, host_key.public_key(), signature))).unwrap();
+}
+
+/// Nodes 4, 5 and 6 are lost. Node 1 led the view.
+#[tokio::test]
+async fn a_leader_that_omits_a_parent_is_named_and_the_acknowledged_entry_is_kept() {
+    let (directory, committee) = (tempfile::tempdir().unwrap(), build_committee(7, 1));
+    write_cluster_file(directory.path().join("cluster.toml"), committee.configuration()).unwrap();
+    let first = Branch::new(committee).add_entries(&["first"]);
+    let acknowledged = first.add_entries(&["acknowledged"]);
+    let conflicting = first.add_entries(&["x"]).add_pipelined_entry("y").replay_log();
+    let tampered = Tampering::OmitAncestors.apply(conflicting.clone());
+    let reports =
+        [conflicting, tampered.clone(), acknowledged.replay_log(), acknowledged.replay_log()];
+    for (node_id, report) in (0..).map(NodeId).zip(reports) {
+        let path = directory.path().join(format!("{node_id}.report"));
+        write_report(&path, node_id, &derive_host_key(node_id), report);
+    }
+    let impostor_path = directory.path().join("impostor.report");
+    write_report(&impostor_path, NodeId(2), &derive_host_key(NodeId(1)), tampered);
+    let plan = |reports: &str| {
+        let edits = "--remove 4 --remove 5 --remove 6 --max-faulty 1 --rekey keys.toml";
+        let command = format!("recovery plan --cluster . --output plan.json {edits} {reports}");
+        Invocation::new(&command).with_working_directory(directory.path())
+    };
+    let keygen =
+        "keygen node --cluster-dir new --node 1 --peer-address new:1 --client-address new:2";
+    let keys = Invocation::new(keygen).with_working_directory(directory.path()).run().await;
+    fs::write(directory.path().join("keys.toml"), keys.expect_exit_code(0).stdout).unwrap();
+
+    let honest = "0.report 2.report 3.report";
+    plan(&format!("impostor.report {honest}"))
+        .expect_error(1, "\"impostor.report\" is not signed")
+        .await;
+    plan(&format!("1.report {honest}")).expect_error(1, "leave out the report \"1.report\"").await;
+    let summary = plan(honest).run().await.expect_exit_code(0).stdout;
+    assert!(summary.contains(&acknowledged.get_tip().checkpoint.root.to_string()), "{summary}");
+}
+
+#[tokio::test]
+async fn no_tampering_gets_another_survivor_named_or_loses_a_receipt() {
+    let mut cluster = TestCluster::start(7).await;
+    let load = Load::start(&cluster).await;
+    load.wait_for_progress().await;
+    let (lost, reports) = destroy_site(&mut cluster, Duration::ZERO).await;
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    // The report with the highest certificate has the most influence.
+    let decoded = reports.iter().map(|name| read_report(&cluster.resolve_path(name), &genesis));
+    let (node_id, report) = decoded.max_by_key(|(_, report)| report.state.tip().height).unwrap();
+    let host_key = read_key_file(cluster.get_directory().get_host_key_file(node_id)).unwrap();
+    let path = cluster.resolve_path(&format!("{node_id}.report"));
+
+    let mut named_count = 0;
+    for tampering in Tampering::ALL {
+        write_report(&path, node_id, &host_key, tampering.apply(report.clone()));
+        let (edits, reports) = (format_removals(lost), reports.join(" "));
+        let plan = format!("recovery plan --output {tampering:?}.json {edits} {reports}");
+        let outcome = cluster.invoke_as_operator(&plan).run().await;
+        let is_named =
+            outcome.stderr.contains(&format!("leave out the report \"{node_id}.report\""));
+        assert!(outcome.exit_code == Some(0) || is_named, "{tampering:?}: {}", outcome.stderr);
+        named_count += usize::from(is_named);
+    }
+    assert!(named_count > 0, "false stream heads went unnoticed");
+
+    write_report(&path, node_id, &host_key, Tampering::OmitAllBlocks.apply(report));
+    install_plan(&cluster, &reports, &format_removals(lost)).await;
+    cluster.start_and_wait().await;
+    load.wait_for_progress().await;
+    cluster.finish_and_audit(load, 1).await;
+}

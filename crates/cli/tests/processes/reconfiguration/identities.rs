@@ -1,0 +1,121 @@
+//! C7: an ID or key never passes to another party. A node's machine needs no client key.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use nuvale_api::epoch_file::{read_epochs, save_epoch_proofs};
+use nuvale_api::files::{read_json_file, read_key_file};
+use nuvale_client::ClientOptions;
+use nuvale_consensus::RebuiltChain;
+use nuvale_types::{
+    ClientIdentity, ConfigurationChange, ConfigurationRecord, Epoch, MemberId, NodeId, OperatorId,
+    OperatorSignature, SigningKey,
+};
+use serde_json::{Value, json};
+
+use super::false_reports::read_report;
+use crate::support::{TestCluster, get_numbers};
+
+fn sign_as_operators(
+    cluster: &TestCluster,
+    sign: impl Fn(OperatorId, &SigningKey) -> OperatorSignature,
+) -> Vec<OperatorSignature> {
+    let read_key = |id| read_key_file(cluster.get_directory().get_operator_key_file(id)).unwrap();
+    (0..4).map(OperatorId).map(|id| sign(id, &read_key(id))).collect()
+}
+
+/// Creates `new.key` and `new.toml` for another bank with the ID of member 3.
+async fn generate_new_member(cluster: &TestCluster) -> ClientIdentity<MemberId> {
+    cluster.generate_part("new.toml", "member --id 3 --key new.key").await;
+    let key = read_key_file(cluster.resolve_path("new.key")).unwrap().public_key();
+    ClientIdentity { id: MemberId(3), key }
+}
+
+#[tokio::test]
+async fn commands_and_nodes_refuse_the_id_of_a_revoked_member() {
+    let cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--revoke member:3").await;
+    let member = generate_new_member(&cluster).await;
+    let message = "member 3 was removed after epoch 0";
+    let propose = "configuration propose --add new.toml --output reuse.json";
+    cluster.invoke_as_operator(propose).expect_error(1, message).await;
+
+    // What version 0.1.0 would have proposed.
+    let epochs = read_epochs(cluster.resolve_path("cluster.toml")).unwrap();
+    let mut configuration = epochs.current().configuration().clone();
+    configuration.members.push(member);
+    let change = ConfigurationChange::new(epochs.current(), configuration);
+    cluster.prepare_change("--revoke member:2").await;
+    let mut proposal: Value = read_json_file(&cluster.resolve_path("change.json")).unwrap();
+    let signatures = sign_as_operators(&cluster, |id, key| change.sign(id, key));
+    (proposal["action"]["change"], proposal["signatures"]) = (json!(change), json!(signatures));
+    fs::write(cluster.resolve_path("reuse.json"), proposal.to_string()).unwrap();
+    for command in ["diff", "sign", "submit"] {
+        let invocation = cluster.invoke_as_operator(&format!("configuration {command} reuse.json"));
+        invocation.expect_error(1, message).await;
+    }
+    let key_file = cluster.resolve_path("operators/0.key");
+    let operator = cluster.create_client(&key_file, ClientOptions::default()).unwrap();
+    let record = ConfigurationRecord { change, signatures };
+    let error = operator.change_configuration(&record).await.unwrap_err().to_string();
+    assert!(error.contains(message), "{error}");
+}
+
+/// No command or node accepts the reuse any more, so a hand-made recovery proof creates the ledger.
+#[tokio::test]
+async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(3, "of the former member").await;
+    cluster.change_configuration("--revoke member:3").await;
+    cluster.append_lines(0, "of another member").await;
+    let (member, node_ids) = (generate_new_member(&cluster).await, cluster.list_nodes());
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    let cluster_file = cluster.resolve_path("cluster.toml");
+    let (epochs, mut survivors) = (read_epochs(&cluster_file).unwrap(), BTreeMap::new());
+    for node_id in node_ids {
+        let export = format!("recovery export --cluster-dir . --node {node_id} --output {node_id}");
+        cluster.run_as_operator(&export).await;
+        let path = cluster.resolve_path(&node_id.to_string());
+        survivors.extend([read_report(&path, epochs.get_committee(Epoch(0)).unwrap())]);
+    }
+    let mut configuration = epochs.current().configuration().clone();
+    configuration.members.push(member);
+    let plan = RebuiltChain::new(&survivors).unwrap().build_plan(configuration);
+    let signatures = sign_as_operators(&cluster, |id, key| plan.sign(id, key));
+    let proof = plan.build_proof(epochs.current(), &signatures).unwrap();
+    save_epoch_proofs(&cluster_file, &[Arc::new(proof)]).unwrap();
+    cluster.reload_epochs().unwrap();
+    cluster.start_and_wait().await;
+
+    let invoke =
+        |arguments: &str| cluster.invoke_as_operator(&format!("{arguments} --key new.key"));
+    invoke("append --timeout 60s --stream 1 --lines -").with_input("own").read_json().await;
+    let mut lines = invoke("read --timeout 60s").read_json().await;
+    lines.retain(|line| line.get("payload_base64").is_some());
+    assert_eq!(get_numbers(&lines, "position"), [4]);
+    let append = invoke("append --timeout 60s --stream 0 --lines -").with_input("own");
+    let outcome = append.run().await;
+    assert!(
+        outcome.exit_code != Some(0) && outcome.stderr.contains("former member"),
+        "{}",
+        outcome.stderr
+    );
+    cluster.audit_running_nodes("").await;
+}
+
+#[tokio::test]
+async fn a_new_node_fetches_the_epochs_with_its_host_key() {
+    let mut cluster = TestCluster::start(4).await;
+    let edits = cluster.generate_nodes(&[7]).await;
+    let fetch = "configuration fetch --timeout 60s --key nodes/7/host.key";
+    cluster.invoke_as_operator(fetch).expect_error(1, "nodes/7/host.key").await;
+    cluster.change_configuration(&edits).await;
+
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    cluster.run_as_operator(fetch).await;
+    let read = cluster.invoke_as_operator("read --key nodes/7/host.key");
+    read.expect_error(1, "unknown to this ledger").await;
+    cluster.start_node(NodeId(7)).unwrap();
+    cluster.change_configuration("--replace 3=7").await;
+}
