@@ -65,7 +65,7 @@ impl Simulation {
         if let Some(index) = survivors.running {
             self.block_links(&[index].into(), false);
             self.schedule_healing(Duration::from_secs(10));
-            let submission_count = self.environment.random.draw_index(0..12);
+            let submission_count = self.environment.random.draw_index(4..24);
             self.run_load(submission_count)?;
         }
         let running = survivors.running;

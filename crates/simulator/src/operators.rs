@@ -20,6 +20,8 @@ pub enum Change {
     Promote,
     Remove,
     Rekey,
+    /// Gives a member another member's key, which nodes refuse (C7).
+    ReuseKey,
 }
 
 #[derive(Default)]
@@ -84,6 +86,9 @@ impl Simulation {
             }
             Change::Promote => configuration.nodes.append(&mut configuration.standby_nodes),
             Change::Remove => drop(configuration.nodes.remove(index)),
+            Change::ReuseKey => {
+                configuration.members[0].key = configuration.members.remove(1).key;
+            }
             // The old keys keep running on their machine. The new one may have a copy of its data.
             Change::Rekey => {
                 let node = &mut configuration.nodes[index];

@@ -8,6 +8,8 @@ mod leader_change;
 mod log;
 mod report;
 mod select_base;
+#[cfg(test)]
+mod tests;
 mod validation;
 mod votes;
 mod voting;

@@ -15,23 +15,23 @@ use crate::core::{get_key, get_parent_key};
 pub(super) struct RecoveryPlans {
     /// Verified and durable, by the epoch that they end.
     proofs: BTreeMap<Epoch, Arc<EpochProof>>,
-    /// The certificates that ended earlier epochs. The only node that logged one may stay down.
-    earlier_certificates: BTreeMap<Epoch, Arc<Certificate>>,
+    /// The certificates that ended other epochs. Every node that logged one may be lost or down.
+    epoch_certificates: BTreeMap<Epoch, Arc<Certificate>>,
     /// The blocks that the plans carry, lowest first. Their signatures are not verified yet.
     blocks: VecDeque<Arc<FullBlock>>,
 }
 
 impl Replica {
-    /// Adds the recovery proofs in `epochs`, which are durable, and the blocks that their plans carry,
+    /// Adds the proofs in `epochs`, which are durable, and the blocks that recovery plans carry,
     /// lowest first. Call it before the first [`Replica::advance`].
     pub fn install_recovery_plans(&mut self, epochs: &EpochChain, blocks: Vec<Arc<FullBlock>>) {
         let plans = &mut self.recovery_plans;
-        for proof in epochs.proofs().iter().rev() {
+        for proof in epochs.proofs() {
             let (certificate, epoch) = (&proof.certificate, proof.certificate.header.epoch);
             if certificate.header.is_recovery() {
                 plans.proofs.insert(epoch, proof.clone());
-            } else if !plans.proofs.is_empty() {
-                plans.earlier_certificates.insert(epoch, certificate.clone());
+            } else {
+                plans.epoch_certificates.insert(epoch, certificate.clone());
             }
         }
         plans.blocks = blocks.into();
@@ -70,8 +70,8 @@ impl Replica {
     }
 
     pub(super) fn advance_recovery_plans(&mut self) {
-        let earlier = self.recovery_plans.earlier_certificates.remove(&self.config.epoch());
-        if let Some(certificate) = earlier {
+        let saved = self.recovery_plans.epoch_certificates.remove(&self.config.epoch());
+        if let Some(certificate) = saved {
             self.handle_certificate(certificate).expect("an epoch proof has a valid certificate");
         }
         while let Some(full_block) = self.take_carried_block() {

@@ -2,6 +2,7 @@
 
 mod exhaustive;
 mod false_reports;
+mod install;
 mod plans;
 
 use std::sync::Arc;

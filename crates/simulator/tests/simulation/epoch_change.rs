@@ -44,3 +44,17 @@ fn a_node_with_an_empty_disk_joins_after_every_genesis_key_is_retired() -> Resul
     simulation.submit_change(Change::AddStandby, 0);
     simulation.run_liveness_phase()
 }
+
+#[test]
+fn a_signed_change_that_reuses_a_key_neither_commits_nor_stops_the_ledger() -> Result<(), Violation>
+{
+    let mut simulation = Simulation::new(Scenario::new(4, 0));
+    simulation.wait_until_settled()?;
+    simulation.submit_change(Change::ReuseKey, 0);
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.submit_entries(2, 0, 1);
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(simulation.get_committee().epoch(), Epoch(0));
+    assert_eq!(simulation.get_acknowledgements().len(), 1);
+    Ok(())
+}

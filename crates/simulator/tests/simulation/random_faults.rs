@@ -19,6 +19,8 @@ fn four_nodes_keep_every_invariant() {
     let coverage = check_seeds(4, 3200);
     let expected_events = [
         "commit: ends an epoch",
+        "disaster: Uncertified",
+        "disaster: proof from a peer",
         "evidence: ConflictingProposals",
         "evidence: ConflictingReports",
         "evidence: ConflictingViewStarts",

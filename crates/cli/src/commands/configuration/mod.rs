@@ -137,7 +137,7 @@ async fn fetch_epochs(options: &ClientOptions) -> anyhow::Result<()> {
     save_epochs(&options.cluster, &client.cluster().get_epochs())
 }
 
-pub fn save_epochs(cluster: &ClusterOption, epochs: &EpochChain) -> anyhow::Result<()> {
+fn save_epochs(cluster: &ClusterOption, epochs: &EpochChain) -> anyhow::Result<()> {
     let (cluster_file, epoch) = (cluster.get_cluster_file(), epochs.current().epoch());
     save_epoch_proofs(&cluster_file, epochs.proofs())?;
     let path = get_epoch_file(&cluster_file);

@@ -37,6 +37,10 @@ impl Action {
     fn validate(&self, committee: &Committee) -> Result<(), VerifyError> {
         match self {
             Self::Change(change) => change.validate(committee),
+            // A plan that completes a change has that change's record, with its signatures.
+            Self::Recovery(plan) if !plan.record.signatures.is_empty() => {
+                plan.record.verify(committee).and_then(|()| plan.validate(committee).map(drop))
+            }
             Self::Recovery(plan) => plan.validate(committee).map(drop),
         }
     }
@@ -72,8 +76,8 @@ struct ProposalFile {
 /// A valid action with valid signatures, which may be fewer than a quorum.
 pub struct Proposal {
     file: ProposalFile,
-    /// Of the epoch that the action ends.
-    committee: Arc<Committee>,
+    /// From the file's own proofs, up to the epoch that the action ends.
+    epochs: EpochChain,
     /// C7: why operators must not sign. An older version may have written the proposal.
     identity_error: Option<ConfigurationError>,
 }
@@ -85,8 +89,7 @@ impl Proposal {
         action: Action,
         blocks: Vec<Arc<FullBlock>>,
     ) -> anyhow::Result<Self> {
-        let committee = epochs.current().clone();
-        action.validate(&committee).context("the change is refused")?;
+        action.validate(epochs.current()).context("the change is refused")?;
         let identity_error = action.find_identity_error(epochs);
         let file = ProposalFile {
             format_version: FORMAT_VERSION,
@@ -95,7 +98,7 @@ impl Proposal {
             epoch_proofs: epochs.proofs().to_vec(),
             blocks: CarriedBlocks(blocks),
         };
-        let proposal = Self { file, committee, identity_error };
+        let proposal = Self { file, epochs: epochs.clone(), identity_error };
         proposal.check_identities().map(|()| proposal)
     }
 
@@ -105,27 +108,27 @@ impl Proposal {
         Self::verify(file, epochs).with_context(|| format!("the proposal {path:?} is invalid"))
     }
 
-    fn verify(file: ProposalFile, epochs: &mut EpochChain) -> Result<Self, VerifyError> {
+    fn verify(file: ProposalFile, known_epochs: &mut EpochChain) -> Result<Self, VerifyError> {
         if file.format_version != FORMAT_VERSION {
             return Err(VerifyError::UnsupportedVersion(file.format_version));
         }
-        file.epoch_proofs.iter().try_for_each(|proof| epochs.extend(proof.clone()))?;
-        let committee = epochs.get_committee(Epoch(file.epoch_proofs.len() as u64))?.clone();
-        file.action.validate(&committee)?;
-        // The record has signatures if the plan completes a change that was in flight.
-        if let Action::Recovery(plan) = &file.action {
-            let message = plan.record.change.encode_signed_bytes();
-            committee.verify_operator_signatures(&message, &plan.record.signatures)?;
+        let genesis = Committee::clone(known_epochs.get_committee(Epoch(0))?);
+        let mut epochs = EpochChain::from_committee(genesis);
+        for proof in &file.epoch_proofs {
+            epochs.extend(proof.clone())?;
+            known_epochs.extend(proof.clone())?;
         }
+        let committee = epochs.get_committee(Epoch(file.epoch_proofs.len() as u64))?;
+        file.action.validate(committee)?;
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;
         match &file.action {
-            Action::Recovery(plan) => file.blocks.verify(plan, epochs)?,
+            Action::Recovery(plan) => file.blocks.verify(plan, &epochs)?,
             Action::Change(_) => {
                 VerifyError::check_limit("the block count", file.blocks.0.len(), 0)?
             }
         }
-        Ok(Self { identity_error: file.action.find_identity_error(epochs), file, committee })
+        Ok(Self { identity_error: file.action.find_identity_error(known_epochs), file, epochs })
     }
 
     pub fn check_identities(&self) -> anyhow::Result<()> {
@@ -160,7 +163,11 @@ impl Proposal {
     }
 
     pub fn committee(&self) -> &Committee {
-        &self.committee
+        self.epochs.current()
+    }
+
+    pub fn epochs(&self) -> &EpochChain {
+        &self.epochs
     }
 
     /// Identifies what operators sign.
@@ -169,9 +176,9 @@ impl Proposal {
     }
 
     pub fn sign(&mut self, key: &SigningKey) -> anyhow::Result<()> {
-        let Some(ClientRole::Operator(operator_id)) = self.committee.find_role(&key.public_key())
+        let Some(ClientRole::Operator(operator_id)) = self.committee().find_role(&key.public_key())
         else {
-            bail!("the key is not that of an operator of epoch {}", self.committee.epoch());
+            bail!("the key is not that of an operator of epoch {}", self.committee().epoch());
         };
         self.check_identities()?;
         let signed = match self.action() {
@@ -201,7 +208,7 @@ impl Proposal {
 
     /// Fails unless a quorum of operators has signed.
     pub fn get_quorum_signatures(&self) -> anyhow::Result<&[OperatorSignature]> {
-        let required = self.committee.configuration().get_operator_quorum();
+        let required = self.committee().configuration().get_operator_quorum();
         let signatures = &self.file.signatures;
         ensure!(signatures.len() >= required, "the proposal is {}", self.describe_signatures());
         Ok(signatures)
@@ -211,14 +218,14 @@ impl Proposal {
         let signers: Vec<_> =
             self.file.signatures.iter().map(|signed| signed.operator_id.0).collect();
         let (count, required) =
-            (signers.len(), self.committee.configuration().get_operator_quorum());
+            (signers.len(), self.committee().configuration().get_operator_quorum());
         format!("signed by {count} of the {required} operators that it needs: {signers:?}")
     }
 }
 
 impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (change, epoch) = (self.action().get_change(), self.committee.epoch());
+        let (change, epoch) = (self.action().get_change(), self.committee().epoch());
         writeln!(formatter, "proposal {}", self.compute_digest())?;
         writeln!(formatter, "ledger {}, epoch {epoch} to {}", change.ledger_id, change.epoch)?;
         if let Action::Recovery(plan) = self.action() {
@@ -231,7 +238,7 @@ impl fmt::Display for Proposal {
             )?;
             writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
         }
-        for line in diff_configurations(self.committee.configuration(), &change.configuration) {
+        for line in diff_configurations(self.committee().configuration(), &change.configuration) {
             writeln!(formatter, "{line}")?;
         }
         formatter.write_str(&self.describe_signatures())

@@ -6,24 +6,30 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use nuvale_api::epoch_file::get_recovery_block_file;
-use nuvale_api::files::{ClusterDirectory, replace_file_with_mode};
+use nuvale_api::epoch_file::{get_epoch_file, get_recovery_block_file};
+use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_json_file};
 use nuvale_execution::FullBlock;
 use nuvale_types::encoding::encode;
 use nuvale_types::{Configuration, Epoch};
 
-use crate::commands::configuration::{Action, ProposalOptions, save_epochs};
-use crate::output::print_line;
+use crate::commands::configuration::{Action, ProposalOptions};
+use crate::output::{print_line, print_progress};
 
 pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
-    let (proposal, mut epochs) = options.load()?;
+    let (proposal, known_epochs) = options.load()?;
     let Action::Recovery(plan) = proposal.action() else {
         bail!("the proposal is an ordinary change, which `nuvale configuration submit` applies");
     };
     let proof = plan.build_proof(proposal.committee(), proposal.get_quorum_signatures()?)?;
-    epochs.extend(Arc::new(proof))?;
+    // An epoch can have several proofs. The carried blocks lead to those of the plan, so these
+    // replace the saved ones.
+    let mut epochs = proposal.epochs().clone();
+    for proof in [Arc::new(proof)].iter().chain(known_epochs.proofs()) {
+        epochs.extend(proof.clone())?;
+    }
+    let cluster_file = options.cluster.get_cluster_file();
     if !proposal.carried_blocks().is_empty() {
-        let (cluster_file, next) = (options.cluster.get_cluster_file(), &plan.record.change);
+        let next = &plan.record.change;
         save_blocks(
             &cluster_file,
             plan.header.epoch,
@@ -31,7 +37,9 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
             &next.configuration,
         )?;
     }
-    save_epochs(&options.cluster, &epochs)?;
+    let epoch_file = get_epoch_file(&cluster_file);
+    replace_json_file(&epoch_file, &epochs.proofs())?;
+    print_progress(format_args!("saved the plan's proof in {}", epoch_file.display()));
     let (epoch, size) = (plan.record.change.epoch, plan.header.checkpoint.size);
     print_line(format_args!("epoch {epoch} starts at position {size}, once the nodes are started"))
 }
