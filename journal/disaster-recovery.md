@@ -12,41 +12,25 @@ entries while no survivor saw that certificate, or logged it: under load, certif
 inside later blocks. With all seven nodes killed at 150,000 entries/s, 9,578 entries lay beyond the
 survivors' last certificate.
 
-## Rules
-
-- **C5.** A quorum of an epoch's operators may end it with a *recovery block*: a child of the rebuilt
-  chain's tip, in view 0, whose only content is a configuration record. Their signatures on its header are
-  its certificate. An operator signs at most one per epoch. A node that knows it signs nothing more in
-  that epoch, and commits it once it has validated its parent.
-- **C6.** The chain is a function of the logs of at least `n - quorum + 1` voting nodes:
-
-      tip        = the highest block that any log certifies
-      blocks     = the descendants of tip in any log that pass the checks of S2 again
-      w          = the highest view of those blocks and of tip's certificate
-      prepared   = the highest `prepared` among the blocks of view w, or tip if that is higher
-      candidates = the blocks of view w that descend from prepared
-      if they fork: drop those that fewer than fast_quorum - quorum + 1 logs hold
-      if they still fork: refuse
-      return the highest candidate, else prepared
-
-## Assumptions
-
-1. At most `f` enclaves are broken.
-2. Of `s` survivors, at most `t = s - (n - quorum + 1)` have an incomplete log: one that lacks a block for
-   which the node's key voted. That covers a malicious host, a restored backup and silent damage. With 4
-   survivors of 7, `t` is 1, **not** `f`. With two lying survivors and three lost nodes, all five signers
-   of a certificate can be missing, and no rule can help.
-3. No quorum of the old epoch votes after the exports. The lost nodes stay lost, or the survivors stay
-   stopped until they have the plan.
-4. Fewer than a quorum of operators collude, and the others sign one plan per epoch.
+The rules are C5 to C7 of `docs/protocol.md`, and the assumptions are in `docs/threat-model.md`. Of `s` survivors,
+at most `t = s - (n - quorum + 1)` are faulty. With 4 survivors of 7, `t` is 1, **not** `f`.
 
 ## Argument
 
-Call a log *missing* if its node is lost or it is incomplete. At most `n - s + t = quorum - 1` are missing.
+Call a log *missing* if its node is lost or faulty. At most `n - s + t = quorum - 1` are missing.
 
 **Every committed block B is in a log.** Its certificate has at least `quorum` votes on a header H that is B
-or a descendant. One voter's log is not missing, and by S3 it holds H and all of H's ancestors. A log
+or a descendant. One voter's log is not missing, and by S3 it holds H and all of H's ancestors. A report
 cannot add an invalid block, because C6 verifies proposals, justifications, member signatures and execution.
+
+**The state at `tip` is true.** `tip` is committed, so by the same count an honest report has it, or has the
+blocks from its own tip up to it. That report's stream heads are true at `tip`. If all reports that reach `tip`
+agree, their heads are true, and so are those of more than `t` that agree. An epoch without a commit is no
+exception: its first block needs a view certificate, so an honest survivor has entered it (C3).
+
+**No honest survivor is named.** A certified block executes on every true state. An honest node logs only blocks
+that are valid on the true state, leaves an epoch when it commits its last leaf, and proposes one chain per view.
+Each report that is named is therefore one of the `t`, and without it `s` and `t` are both one lower.
 
 **The result extends B.** If B is at or below `tip`, it does, since commits lie on one chain. Otherwise H is
 among `blocks`, so its view is at most `w`.
@@ -56,8 +40,9 @@ among `blocks`, so its view is at most `w`.
 - H is of view `w` and has `quorum` votes, so B is at or below H's `prepared`. The quorum certificates of
   a view lie on one chain, and C6 takes the highest.
 - H is of view `w` and has `fast_quorum` votes. It is then on one chain with `prepared`. If it is above, it
-  is a candidate, and at least `fast_quorum - (quorum - 1)` logs hold it, so it is never dropped. If the
-  remaining candidates form one chain, their highest extends it.
+  is a candidate, and at least `fast_quorum - (quorum - 1)` logs hold it, so it is never dropped. A
+  holder of a block counts for its ancestors, so the remaining candidates include their own ancestors, and any fork
+  shows as two blocks of one height. Without one, their highest extends it.
 
 **Keeping more is harmless.** An uncommitted block holds only submissions that members signed. Their outcome
 was *unknown* to the client, which resends them unchanged and gets their positions.
@@ -70,12 +55,73 @@ leave the same four logs. There is no override, because it would guess.
 of the next epoch. The recovery block then adds no leaf (C2) and yields the same genesis block as that
 proof. A second recovery ends the new epoch. If that epoch lists too few of the survivors, it is refused.
 
+## False reports
+
+The first version assumed that a faulty survivor can only *omit* the end of its log, and its check gave Byzantine
+hosts true reports. That was the wrong guess. A review found two reports that dropped an acknowledged entry, and
+going through each field found three more faults.
+
+| Field | What a faulty survivor could do | Now |
+|---|---|---|
+| Uncommitted blocks | List a block without its parent. The child then had more holders than the parent, and the fork showed at no single height | A holder counts for the ancestors |
+| Recent headers | Report the highest tip without them. Every other report was validated on that one's headers, so an honest one was named and left out | Headers come from all reports, by digest |
+| Stream heads | Get an honest block refused, or a duplicate entry into a plan that no node could execute | Compared across all reports that reach `tip` |
+| Epoch proofs | Keep the certificate that ends the epoch and omit its proof. The plan then started a second epoch with that number | The record shows in an honest report's blocks, and the report is named |
+| Epoch proofs | Supply the only proof of the newest epoch, and stay down. The others waited for its certificate | Nodes use the certificates in `cluster.epochs.json` |
+| Signatures in a block | Have them ignored if another report had the block | Each distinct copy is verified. A plan carries only copies that verify |
+| Node ID | Claim an honest node's ID, which gave "two reports" | The signer is checked first, and the error names the file |
+| Certificate, frontier | Nothing: they are verified. An older certificate makes the log incomplete | Unchanged |
+
+Options for the stream heads:
+
+| Option | Verdict |
+|---|---|
+| Validate each report on its own state | Names no honest survivor, but a block that is valid only on false heads reaches the plan, and operators sign once |
+| An inclusion proof for each head | Would decide every dispute, since the higher proved head wins. It costs an entry and about 1 KB for each of up to 409,600 streams, and old reports have none |
+| Commit to the heads in the header | Changes the version 1 header |
+| Execute every report up to `tip` and compare | **Chosen.** With the last 192 committed blocks in each report, a survivor that lags by less is a witness too. One against one remains a refusal |
+
+An equivocating leader among the survivors is named instead of ignored. Ignoring it would give the same chain, but
+the operators must retire its keys, which leaving it out forces.
+
+## Carried blocks
+
+`install` once saved only the proof, and relied on the survivor with the tip. If that one stayed down, nothing could
+end the epoch, and the operators could not sign again. The plan now carries blocks, outside the signed header, so a
+signed plan of the old format can gain them by a merge. Uncommitted blocks alone were not enough: on an idle cluster
+the sole holder has committed its last block, so reports also have the last committed ones.
+
+A proof from a peer goes to a file before the next output. A log record was rejected: the recovery block must follow
+its parent there, and a new record kind changes the segment format.
+
 ## Check
 
-The simulator knows every block that the existing votes can commit, counting each broken enclave as a
+`crates/consensus/tests/rebuild/exhaustive.rs` enumerates the survivors' logs over a tree of 10 blocks, each
+tampering, and for each case all votes of the lost nodes. No case drops an acknowledged block or names an honest node.
+
+| Nodes, faulty survivors | Planned | Planned without a named report | Ambiguous | Disputed heads |
+|---|---|---|---|---|
+| 4, none | 95 | | 20 | |
+| 4, the leader | 6,367 | 1,743 | 1,593 | 128 |
+| 7, none | 503 | | 30 | |
+| 7, the leader | 23,227 | 8,810 | 1,716 | 2 |
+| 7, a follower | 23,227 | 8,306 | 2,220 | 2 |
+| 7, both, with equal reports | 22,894 | 8,615 | 2,220 | 26 |
+
+It fails if a holder does not count for the ancestors, if the highest report's state is trusted, and if one more
+holder is required. It does not check that each ambiguous case is truly undecidable.
+
+One simulator seed in four has disasters with installed plans. Dropping `!is_epoch_terminated()` from the signing
+permission once passed every seed, for two reasons: no seed installed a plan, and a peer's proof also restarted the
+rejoin, which stopped signatures by itself. The restart now comes when the recovery block commits, so that one
+guard decides. A survivor that keeps running, lags, and learns of the plan from a peer then exposes the change.
+It fails 94 of the 3,200 seeds at 4 nodes and 50 of the 1,600 at 7 that the tests run on 32 cores, and 5 of the first 200
+at 4 nodes, which they run on 2.
+
+The simulator also knows every block that the existing votes can commit, counting each broken enclave as a
 voter for everything. After random faults it plans recoveries from the durable logs of the fewest complete
 survivors, alone and with a Byzantine or rolled-back one (`cargo test -p nuvale-simulator disaster`).
-Over 256 seeds each at 4, 7 and 9 nodes:
+The first version, with true reports, gave this over 256 seeds each at 4, 7 and 9 nodes:
 
 | Outcome | Plans |
 |---|---|
@@ -96,9 +142,8 @@ taking the longest chain whatever its view; requiring one more holder; accepting
 | Operators sign the record together with the rebuilt tip | The leaf includes the signatures, so two merges of one plan would start two different epochs |
 | An unsigned record in a last block, with the operators as that block's voters | **Chosen.** One round, any quorum gives the same epoch, and no stored format changes. View 0 was already invalid for every proposal and vote. The cost is that `node_id` means an operator's index in this one certificate |
 
-`install` does not write to the log. A survivor may lack the end of the rebuilt chain, so an offline writer
-would need the missing blocks too. Instead a node reads the proof at its start. The survivors that hold the
-tip commit at once, and all others catch up from them through the usual pages.
+`install` does not write to the log. A node reads the proof and the carried blocks at its start, and validates
+them like any others. A node that lacks older blocks catches up through the usual pages.
 
 `plan` reads small signed reports instead of data directories, which are terabytes in different sites.
 
@@ -113,3 +158,12 @@ tip commit at once, and all others catch up from them through the usual pages.
   one page at a time from one peer. Pages of an ended epoch now come with its last certificate or recovery
   proof. Copying 600,000 entries of 500 B took 2.1, 1.6 and 1.9 s before, and 1.0, 1.1 and 1.1 s after
   (alternating runs, tmpfs, a busy machine; the two builds also differ in unrelated commits).
+
+## Reused IDs
+
+Refusing every return of an ID would also forbid suspending a member or a node, so a party may return with the keys
+that it last had. Auditors and operators may reuse an ID, because nothing in the ledger belongs to theirs. The rule
+could not bind epoch proofs, since old ledgers break it. As a rule for votes alone it would have halted the ledger:
+each honest leader would propose the signed record again, and nobody would vote. So the pool and the leader drop
+such a batch too. It is no absolute bar: a faulty leader's block can become a view's base through a faulty report
+(V4), and operators with an old binary can sign a recovery plan. Reads are therefore filtered in any ledger.

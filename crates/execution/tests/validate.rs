@@ -48,8 +48,8 @@ fn each_rule_refuses_its_violation() {
                     (build_committee(7, 1), [vec![0; MAX_BLOCK_BYTES / 250]]);
                 let submission =
                     sign_submission(&committee, Branch::STREAM, StreamHead::EMPTY, &payloads);
-                *batches =
-                    vec![Arc::new(Batch::new(batches[0].header().clone(), vec![submission])); 250];
+                let batch = Arc::new(Batch::new(batches[0].header().clone(), vec![submission]));
+                *batches = vec![batch; 250];
             },
             "the block's length",
         ),

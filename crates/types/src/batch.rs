@@ -197,6 +197,8 @@ impl VerifiedBatch {
         nonce: u64,
         submissions: Vec<VerifiedSubmission>,
     ) -> Self {
+        let is_current = |verified: &VerifiedSubmission| verified.1 == committee.epoch();
+        assert!(submissions.iter().all(is_current), "a submission was verified in another epoch");
         let header =
             BatchHeader { epoch: committee.epoch(), origin, nonce, control_records: Vec::new() };
         Self(Arc::new(Batch::new(

@@ -12,7 +12,7 @@ use crate::encoding::{decode_prefix, encode_into};
 use crate::leaf::hash_entry_leaf;
 use crate::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRIES};
 use crate::{
-    Committee, Digest, Domain, Entry, LedgerId, Salt, Signature, SignatureBatch, SigningKey,
+    Committee, Digest, Domain, Entry, Epoch, LedgerId, Salt, Signature, SignatureBatch, SigningKey,
     StreamKey, VerifyError,
 };
 
@@ -216,7 +216,8 @@ impl Submission {
     }
 
     pub fn verify(self, committee: &Committee) -> Result<VerifiedSubmission, VerifyError> {
-        verify_together(std::slice::from_ref(&self), committee).map(|()| VerifiedSubmission(self))
+        verify_together(std::slice::from_ref(&self), committee)
+            .map(|()| VerifiedSubmission(self, committee.epoch()))
     }
 
     /// Verifies `submissions` together, or one by one if any is invalid. Results keep their order.
@@ -226,7 +227,7 @@ impl Submission {
     ) -> Vec<Result<VerifiedSubmission, VerifyError>> {
         let are_all_valid = verify_together(&submissions, committee).is_ok();
         let verify = |submission: Self| match are_all_valid {
-            true => Ok(VerifiedSubmission(submission)),
+            true => Ok(VerifiedSubmission(submission, committee.epoch())),
             false => submission.verify(committee),
         };
         submissions.into_iter().map(verify).collect()
@@ -243,9 +244,9 @@ fn verify_together(submissions: &[Submission], committee: &Committee) -> Result<
     signatures.verify()
 }
 
-/// A submission that a registered member signed and that is within the limits.
+/// A submission that a registered member signed, and that is within the limits, in one epoch.
 #[derive(Clone, Debug)]
-pub struct VerifiedSubmission(pub(crate) Submission);
+pub struct VerifiedSubmission(pub(crate) Submission, pub(crate) Epoch);
 
 impl Deref for VerifiedSubmission {
     type Target = Submission;
