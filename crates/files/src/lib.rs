@@ -57,7 +57,7 @@ impl FileError {
 #[serde(deny_unknown_fields)]
 struct KeyFile {
     format_version: u8,
-    #[serde(with = "const_hex")]
+    #[serde(with = "const_hex::serde::no_prefix")]
     seed: [u8; 32],
 }
 

@@ -14,6 +14,9 @@ fn key_file_is_private_and_never_overwritten() {
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(write_key_file(&path, &generate_key()).unwrap_err().to_string().contains("0.key"));
     assert_eq!(read_key_file(&path).unwrap().seed(), key.seed());
+    // Clients of version 0.1.0 accept no prefix before the digits.
+    let seed_line = format!("seed = \"{}\"", const_hex::encode(key.seed()));
+    assert!(fs::read_to_string(&path).unwrap().contains(&seed_line));
 }
 
 #[test]

@@ -19,11 +19,11 @@ enum Outcome {
 
 pub struct Tally {
     stream_id: StreamId,
-    /// Of the first entry, or of the stream's head at the start if that entry is not committed.
+    /// Where the writer started.
     first_sequence: u64,
     has_fixed_sequences: bool,
-    /// Whether the committed entries are the first of the input and have consecutive sequence
-    /// numbers. Only then does `--first-sequence` give each of them its number again.
+    /// Whether the committed entries are the first of the input and are numbered consecutively
+    /// from `first_sequence`. Otherwise the stream may have another writer.
     is_repeatable: bool,
     entry_count: u64,
     /// Consecutive entries with one outcome, and their count.
@@ -47,9 +47,6 @@ impl Tally {
     }
 
     pub fn record_commit(&mut self, sequence: u64) {
-        if self.entry_count == 0 {
-            self.first_sequence = sequence;
-        }
         self.is_repeatable &= self.ranges.iter().all(|range| range.0 == Outcome::Committed)
             && sequence == self.first_sequence + self.entry_count;
         self.push_outcome(Outcome::Committed);
@@ -159,8 +156,8 @@ impl Tally {
                  no other writer uses stream {stream_id}; otherwise {remedy}"
             ),
             false => format!(
-                "do not repeat the input, because its entries do not have consecutive sequence \
-                 numbers; {remedy}"
+                "do not repeat the input, because its entries are not numbered consecutively from \
+                 sequence {first_sequence}; {remedy}"
             ),
         })
     }
@@ -189,13 +186,15 @@ mod tests {
 
     #[test]
     fn a_repeat_is_suggested_only_if_it_gives_each_committed_entry_its_number() {
-        let message = describe_sequences(&[Some(12), Some(13), None]);
+        let message = describe_sequences(&[Some(10), Some(11), None]);
         assert!(
             message.contains("entries 1 to 2: committed; entries 3 to 3: unknown"),
             "{message}"
         );
-        assert!(message.contains("--first-sequence 12, provided that no other"), "{message}");
-        for sequences in [[Some(10), Some(15), None], [Some(10), None, Some(11)]] {
+        assert!(message.contains("--first-sequence 10, provided that no other"), "{message}");
+        for sequences in
+            [[Some(12), Some(13), None], [Some(10), Some(15), None], [Some(10), None, Some(11)]]
+        {
             let message = describe_sequences(&sequences);
             assert!(!message.contains("--first-sequence"), "{message}");
             assert!(message.contains("nuvale list --stream 7"), "{message}");

@@ -244,3 +244,45 @@ impl fmt::Display for Proposal {
         formatter.write_str(&self.describe_signatures())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::Signature;
+    use nuvale_types::fixtures::{build_configuration, sign_configuration_record};
+    use nuvale_types::merkle::Frontier;
+
+    use super::*;
+
+    #[test]
+    fn a_plan_with_a_false_signature_or_an_ignored_field_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("plan.json");
+        let mut epochs = EpochChain::new(build_configuration(4, 1)).unwrap();
+        let committee = epochs.current().clone();
+        let save_plan = |epochs: &EpochChain, record: nuvale_types::ConfigurationRecord| {
+            let mut frontier = Frontier::default();
+            frontier.push_leaves(&[record.compute_leaf_hash()]);
+            let (parent, checkpoint) = (committee.genesis_block(), frontier.compute_checkpoint());
+            let plan = RecoveryPlan::new(&committee, parent, record.into(), Vec::new(), checkpoint);
+            Proposal::new(epochs, Action::Recovery(plan.into()), Vec::new())
+                .unwrap()
+                .save(&path)
+                .unwrap();
+        };
+        let mut record = sign_configuration_record(&committee, build_configuration(4, 2));
+        save_plan(&epochs, record.clone());
+        Proposal::read(&path, &mut epochs).unwrap();
+
+        let text = std::fs::read_to_string(&path).unwrap();
+        for altered in [
+            text.replacen('{', r#"{"format_version":2,"#, 1),
+            text.replacen(r#""hybrid""#, r#"{"hybrid":null}"#, 1),
+        ] {
+            std::fs::write(&path, altered).unwrap();
+            assert!(Proposal::read(&path, &mut epochs).is_err());
+        }
+        record.signatures[0].signature = Signature::ZERO;
+        save_plan(&epochs, record);
+        assert!(Proposal::read(&path, &mut epochs).is_err());
+    }
+}
