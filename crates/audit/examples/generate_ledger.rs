@@ -138,7 +138,7 @@ fn write_commits(path: &Path, genesis: &Committee, commits: mpsc::Receiver<Commi
     const MAX_PENDING_RECORDS: u64 = 1024;
     let (sender, durable_counts) = mpsc::channel();
     let on_durable = move |result| drop(sender.send(result));
-    let options = StorageOptions { scrub_bytes_per_second: 0, ..Default::default() };
+    let options = StorageOptions { scrub_bytes_per_second: Some(0), ..Default::default() };
     let mut storage = nuvale_storage::open(path, genesis.clone(), options, on_durable)?;
     let mut durable_count = 0;
     for (record_count, commit) in (0..).zip(commits) {

@@ -92,8 +92,7 @@ impl NodeSettings {
             self.storage;
         StorageOptions {
             segment_bytes: segment_bytes.unwrap_or(defaults.segment_bytes),
-            scrub_bytes_per_second: scrub_bytes_per_second
-                .unwrap_or(defaults.scrub_bytes_per_second),
+            scrub_bytes_per_second,
             scrub_pause: scrub_pause_ms
                 .map_or(defaults.scrub_pause, |pause| Duration::from_millis(pause.get())),
             direct_io: self.tuning.direct_io.unwrap_or(defaults.direct_io),

@@ -109,6 +109,7 @@ fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {
             matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+                || file::is_media_error(error)
         }
         redb::Error::Corrupted(_)
         | redb::Error::UpgradeRequired(_)

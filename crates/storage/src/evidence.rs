@@ -1,9 +1,7 @@
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use nuvale_types::{EpochChain, Evidence, VerifiedEvidence};
 
-use crate::error::IoContext;
 use crate::{StorageError, file};
 
 const EVIDENCE_MAGIC: [u8; 8] = *b"NUVALEVD";
@@ -68,7 +66,7 @@ fn read_evidence_files(directory: &Path) -> Result<Vec<(PathBuf, Option<Evidence
     paths.retain(|path| path.extension().is_some_and(|found| found == EVIDENCE_EXTENSION));
     paths.sort_unstable();
     let read_file = |path: PathBuf| {
-        let bytes = fs::read(&path).context("read", &path)?;
+        let bytes = file::read_envelope_file(&path)?;
         let evidence = file::decode_envelope(EVIDENCE_MAGIC, &bytes, &path)?;
         Ok((path, evidence))
     };

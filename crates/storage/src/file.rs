@@ -1,15 +1,13 @@
-//! Aligned I/O, atomic replacement and checksums.
+//! Aligned buffers, atomic replacement and checksums.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
-use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::error::IoContext;
@@ -17,11 +15,6 @@ use crate::{STORAGE_VERSION, StorageError};
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub(crate) const PAGE_BYTES: usize = 4096;
-
-#[cfg(target_os = "linux")]
-const DIRECT_FLAG: OFlags = OFlags::DIRECT;
-#[cfg(not(target_os = "linux"))]
-const DIRECT_FLAG: OFlags = OFlags::empty();
 
 /// CRC-32C.
 pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
@@ -62,6 +55,10 @@ impl AlignedBuffer {
         self.append_with(|storage| storage.resize(end, 0));
     }
 
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from(self.storage).slice(self.start..)
+    }
+
     /// Lets `append` extend the vector, within the capacity.
     pub fn append_with(&mut self, append: impl FnOnce(&mut Vec<u8>)) {
         let capacity = self.storage.capacity();
@@ -84,76 +81,6 @@ impl std::ops::DerefMut for AlignedBuffer {
     }
 }
 
-/// A file that is read and written in whole pages.
-pub(crate) struct PagedFile {
-    file: File,
-    pub path: PathBuf,
-}
-
-impl PagedFile {
-    /// Falls back to the page cache if the file system refuses direct I/O.
-    pub fn open(path: PathBuf, flags: OFlags, direct_io: bool) -> Result<Self, StorageError> {
-        let open = |flags| rustix::fs::open(&path, flags | OFlags::CLOEXEC, Mode::from(0o666));
-        let descriptor = match open(if direct_io { flags | DIRECT_FLAG } else { flags }) {
-            Err(Errno::INVAL) => open(flags),
-            result => result,
-        };
-        Ok(Self { file: descriptor.context("open", &path)?.into(), path })
-    }
-
-    /// Reads `length` bytes at any offset, or fewer at the end of the file.
-    pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StorageError> {
-        let skipped = (offset - align_down(offset)) as usize;
-        let mut buffer = AlignedBuffer::from_zeros((skipped + length).next_multiple_of(PAGE_BYTES));
-        let end = self.read_pages(align_down(offset), &mut buffer)?.min(skipped + length);
-        let start = buffer.start;
-        Ok(Bytes::from(buffer.storage).slice(start + skipped.min(end)..start + end))
-    }
-
-    fn read_pages(&self, offset: u64, pages: &mut [u8]) -> Result<usize, StorageError> {
-        let mut filled = 0;
-        while filled < pages.len() && filled % PAGE_BYTES == 0 {
-            match self.file.read_at(&mut pages[filled..], offset + filled as u64) {
-                Ok(0) => break,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                result => filled += result.context("read", &self.path)?,
-            }
-        }
-        Ok(filled)
-    }
-
-    pub fn write_pages(&self, offset: u64, pages: &[u8]) -> Result<(), StorageError> {
-        self.file.write_all_at(pages, offset).context("write", &self.path)
-    }
-
-    /// Writes `bytes` at any offset, and keeps the rest of the pages that they touch.
-    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
-        let skipped = (offset - align_down(offset)) as usize;
-        let end = skipped + bytes.len();
-        let mut buffer = AlignedBuffer::from_zeros(end.next_multiple_of(PAGE_BYTES));
-        self.read_pages(align_down(offset), &mut buffer)?;
-        buffer[skipped..end].copy_from_slice(bytes);
-        self.write_pages(align_down(offset), &buffer)
-    }
-
-    pub fn allocate(&self, offset: u64, length: u64) -> Result<(), StorageError> {
-        rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)
-            .context("preallocate", &self.path)
-    }
-
-    pub fn get_length(&self) -> Result<u64, StorageError> {
-        Ok(self.file.metadata().context("inspect", &self.path)?.len())
-    }
-
-    pub fn truncate(&self, length: u64) -> Result<(), StorageError> {
-        self.file.set_len(length).context("truncate", &self.path)
-    }
-
-    pub fn sync(&self) -> Result<(), StorageError> {
-        self.file.sync_data().context("sync", &self.path)
-    }
-}
-
 /// Makes the creation, renaming or removal of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
     let parent = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
@@ -169,6 +96,24 @@ pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     // Segments hold every member's payloads, so no other local user may enter.
     fs::set_permissions(path, fs::Permissions::from_mode(0o700)).context("restrict", path)?;
     sync_parent(path)
+}
+
+/// Whether `error`, from a read, says that the stored bytes are lost. File systems that verify
+/// checksums report that as `EBADMSG`, and device drivers as `ENODATA` or `EILSEQ`.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    let errnos = [Errno::IO, Errno::BADMSG, Errno::NODATA, Errno::ILSEQ];
+    Errno::from_io_error(error).is_some_and(|errno| errnos.contains(&errno))
+}
+
+/// Reads a file that holds one envelope. An unreadable file is returned as empty, which is damaged.
+pub(crate) fn read_envelope_file(path: &Path) -> Result<Vec<u8>, StorageError> {
+    match fs::read(path) {
+        Err(error) if is_media_error(&error) => {
+            tracing::error!(?path, %error, "a file is unreadable");
+            Ok(Vec::new())
+        }
+        result => result.context("read", path),
+    }
 }
 
 pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, StorageError> {

@@ -4,6 +4,7 @@
 //! reads a directory without changing it. `docs/storage.md` specifies the files.
 
 mod archive_file;
+mod disk;
 mod error;
 mod evidence;
 mod file;
@@ -23,11 +24,13 @@ use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
 pub use archive_file::{ArchiveFile, ArchiveTable};
+pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
 pub use ledger::{
     BlockPage, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MAX_READ_LEAVES,
+    StorageStatus,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,
@@ -63,13 +66,18 @@ pub fn open(
     options.validate()?;
     file::create_directory(directory)?;
     let lock = file::DirectoryLock::acquire(directory)?;
-    let segments = log::SegmentDirectory::open(directory, genesis.ledger_id(), options.direct_io)?;
+    let segments =
+        log::SegmentDirectory::open(directory, genesis.ledger_id(), disk::Disk::new(&options))?;
     let recovery = recovery::recover(directory, &segments, &genesis)?;
 
     let log = Arc::new(log::Log::open(segments, recovery.log_end, recovery.catalog, lock)?);
     let ledger = Arc::new(Ledger::new(log.clone(), recovery.index, recovery.index_files));
     for damage in &recovery.damage {
-        ledger.contain_damage(damage)?;
+        match ledger.contain_damage(damage) {
+            // The scrubber rebuilds the page, and then finds the damage again.
+            Err(StorageError::DamagedIndex { .. }) => {}
+            result => result?,
+        }
     }
     let state = recovery.recovered.state.clone();
     Ok(Storage {

@@ -1,6 +1,8 @@
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::StorageError;
+use crate::disk::SystemPageIo;
+use crate::{PageIo, StorageError};
 
 const MIN_SEGMENT_BYTES: u32 = 4096;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
@@ -18,10 +20,11 @@ pub struct StorageOptions {
     pub zero_fill_max_bytes_per_second: u64,
     /// The replay work between snapshots, as bytes of log. Blocks and entries count extra.
     pub snapshot_interval_bytes: u64,
-    /// The scrubber's read rate. 0 turns the scrubber off.
-    pub scrub_bytes_per_second: u64,
+    /// The scrubber's read rate. 0 turns the scrubber off. By default it follows the stored size.
+    pub scrub_bytes_per_second: Option<u64>,
     /// The pause between two passes of the scrubber.
     pub scrub_pause: Duration,
+    pub page_io: Arc<dyn PageIo>,
 }
 
 impl Default for StorageOptions {
@@ -31,8 +34,9 @@ impl Default for StorageOptions {
             direct_io: true,
             zero_fill_max_bytes_per_second: 20_000_000,
             snapshot_interval_bytes: 384 << 20,
-            scrub_bytes_per_second: 8 << 20,
+            scrub_bytes_per_second: None,
             scrub_pause: Duration::from_secs(60),
+            page_io: Arc::new(SystemPageIo),
         }
     }
 }

@@ -67,7 +67,7 @@ impl Snapshot {
         genesis: &Committee,
     ) -> Result<Option<Self>, StorageError> {
         let path = get_path(files);
-        let bytes = match fs::read(&path).context("read", &path) {
+        let bytes = match file::read_envelope_file(&path) {
             Err(error) if error.is_not_found() => return Ok(None),
             bytes => bytes?,
         };

@@ -99,6 +99,12 @@ async fn the_scrubber_repairs_a_damaged_entry_and_a_deleted_segment_that_nobody_
     damage_entry(&cluster, 450);
     fs::remove_file(&list_segments(&cluster)[1]).unwrap();
     wait_until_intact(&cluster, receipts.len()).await;
+    for name in
+        ["storage_damage_found_total", "storage_repaired_blocks_total", "scrub_passes_total"]
+    {
+        wait_until(name, async || cluster.read_metric(NODE, &format!("nuvale_{name}")).await > 0.0)
+            .await;
+    }
     cluster.assert_ledger_equals(&receipts).await;
 }
 

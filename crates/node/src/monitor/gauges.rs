@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 
 use super::resources::Resources;
 use super::snapshot::{STATE_NAMES, Snapshot};
+use super::storage_gauges::register_storage;
 
 pub fn build_registry(snapshot: &Snapshot, resources: &Resources) -> Registry {
     let mut registry = Registry::default();
@@ -17,6 +18,7 @@ pub fn build_registry(snapshot: &Snapshot, resources: &Resources) -> Registry {
     register_consensus(node_registry, snapshot);
     register_cluster(node_registry, snapshot);
     register_disk(node_registry, resources);
+    register_storage(node_registry, &resources.storage);
     registry
 }
 

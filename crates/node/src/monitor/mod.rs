@@ -3,6 +3,7 @@
 mod gauges;
 mod resources;
 mod snapshot;
+mod storage_gauges;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -3,13 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
-use nuvale_storage::Ledger;
+use nuvale_storage::{Ledger, StorageStatus};
 use rustix::fs::StatVfs;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A value is `None` if the operating system does not report it.
 pub struct Resources {
     pub log_bytes: u64,
+    pub storage: StorageStatus,
     /// The file system of the data directory.
     pub file_system: Option<StatVfs>,
     pub resident_memory_bytes: Option<u64>,
@@ -23,6 +24,7 @@ impl Resources {
         let log_end = ledger.get_log_end();
         Self {
             log_bytes: u64::from(log_end.segment) * segment_bytes + u64::from(log_end.byte),
+            storage: ledger.get_status(),
             file_system: rustix::fs::statvfs(data_directory).ok(),
             resident_memory_bytes: read_resident_memory_bytes(),
             cpu_time: clock_gettime(ClockId::ProcessCPUTime).try_into().ok(),

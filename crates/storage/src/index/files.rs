@@ -9,7 +9,8 @@ use nuvale_types::encoding::encode;
 use rustix::fs::OFlags;
 
 use super::{IndexState, PageRun, TableId};
-use crate::file::{self, AlignedBuffer, PAGE_BYTES, PagedFile, compute_checksum};
+use crate::disk::PagedFile;
+use crate::file::{self, AlignedBuffer, PAGE_BYTES, compute_checksum};
 use crate::log::{LogId, SegmentDirectory};
 use crate::{STORAGE_VERSION, StorageError};
 
@@ -30,7 +31,7 @@ impl IndexFiles {
         file::create_directory(&directory)?;
         let open_file = |id: TableId| {
             let path = directory.join(id.get_file_name());
-            PagedFile::open(path, OFlags::RDWR | OFlags::CREATE, log.direct_io)
+            PagedFile::open(path, OFlags::RDWR | OFlags::CREATE, &log.disk)
         };
         let files = TableId::iter_all().map(open_file).collect::<Result<_, _>>()?;
         Ok(Self { directory, log_id: log.log_id, files })

@@ -8,6 +8,7 @@ mod reader;
 mod recent_batches;
 mod repair;
 mod scrubber;
+mod status;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use entries::{Leaf, MAX_READ_LEAVES};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
+pub use status::StorageStatus;
 pub use writer::LedgerWriter;
 
 use crate::StorageError;
@@ -46,6 +48,8 @@ pub struct Ledger {
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
+    /// Without the fields that `get_status` takes from elsewhere.
+    status: Mutex<StorageStatus>,
 }
 
 impl Ledger {
@@ -58,6 +62,7 @@ impl Ledger {
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),
+            status: Mutex::default(),
         }
     }
 
@@ -81,27 +86,29 @@ impl Ledger {
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {
         let error = StorageError::DamagedIndex { path: self.files.get_path(id).into(), page };
-        queue_repair(&self.damaged_pages, (id, page), error)
+        self.queue_repair(&self.damaged_pages, (id, page), error)
     }
 
     fn report_damaged_block(&self, row: u64) -> StorageError {
         let (epoch, height) = self.index.read().get_block_height(row);
         let error = StorageError::DamagedBlock { epoch, height };
-        queue_repair(&self.damaged_blocks, (epoch, height), error)
+        self.queue_repair(&self.damaged_blocks, (epoch, height), error)
     }
-}
 
-/// Logs `error` if `key` is new in `pending`, and returns it.
-fn queue_repair<Key: Ord>(
-    pending: &Mutex<BTreeSet<Key>>,
-    key: Key,
-    error: StorageError,
-) -> StorageError {
-    let mut pending = pending.lock();
-    if pending.len() < MAX_PENDING_REPAIRS && pending.insert(key) {
-        tracing::warn!(%error, "found damage");
+    /// Logs `error` if `key` is new in `pending`, and returns it.
+    fn queue_repair<Key: Ord>(
+        &self,
+        pending: &Mutex<BTreeSet<Key>>,
+        key: Key,
+        error: StorageError,
+    ) -> StorageError {
+        let mut pending = pending.lock();
+        if pending.len() < MAX_PENDING_REPAIRS && pending.insert(key) {
+            tracing::warn!(%error, "found damage");
+            self.status.lock().found_damage_total += 1;
+        }
+        error
     }
-    error
 }
 
 fn check_positions(positions: Range<u64>, size: u64) -> Result<(), StorageError> {

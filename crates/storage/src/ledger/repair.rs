@@ -46,6 +46,7 @@ impl Ledger {
         if self.parse_block(extent, &self.log.read_extent(extent)?).is_none() {
             self.log.overwrite_record(extent.offset, &content)?;
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
+            self.status.lock().repaired_block_total += 1;
         }
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
         Ok(true)
@@ -73,6 +74,7 @@ impl Ledger {
         tracing::warn!(%damage, "found damage");
         let Damage { start, end, .. } = *damage;
         if start.byte == 0 {
+            self.status.lock().found_damage_total += 1;
             self.log.segments.save_damaged_bytes(start, end)?;
             return self.log.overwrite(start, &self.log.segments.encode_header(start.segment));
         }
@@ -101,6 +103,7 @@ impl Ledger {
         if get_remaining_bytes(start) == Some(0) {
             return Ok(());
         }
+        self.status.lock().found_damage_total += 1;
         self.log.segments.save_damaged_bytes(start, end)?;
         if let Some(certificate) = self.get_epoch_certificate_before(next_row) {
             let length = certificate.get_length();

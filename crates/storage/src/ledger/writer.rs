@@ -45,7 +45,7 @@ impl LedgerWriter {
                 error_sender.send(error).ok();
             }
         });
-        let is_scrubbed = options.scrub_bytes_per_second > 0;
+        let is_scrubbed = options.scrub_bytes_per_second != Some(0);
         let mut writer = Self {
             _scrubber: is_scrubbed.then(|| Scrubber::start(ledger.clone(), options.clone())),
             ledger,

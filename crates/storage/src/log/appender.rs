@@ -8,7 +8,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{LogOffset, MAX_RECORD_BYTES, RecordContent, SegmentDirectory};
 use crate::StorageError;
-use crate::file::{AlignedBuffer, PAGE_BYTES, PagedFile, align_down, align_up};
+use crate::disk::PagedFile;
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, align_up};
 
 /// A write takes no more records once it has this length.
 const TARGET_WRITE_BYTES: usize = 4 << 20;

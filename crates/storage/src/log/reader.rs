@@ -9,7 +9,8 @@ use nuvale_types::LedgerId;
 
 use super::record::{RECORD_HEADER_BYTES, RecordHeader};
 use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory};
-use crate::StorageError;
+use crate::disk::Disk;
+use crate::{StorageError, StorageOptions};
 
 const DEFAULT_READ_BYTES: usize = 4 << 20;
 
@@ -21,7 +22,8 @@ pub struct LogReader {
 
 impl LogReader {
     pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
-        Ok(Self { segments: SegmentDirectory::open_existing(data_directory, true)? })
+        let disk = Disk::new(&StorageOptions::default());
+        Ok(Self { segments: SegmentDirectory::open_existing(data_directory, disk)? })
     }
 
     pub fn ledger_id(&self) -> LedgerId {
@@ -197,16 +199,20 @@ impl LogScanner {
     }
 
     /// A write starts only after the one before it is durable. So invalid bytes are damage exactly
-    /// if a later write exists, and otherwise the end of the log.
+    /// if a later write exists, and otherwise the end of the log. An unreadable page may hide one.
     fn classify_invalid_bytes(&mut self) -> Result<Option<LogItem>, StorageError> {
         let start = self.offset;
         self.window.has_skipped_nonzero_bytes = false;
+        self.window.clear();
+        let disk = self.window.segments.disk.clone();
+        let unreadable_count = disk.get_unreadable_page_count();
         let next_record = self.window.find_record(start)?;
         let end = next_record.as_ref().map(|record| record.extent.offset.byte);
         let is_damage = start < self.durable_end
             || self.is_header_valid == Some(false)
             || self.has_later_write(next_record)?
-            || self.has_later_records()?;
+            || self.has_later_records()?
+            || disk.get_unreadable_page_count() > unreadable_count;
         if !is_damage {
             self.is_finished = true;
             let is_torn = end.is_some() || self.window.has_skipped_nonzero_bytes;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +12,9 @@ use rustix::fs::OFlags;
 
 use super::{DamageCause, LogOffset};
 use crate::StorageError;
+use crate::disk::{Disk, PagedFile};
 use crate::error::IoContext;
-use crate::file::{self, PagedFile};
+use crate::file;
 
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
 const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
@@ -36,7 +38,7 @@ pub(crate) struct SegmentDirectory {
     path: PathBuf,
     pub ledger_id: LedgerId,
     pub log_id: LogId,
-    pub direct_io: bool,
+    pub disk: Arc<Disk>,
 }
 
 impl SegmentDirectory {
@@ -44,11 +46,11 @@ impl SegmentDirectory {
     pub fn open(
         data_directory: &Path,
         ledger_id: LedgerId,
-        direct_io: bool,
+        disk: Arc<Disk>,
     ) -> Result<Self, StorageError> {
         let path = data_directory.join(LOG_DIRECTORY);
         file::create_directory(&path)?;
-        match Self::open_existing(data_directory, direct_io) {
+        match Self::open_existing(data_directory, disk.clone()) {
             Ok(existing) if existing.ledger_id != ledger_id => Err(StorageError::WrongLedger {
                 path: data_directory.into(),
                 actual: existing.ledger_id,
@@ -58,16 +60,16 @@ impl SegmentDirectory {
                 path,
                 ledger_id,
                 log_id: LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes())),
-                direct_io,
+                disk,
             }),
             result => result,
         }
     }
 
     /// Takes the ledger ID and the log ID from the majority of the first three valid headers.
-    pub fn open_existing(data_directory: &Path, direct_io: bool) -> Result<Self, StorageError> {
+    pub fn open_existing(data_directory: &Path, disk: Arc<Disk>) -> Result<Self, StorageError> {
         let path = data_directory.join(LOG_DIRECTORY);
-        let unknown = Self { path, ledger_id: LedgerId::ZERO, log_id: LogId(0), direct_io };
+        let unknown = Self { path, ledger_id: LedgerId::ZERO, log_id: LogId(0), disk };
         let indexes = if unknown.path.is_dir() { unknown.list_segments()? } else { Vec::new() };
         let headers = indexes.iter().filter_map(|index| unknown.read_header(*index).transpose());
         let headers: Vec<_> = headers.take(3).collect::<Result<_, _>>()?;
@@ -103,7 +105,7 @@ impl SegmentDirectory {
 
     /// Reads `length` bytes, or fewer if the segment is shorter or missing.
     pub fn read(&self, offset: LogOffset, length: usize) -> Result<Bytes, StorageError> {
-        match PagedFile::open(self.get_path(offset.segment), OFlags::RDONLY, self.direct_io) {
+        match PagedFile::open(self.get_path(offset.segment), OFlags::RDONLY, &self.disk) {
             Err(error) if error.is_not_found() => Ok(Bytes::new()),
             file => file?.read(offset.byte.into(), length),
         }
@@ -140,7 +142,7 @@ impl SegmentDirectory {
         if !path.exists() {
             file::write_atomically(&path, &self.encode_header(index))?;
         }
-        PagedFile::open(path, OFlags::RDWR | OFlags::DSYNC, self.direct_io)
+        PagedFile::open(path, OFlags::RDWR | OFlags::DSYNC, &self.disk)
     }
 
     /// Durably removes all bytes from `end` on, so that none can be read as a record later.

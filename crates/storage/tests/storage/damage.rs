@@ -13,17 +13,17 @@ use crate::crashes::catch_up;
 use crate::harness::*;
 
 /// A snapshot at the end, which replays no block below height 108.
-fn write_long_history() -> (History, TempDir) {
+pub fn write_long_history() -> (History, TempDir) {
     let (history, directory) = (History::with_blocks(300), tempdir().unwrap());
     history.write_to(directory.path(), 300);
     (history, directory)
 }
 
-fn find_records(directory: &Path, kind: RecordKind) -> Vec<RawRecord> {
+pub fn find_records(directory: &Path, kind: RecordKind) -> Vec<RawRecord> {
     read_records(directory).into_iter().filter(|record| record.kind == kind).collect()
 }
 
-fn list_damage_causes(directory: &Path) -> Vec<DamageCause> {
+pub fn list_damage_causes(directory: &Path) -> Vec<DamageCause> {
     let causes = scan_log(directory).into_iter().filter_map(|item| match item {
         LogItem::Damage(damage) => Some(damage.cause),
         _ => None,

@@ -33,14 +33,14 @@ pub fn build_options() -> StorageOptions {
     StorageOptions {
         segment_bytes: 64 << 10,
         snapshot_interval_bytes: u64::MAX,
-        scrub_bytes_per_second: 0,
+        scrub_bytes_per_second: Some(0),
         ..StorageOptions::default()
     }
 }
 
 pub fn enable_scrubber(options: StorageOptions) -> StorageOptions {
     StorageOptions {
-        scrub_bytes_per_second: 1 << 30,
+        scrub_bytes_per_second: Some(1 << 30),
         scrub_pause: Duration::from_millis(20),
         ..options
     }

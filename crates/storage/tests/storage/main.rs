@@ -3,5 +3,6 @@
 mod crashes;
 mod damage;
 mod directory;
+mod disk_faults;
 mod harness;
 mod reads;

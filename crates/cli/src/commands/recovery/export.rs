@@ -42,7 +42,7 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
     let path = location.get_data_directory();
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
-    let options = StorageOptions { scrub_bytes_per_second: 0, ..StorageOptions::default() };
+    let options = StorageOptions { scrub_bytes_per_second: Some(0), ..StorageOptions::default() };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;
     let damage_path = path.join("damaged");
     let has_damage = fs::read_dir(&damage_path).is_ok_and(|mut entries| entries.next().is_some());

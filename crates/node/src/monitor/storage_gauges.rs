@@ -1,0 +1,58 @@
+//! The metrics of repairs and of the scrubber.
+
+use nuvale_storage::StorageStatus;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
+    let gauges = [
+        (
+            "storage_damaged_blocks",
+            "Blocks that await a copy from a peer",
+            status.damaged_block_count as f64,
+        ),
+        (
+            "storage_damaged_index_pages",
+            "Index pages that await their rebuild",
+            status.damaged_page_count as f64,
+        ),
+        ("scrub_progress_ratio", "The checked fraction of the current pass", status.scrub_progress),
+        (
+            "scrub_rate_bytes_per_second",
+            "The scrubber's rate limit, or 0 if it is off",
+            status.scrub_bytes_per_second as f64,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let counters = [
+        (
+            "storage_damage_found",
+            "Damaged blocks, pages and other records",
+            status.found_damage_total,
+        ),
+        (
+            "storage_unreadable_pages",
+            "Reads of a page that the disk failed",
+            status.unreadable_page_total,
+        ),
+        (
+            "storage_repaired_blocks",
+            "Blocks rewritten from a peer's copy",
+            status.repaired_block_total,
+        ),
+        (
+            "storage_rebuilt_index_pages",
+            "Index pages derived again from the log",
+            status.rebuilt_page_total,
+        ),
+        ("scrub_bytes", "Bytes that the scrubber has checked", status.scrubbed_bytes_total),
+        ("scrub_passes", "Completed passes of the scrubber", status.scrub_pass_total),
+        ("scrub_errors", "Files that the scrubber had to skip", status.scrub_error_total),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}

@@ -1,0 +1,164 @@
+//! Reads and writes of whole pages, on disks that lose sectors or refuse direct I/O.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use rustix::fs::{FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
+
+use crate::error::IoContext;
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, is_media_error};
+use crate::{StorageError, StorageOptions};
+
+#[cfg(target_os = "linux")]
+const DIRECT_FLAG: OFlags = OFlags::DIRECT;
+#[cfg(not(target_os = "linux"))]
+const DIRECT_FLAG: OFlags = OFlags::empty();
+
+/// Stands for each byte of an unreadable page. Zeros would look like preallocated space.
+const UNREADABLE_BYTE: u8 = 0xff;
+
+/// The system calls that transfer pages of segments and tables. Tests inject faults through it.
+pub trait PageIo: Debug + Send + Sync {
+    fn read_at(&self, file: &File, _: &Path, pages: &mut [u8], offset: u64) -> io::Result<usize> {
+        file.read_at(pages, offset)
+    }
+
+    fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(pages, offset)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct SystemPageIo;
+
+impl PageIo for SystemPageIo {}
+
+/// What the files of one data directory share.
+#[derive(Debug)]
+pub(crate) struct Disk {
+    io: Arc<dyn PageIo>,
+    /// Becomes false once the file system has refused a direct transfer.
+    uses_direct_io: AtomicBool,
+    unreadable_page_count: AtomicU64,
+}
+
+impl Disk {
+    pub fn new(options: &StorageOptions) -> Arc<Self> {
+        Arc::new(Self {
+            io: options.page_io.clone(),
+            uses_direct_io: options.direct_io.into(),
+            unreadable_page_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Counts a page once for each read of it.
+    pub fn get_unreadable_page_count(&self) -> u64 {
+        self.unreadable_page_count.load(Ordering::Relaxed)
+    }
+}
+
+/// A file that is read and written in whole pages.
+pub(crate) struct PagedFile {
+    file: File,
+    pub path: PathBuf,
+    disk: Arc<Disk>,
+}
+
+impl PagedFile {
+    /// Falls back to the page cache if the file system refuses direct I/O.
+    pub fn open(path: PathBuf, flags: OFlags, disk: &Arc<Disk>) -> Result<Self, StorageError> {
+        let direct_io = disk.uses_direct_io.load(Ordering::Relaxed);
+        let open = |flags| rustix::fs::open(&path, flags | OFlags::CLOEXEC, Mode::from(0o666));
+        let descriptor = match open(if direct_io { flags | DIRECT_FLAG } else { flags }) {
+            Err(Errno::INVAL) => open(flags),
+            result => result,
+        };
+        Ok(Self { file: descriptor.context("open", &path)?.into(), path, disk: disk.clone() })
+    }
+
+    /// Reads `length` bytes at any offset, or fewer at the end of the file.
+    pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StorageError> {
+        let skipped = (offset - align_down(offset)) as usize;
+        let mut buffer = AlignedBuffer::from_zeros((skipped + length).next_multiple_of(PAGE_BYTES));
+        let end = self.read_pages(align_down(offset), &mut buffer)?.min(skipped + length);
+        Ok(buffer.into_bytes().slice(skipped.min(end)..end))
+    }
+
+    /// A page that the disk cannot read is filled with bytes that fail every checksum, so it is
+    /// found and repaired like any other damage. The repair's write makes the disk remap it.
+    fn read_pages(&self, offset: u64, pages: &mut [u8]) -> Result<usize, StorageError> {
+        let (mut filled, mut has_failed) = (0, false);
+        while filled < pages.len() && filled % PAGE_BYTES == 0 {
+            // After a failure, each page gets an attempt of its own.
+            let end = if has_failed { filled + PAGE_BYTES } else { pages.len() };
+            let (offset, target) = (offset + filled as u64, &mut pages[filled..end]);
+            match self.transfer(|io| io.read_at(&self.file, &self.path, target, offset)) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if is_media_error(&error) && !has_failed => has_failed = true,
+                Err(error) if is_media_error(&error) => {
+                    tracing::error!(path = ?self.path, offset, %error, "a page is unreadable");
+                    self.disk.unreadable_page_count.fetch_add(1, Ordering::Relaxed);
+                    target.fill(UNREADABLE_BYTE);
+                    filled = end;
+                }
+                result => filled += result.context("read", &self.path)?,
+            }
+        }
+        Ok(filled)
+    }
+
+    pub fn write_pages(&self, offset: u64, pages: &[u8]) -> Result<(), StorageError> {
+        self.transfer(|io| io.write_all_at(&self.file, &self.path, pages, offset))
+            .context("write", &self.path)
+    }
+
+    /// A file system that needs more alignment than `PAGE_BYTES` accepts `O_DIRECT` and then fails
+    /// the transfers with `EINVAL`. The page cache needs no alignment, and `O_DSYNC` still applies.
+    fn transfer<T>(&self, mut run: impl FnMut(&dyn PageIo) -> io::Result<T>) -> io::Result<T> {
+        match run(&*self.disk.io) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                fcntl_setfl(&self.file, fcntl_getfl(&self.file)? - DIRECT_FLAG)?;
+                if self.disk.uses_direct_io.swap(false, Ordering::Relaxed) {
+                    tracing::warn!(path = ?self.path, "direct I/O is refused: using the page cache");
+                }
+                run(&*self.disk.io)
+            }
+            result => result,
+        }
+    }
+
+    /// Writes `bytes` at any offset, and keeps the rest of the pages that they touch.
+    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        let skipped = (offset - align_down(offset)) as usize;
+        let end = skipped + bytes.len();
+        let mut buffer = AlignedBuffer::from_zeros(end.next_multiple_of(PAGE_BYTES));
+        self.read_pages(align_down(offset), &mut buffer)?;
+        buffer[skipped..end].copy_from_slice(bytes);
+        self.write_pages(align_down(offset), &buffer)
+    }
+
+    pub fn allocate(&self, offset: u64, length: u64) -> Result<(), StorageError> {
+        rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)
+            .context("preallocate", &self.path)
+    }
+
+    pub fn get_length(&self) -> Result<u64, StorageError> {
+        Ok(self.file.metadata().context("inspect", &self.path)?.len())
+    }
+
+    pub fn truncate(&self, length: u64) -> Result<(), StorageError> {
+        self.file.set_len(length).context("truncate", &self.path)
+    }
+
+    pub fn sync(&self) -> Result<(), StorageError> {
+        self.file.sync_data().context("sync", &self.path)
+    }
+}

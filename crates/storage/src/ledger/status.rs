@@ -1,0 +1,39 @@
+//! The progress of repairs and of the scrubber, for monitoring.
+
+use super::Ledger;
+
+/// The totals count from the opening of the directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StorageStatus {
+    /// Committed blocks that await a copy from a peer.
+    pub damaged_block_count: u64,
+    /// Index pages that await their rebuild.
+    pub damaged_page_count: u64,
+    /// Damaged blocks, index pages and other ranges of the log.
+    pub found_damage_total: u64,
+    /// Reads of a page that the disk failed.
+    pub unreadable_page_total: u64,
+    pub repaired_block_total: u64,
+    pub rebuilt_page_total: u64,
+    pub scrubbed_bytes_total: u64,
+    pub scrub_pass_total: u64,
+    /// Files that the scrubber had to skip.
+    pub scrub_error_total: u64,
+    /// From 0 to 1, of the current pass.
+    pub scrub_progress: f64,
+    /// 0 if the scrubber is off.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Ledger {
+    pub fn get_status(&self) -> StorageStatus {
+        let totals = *self.status.lock();
+        let damaged_block_count = self.damaged_blocks.lock().len() as u64;
+        StorageStatus {
+            damaged_block_count,
+            damaged_page_count: self.damaged_pages.lock().len() as u64,
+            unreadable_page_total: self.log.segments.disk.get_unreadable_page_count(),
+            ..totals
+        }
+    }
+}
