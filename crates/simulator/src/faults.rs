@@ -226,6 +226,7 @@ impl Simulation {
             |message| matches!(message, Some(Message::Heartbeat { .. } | Message::Certificate(_))),
             |message| matches!(message, Some(Message::NewView { .. } | Message::ViewStart(_))),
             |message| matches!(message, Some(Message::Timeouts(_) | Message::Report(_))),
+            |message| matches!(message, Some(Message::PollReply { .. })),
         ]);
         self.set_packet_filter(move |_, recipient, packet| {
             !(recipients.contains(&recipient) && is_dropped(packet.find_message()))

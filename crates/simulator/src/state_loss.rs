@@ -1,5 +1,6 @@
 //! Rolls back or wipes a host's data directory, its counter or both.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nuvale_consensus::Message;
@@ -65,14 +66,7 @@ impl Simulation {
         if faulty_count >= environment.scenario.get_max_faulty() {
             return Ok(());
         }
-        if environment.random.draw_bool(0.4) {
-            self.enter_view_alone(index)?;
-            self.schedule_healing(downtime + LONE_VIEW_TIMEOUT);
-        }
-        // Restarted peers have only what is durable, and may hold no certificate of the last commit.
-        if self.environment.random.draw_bool(0.3) {
-            self.choose_hosts().into_iter().for_each(|other| self.restart_host(other));
-        }
+        self.hide_history(index, downtime + LONE_VIEW_TIMEOUT)?;
         let random = &mut self.environment.random;
         let is_wipe = random.draw_bool(0.4);
         let backup = random.choose_item(&self.hosts[index].backups).filter(|_| !is_wipe).cloned();
@@ -81,6 +75,29 @@ impl Simulation {
         let manner = if is_wipe { "wiped" } else { "rolled back" };
         self.environment.coverage.record_event(format!("state loss: {part:?} {manner}"));
         self.restore_backup(index, backup.unwrap_or_else(build_empty_backup), part, downtime);
+        Ok(())
+    }
+
+    /// Often makes it hard for the host to learn, within `duration`, what it has signed and committed.
+    fn hide_history(&mut self, index: HostIndex, duration: Duration) -> Result<(), Violation> {
+        let [is_view_hidden, are_replies_lost, are_peers_restarted] =
+            [(); 3].map(|()| self.environment.random.draw_bool(0.45));
+        if is_view_hidden {
+            self.enter_view_alone(index)?;
+        }
+        if is_view_hidden || are_replies_lost {
+            let muted = if are_replies_lost { self.choose_hosts() } else { BTreeSet::new() };
+            self.set_packet_filter(move |sender, _, packet| match packet.find_message() {
+                Some(Message::Timeouts(_)) => !is_view_hidden,
+                Some(Message::PollReply { .. }) => !muted.contains(&sender),
+                _ => true,
+            });
+            self.schedule_healing(duration);
+        }
+        // Restarted peers have only what is durable, and may hold no certificate of the last commit.
+        if are_peers_restarted {
+            self.choose_hosts().into_iter().for_each(|other| self.restart_host(other));
+        }
         Ok(())
     }
 

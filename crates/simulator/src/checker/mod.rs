@@ -3,6 +3,7 @@
 mod certificates;
 mod evidence;
 mod ledger;
+mod poll;
 mod rejoin;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use nuvale_types::{
 use self::certificates::Votes;
 pub(crate) use self::evidence::{Observation, Observations};
 use self::ledger::Ledger;
+pub(crate) use self::poll::ObservedPoll;
 use self::rejoin::StateLosses;
 use crate::identity::{EnclaveId, Identity};
 
@@ -41,6 +43,8 @@ pub enum Violation {
     FalseEvidence(NodeId),
     #[error("R2: node {0} declared lost state, and its counter is intact")]
     FalseStateLoss(NodeId),
+    #[error("R1: node {0} signed before enough peers had replied to its poll")]
+    SignedBeforePoll(NodeId),
     #[error("R2: node {0} signed without recording a rollback that a peer had shown it")]
     UndetectedRollback(NodeId),
     #[error("R4: node {node_id} signed {statement:?} after a loss of state that covers its view")]

@@ -119,7 +119,12 @@ impl Host {
             process.observations.observe_message(*sender, envelope, epochs);
             let committee = epochs.current();
             if envelope.epoch == committee.epoch() {
-                self.enclave.observe_message(self.identity.node_id(), &envelope.message, committee);
+                self.enclave.poll.observe_message(
+                    self.identity.node_id(),
+                    *sender,
+                    &envelope.message,
+                    committee,
+                );
             }
         }
         process.machine.get_state_machine().handle_input(clock, input);
@@ -158,8 +163,14 @@ impl Host {
             environment.coverage.record_output(&output);
             self.check_epoch_is_open(&output)?;
             environment.checker.check_output(&self.identity, &output, environment.now)?;
-            if let Output::CallEnclave(_, request) = &output {
-                self.enclave.check_request(self.identity.node_id(), request)?;
+            if let Output::CallEnclave(_, request) = &output
+                && self.enclave.is_running()
+            {
+                self.enclave.poll.check_request(
+                    self.identity.node_id(),
+                    request,
+                    self.enclave.stored_counter,
+                )?;
             }
         }
         match output {

@@ -1,16 +1,13 @@
 //! The enclave process: the production signer, with the write ordering of `nuvale_enclave::Enclave`.
 
-use nuvale_consensus::Message;
 use nuvale_enclave::{Counter, Request, Response, Signer};
-use nuvale_types::{Committee, Epoch, Height, LedgerId, NodeId, Statement, View};
+use nuvale_types::LedgerId;
 
-use crate::Violation;
+use crate::checker::ObservedPoll;
 use crate::identity::Identity;
 
 /// Numbers the writes of the counter, which complete in order.
 pub(crate) type WriteIndex = u64;
-
-type VotePosition = (Epoch, View, Height);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Enclave {
@@ -21,8 +18,7 @@ pub(crate) struct Enclave {
     /// Counters that are written and not yet durable, oldest first.
     unsynced: Vec<(WriteIndex, Counter)>,
     write_count: WriteIndex,
-    /// The highest vote of this enclave that a poll reply has shown its host since the start.
-    polled_vote: Option<VotePosition>,
+    pub poll: ObservedPoll,
 }
 
 impl Enclave {
@@ -34,7 +30,7 @@ impl Enclave {
             stored_counter,
             unsynced: Vec::new(),
             write_count: 0,
-            polled_vote: None,
+            poll: ObservedPoll::default(),
         }
     }
 
@@ -58,7 +54,7 @@ impl Enclave {
             self.stored_counter = Some(counter);
         }
         self.unsynced.clear();
-        (self.signer, self.polled_vote) = (None, None);
+        (self.signer, self.poll) = (None, ObservedPoll::default());
     }
 
     /// Returns the response, and the write that must be durable before the response leaves.
@@ -77,39 +73,6 @@ impl Enclave {
         self.write_count += 1;
         self.unsynced.push((self.write_count, counter));
         (response, Some(self.write_count))
-    }
-
-    /// Takes the messages of the current epoch that reach the host of `node_id`.
-    pub fn observe_message(&mut self, node_id: NodeId, message: &Message, committee: &Committee) {
-        let Message::PollReply { statements, .. } = message else { return };
-        for signed in statements.iter().filter(|signed| signed.node_id == node_id) {
-            if let Statement::Vote(block) = signed.statement
-                && let position = Some((committee.epoch(), block.view, block.height))
-                && position > self.polled_vote.max(self.find_stored_vote())
-                && signed.verify(committee).is_ok()
-            {
-                self.polled_vote = position;
-            }
-        }
-    }
-
-    fn find_stored_vote(&self) -> Option<VotePosition> {
-        let counter = self.stored_counter?;
-        let block = counter.last_vote.map(|vote| (vote.block.view, vote.block.height));
-        let (view, height) = block.unwrap_or_default();
-        Some((counter.epoch, view, height))
-    }
-
-    /// R2: a host that has seen a vote that the counter lacks has the loss recorded before it signs.
-    pub fn check_request(&self, node_id: NodeId, request: &Request) -> Result<(), Violation> {
-        let epoch = match request {
-            Request::Vote { headers, .. } => headers[0].epoch,
-            Request::Report { epoch, .. } | Request::StartView { epoch, .. } => *epoch,
-            _ => return Ok(()),
-        };
-        let polled_vote = self.polled_vote.filter(|(vote_epoch, ..)| *vote_epoch == epoch);
-        let is_allowed = self.has_lost_state() || polled_vote <= self.find_stored_vote();
-        is_allowed.then_some(()).ok_or(Violation::UndetectedRollback(node_id))
     }
 
     pub fn sync_counter(&mut self, write_index: WriteIndex) {
