@@ -10,8 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Request, Status};
 
 use super::connection::Caller;
-use super::read_pool::{ReadPool, ReadShare};
-use crate::budget::Charge;
+use super::read_pool::{ReadPermit, ReadPool};
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
 
@@ -106,52 +105,65 @@ impl Call {
         self.check_role()
     }
 
-    /// Waits until the caller has read enough of its responses to be given one of `max_bytes`.
-    pub async fn reserve_response(&self, max_bytes: usize) -> Charge {
-        self.caller.responses.wait_for_charge(max_bytes).await
-    }
-
-    /// Runs `read` in the read pool, within the caller's share of it.
-    pub async fn read_ledger<T: Send + 'static>(&self, read: impl Read<T>) -> Result<T, Status> {
-        self.read_in_pool(&self.caller.reads, read).await
+    /// Runs `read` in the read pool, within the caller's share of it. It starts once the caller has
+    /// taken enough of its responses to be given one of `max_bytes`.
+    pub async fn read_ledger<T: Send + 'static>(
+        &self,
+        max_bytes: usize,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
+        // In this order, a backlog of reads holds no memory that a read from memory needs.
+        let permit = self.caller.reads.acquire_permit().await;
+        let reservation = self.caller.responses.wait_for_charge(max_bytes).await;
+        let read = move |reader: LedgerReader<'_>| Ok((read(reader)?, reservation));
+        Ok(self.read_in_pool(permit, read).await?.0)
     }
 
     /// Like [`Call::read_ledger`] for a `read` that takes microseconds if its data is in memory.
     /// It then runs on this thread, which costs this thread less than a hand-over does.
-    pub async fn read_briefly<T: Send + 'static>(&self, read: impl Read<T>) -> Result<T, Status> {
-        self.read_from_memory_or_pool(&self.caller.reads, read).await
+    pub async fn read_briefly<T: Send + 'static>(
+        &self,
+        max_bytes: usize,
+        read: impl Read<T>,
+    ) -> Result<T, Status> {
+        drop(self.caller.responses.wait_for_charge(max_bytes).await);
+        match self.read_from_memory(&read)? {
+            Some(value) => Ok(value),
+            None => self.read_ledger(max_bytes, read).await,
+        }
     }
 
-    /// Like [`Call::read_briefly`], and never waits for the caller's reads.
+    /// Like [`Call::read_briefly`], and never waits for the caller's reads or their responses.
     pub async fn read_for_append<T: Send + 'static>(
         &self,
         read: impl Read<T>,
     ) -> Result<T, Status> {
-        self.read_from_memory_or_pool(&self.caller.reads_for_appends, read).await
+        match self.read_from_memory(&read)? {
+            Some(value) => Ok(value),
+            None => {
+                self.read_in_pool(self.caller.reads_for_appends.acquire_permit().await, read).await
+            }
+        }
     }
 
-    async fn read_from_memory_or_pool<T: Send + 'static>(
-        &self,
-        share: &ReadShare,
-        read: impl Read<T>,
-    ) -> Result<T, Status> {
+    /// Returns `None` if `read` needs the disk.
+    fn read_from_memory<T>(&self, read: &impl Read<T>) -> Result<Option<T>, Status> {
         match read(self.served.ledger.get_interruptible_reader(&|| false)) {
-            Err(StorageError::Interrupted) => {}
-            result => return result.map_err(convert_storage_error),
+            Err(StorageError::Interrupted) => Ok(None),
+            result => result.map(Some).map_err(convert_storage_error),
         }
-        self.read_in_pool(share, read).await
     }
 
     async fn read_in_pool<T: Send + 'static>(
         &self,
-        share: &ReadShare,
-        read: impl Read<T>,
+        permit: ReadPermit,
+        read: impl FnOnce(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, Status> {
         let ledger = self.served.ledger.clone();
         let result = self
             .served
             .read_pool
-            .run_read(share, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
+            .run_read(permit, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
         let result = result.await.ok_or_else(|| Status::internal("the read panicked"))?;
         result.map_err(convert_storage_error)
     }

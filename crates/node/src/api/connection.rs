@@ -31,7 +31,7 @@ const MAX_CONNECTIONS_PER_KEY: usize = 1024;
 /// Every stream that a member may have, twice, because a failed call can linger.
 const MAX_CALLS_PER_KEY: usize = 2048;
 /// How many of one key's reads use the disk at a time.
-const MAX_READS_PER_KEY: usize = 4;
+const MAX_READS_PER_KEY: usize = 8;
 
 /// The limits that all connections with one key share.
 pub struct Caller {

@@ -19,6 +19,8 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_BLOCK_PAGE_BYTES: usize = 8 << 20;
 /// A page of more leaves is built in the read pool, even if it is in memory.
 const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
+/// Two hashes for each level of the largest tree.
+const MAX_PROOF_BYTES: usize = 4 << 10;
 const PROOF_WAIT_MS: u32 = 200;
 
 /// The committed prefix against which a response is proved.
@@ -68,10 +70,10 @@ async fn read_page<T: Send + 'static>(
 ) -> Result<T, Status> {
     let limits = call.served.membership.get_committee().configuration().limits;
     let max_bytes = leaf_count.saturating_mul(limits.max_entry_bytes.into());
-    let _reservation = call.reserve_response(MAX_PAGE_BYTES.min(max_bytes as usize)).await;
+    let max_bytes = MAX_PROOF_BYTES + MAX_PAGE_BYTES.min(max_bytes as usize);
     match leaf_count <= MAX_BRIEF_PAGE_LEAVES {
-        true => call.read_briefly(read).await,
-        false => call.read_ledger(read).await,
+        true => call.read_briefly(max_bytes, read).await,
+        false => call.read_ledger(max_bytes, read).await,
     }
 }
 
@@ -195,8 +197,9 @@ pub async fn get_consistency_proof(
         )));
     }
     wait_for_proof_size(&call, new_size).await?;
-    let proof =
-        call.read_briefly(move |reader| prove_consistency(&reader, old_size, new_size)).await?;
+    let proof = call
+        .read_briefly(MAX_PROOF_BYTES, move |reader| prove_consistency(&reader, old_size, new_size))
+        .await?;
     Ok(proto::GetProofResponse { hashes: encode_hashes(&proof), leaf_hash: Bytes::new() })
 }
 
@@ -211,7 +214,7 @@ pub async fn get_inclusion_proof(
         )));
     }
     wait_for_proof_size(&call, size).await?;
-    call.read_briefly(move |reader| {
+    call.read_briefly(MAX_PROOF_BYTES, move |reader| {
         let proof = prove_inclusion(&reader, position, size)?;
         let leaf_hash = reader.get_subtree_hash(Subtree { level: 0, index: position })?;
         Ok(proto::GetProofResponse {
@@ -229,9 +232,8 @@ pub async fn read_blocks(
     call.require(matches!(call.role, ClientRole::Auditor(_)), "only an auditor may read blocks")?;
     let (epoch, from_height) = (Epoch(request.epoch), Height(request.from_height));
     let max_count = request.max_block_count.into();
-    let _reservation = call.reserve_response(MAX_BLOCK_PAGE_BYTES).await;
     let page = call
-        .read_ledger(move |reader| {
+        .read_ledger(MAX_BLOCK_PAGE_BYTES, move |reader| {
             reader.ledger().read_limited_blocks(epoch, from_height, max_count, MAX_BLOCK_PAGE_BYTES)
         })
         .await?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 
 use crossbeam_channel::Sender;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// Each has one read of the disk in progress, so this is also the queue depth of reads.
 const THREAD_COUNT: usize = 16;
@@ -27,9 +27,16 @@ pub struct ReadPool {
 /// queue, so keys take turns, however many reads each has pending.
 pub struct ReadShare(Arc<Semaphore>);
 
+/// One job of a [`ReadShare`].
+pub type ReadPermit = OwnedSemaphorePermit;
+
 impl ReadShare {
     pub fn new(job_count: usize) -> Self {
         Self(Arc::new(Semaphore::new(job_count)))
+    }
+
+    pub async fn acquire_permit(&self) -> ReadPermit {
+        self.0.clone().acquire_owned().await.expect("the semaphore stays open")
     }
 }
 
@@ -52,14 +59,13 @@ impl ReadPool {
     }
 
     /// Runs `read`, whose argument tells it whether this future is still waiting for the result.
-    /// If the future is dropped, a queued `read` never starts, and a running one keeps its part
-    /// of `share` until it returns. Returns `None` if `read` panics.
+    /// If the future is dropped, a queued `read` never starts, and a running one keeps `permit`
+    /// until it returns. Returns `None` if `read` panics.
     pub async fn run_read<T: Send + 'static>(
         &self,
-        share: &ReadShare,
+        permit: ReadPermit,
         read: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send + 'static,
     ) -> Option<T> {
-        let permit = share.0.clone().acquire_owned().await.expect("the semaphore stays open");
         let (sender, result) = oneshot::channel();
         let job = move || {
             if !sender.is_closed() {
@@ -101,18 +107,19 @@ mod tests {
             is_resumed.recv().unwrap();
             started.send(is_awaited()).unwrap();
         };
-        let mut running = pool.run_read(&share, read).boxed_local();
+        let mut running = pool.run_read(share.acquire_permit().await, read).boxed_local();
         assert!(poll!(&mut running).is_pending());
         assert!(has_started.recv().unwrap());
         let (queued_started, has_queued_started) = mpsc::channel();
-        assert!(pool.run_read(&share, move |_| queued_started.send(())).now_or_never().is_none());
+        let permit = share.acquire_permit().await;
+        assert!(pool.run_read(permit, move |_| queued_started.send(())).now_or_never().is_none());
 
         drop(running);
         assert_eq!(share.0.available_permits(), 0);
         resume.send(()).unwrap();
         assert!(!has_started.recv().unwrap());
         assert!(has_queued_started.recv().is_err());
-        assert_eq!(pool.run_read(&share, |_| 7).await, Some(7));
+        assert_eq!(pool.run_read(share.acquire_permit().await, |_| 7).await, Some(7));
     }
 
     #[tokio::test]
@@ -121,8 +128,9 @@ mod tests {
         let order = Arc::new(Mutex::new(Vec::new()));
         let key_indexes = std::iter::repeat_n(0, 20).chain([1]);
         let mut reads = join_all(key_indexes.map(|key_index| {
-            let order = order.clone();
-            pool.run_read(&shares[key_index], move |_| order.lock().push(key_index))
+            let (pool, order) = (&pool, order.clone());
+            let read = move |permit| pool.run_read(permit, move |_| order.lock().push(key_index));
+            shares[key_index].acquire_permit().then(read)
         }));
         // The lock holds the thread until all reads are pending.
         let guard = order.lock();
@@ -137,7 +145,10 @@ mod tests {
     async fn reads_run_at_a_lower_priority_than_their_caller() {
         let get_nice = || rustix::process::getpriority_process(None).unwrap();
         let (before, pool) = (get_nice(), ReadPool::start().unwrap());
-        let in_pool = pool.run_read(&ReadShare::new(1), move |_| get_nice()).await.unwrap();
+        let in_pool = pool
+            .run_read(ReadShare::new(1).acquire_permit().await, move |_| get_nice())
+            .await
+            .unwrap();
         assert_eq!((get_nice(), in_pool), (before, (before + NICE_INCREMENT).min(19)));
     }
 }

@@ -3,6 +3,7 @@
 //! The nodes keep their state between cases, so failures are not shrunk. The seed is fixed.
 
 mod clients;
+mod framed_reads;
 pub mod peers;
 mod resources;
 mod submissions;

@@ -1,0 +1,65 @@
+//! The protocol for framed reads, spoken without the SDK.
+
+use futures::{SinkExt, StreamExt};
+use nuvale_api::files::read_key_file;
+use nuvale_api::framing::{Answer, FRAMED_READ_PROTOCOL, MAX_PIPELINED_READS, MessageCodec, Query};
+use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, Freshness, ReadRequest};
+use nuvale_types::MemberId;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::codec::Framed;
+
+use super::{assert_nodes_serve, connect_tls};
+use crate::support::TestCluster;
+
+const CANCELLED: i32 = 1;
+
+async fn open_connection(
+    cluster: &TestCluster,
+) -> Framed<impl AsyncRead + AsyncWrite + Unpin + use<>, MessageCodec<FramedReadResponse>> {
+    let node = &cluster.get_genesis().nodes[0];
+    let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(0))).unwrap();
+    let stream = connect_tls(&node.client_address, &key, node.host_key, FRAMED_READ_PROTOCOL).await;
+    let mut frames = Framed::new(stream, MessageCodec::new(1 << 20));
+    assert_eq!(frames.next().await.unwrap().unwrap(), FramedReadResponse::default());
+    frames
+}
+
+/// Reads from a checkpoint of `known_size`, for which the node waits.
+fn build_read(request_id: u32, known_size: u64) -> FramedReadRequest {
+    let freshness = Some(Freshness { known_size, min_size: 0, wait_ms: 10_000 });
+    let read = ReadRequest { freshness, from_position: 1, max_count: 9, use_known_size: true };
+    FramedReadRequest { request_id, query: Some(Query::Read(read)) }
+}
+
+#[tokio::test]
+async fn a_waiting_read_delays_no_other_and_ends_when_it_is_cancelled() {
+    let cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "first\nsecond\nthird").await;
+    let mut frames = open_connection(&cluster).await;
+    frames.send(build_read(1, u64::MAX)).await.unwrap();
+    frames.send(build_read(2, 2)).await.unwrap();
+    let response = frames.next().await.unwrap().unwrap();
+    let (2, Some(Answer::Read(page))) = (response.request_id, &response.answer) else {
+        panic!("{response:?}");
+    };
+    assert_eq!((page.leaves.len(), &page.prefix, page.range_proof.len()), (1, &None, 32));
+
+    for request_id in [2, 1] {
+        frames.send(FramedReadRequest { request_id, query: None }).await.unwrap();
+    }
+    let response = frames.next().await.unwrap().unwrap();
+    assert_eq!((response.request_id, response.status_code), (1, CANCELLED));
+}
+
+#[tokio::test]
+async fn a_repeated_id_or_too_many_open_requests_close_the_connection() {
+    let mut cluster = TestCluster::start(4).await;
+    for request_ids in [vec![7, 7], (0..=MAX_PIPELINED_READS as u32).collect()] {
+        let mut frames = open_connection(&cluster).await;
+        for request_id in request_ids {
+            frames.send(build_read(request_id, u64::MAX)).await.unwrap();
+        }
+        assert!(frames.next().await.is_none_or(|frame| frame.is_err()));
+    }
+    assert_nodes_serve(&mut cluster).await;
+}
