@@ -7,6 +7,7 @@ use nuvale_api::proto::Freshness;
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
 use nuvale_types::{ClientRole, MemberId};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Status};
 
 use super::connection::Caller;
@@ -23,6 +24,21 @@ pub struct ServedLedger {
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
     pub read_pool: ReadPool,
+}
+
+impl ServedLedger {
+    async fn read_in_pool<T: Send + 'static>(
+        &self,
+        permit: ReadPermit,
+        read: impl FnOnce(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, Status> {
+        let ledger = self.ledger.clone();
+        let result = self
+            .read_pool
+            .run_read(permit, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
+        let result = result.await.ok_or_else(|| Status::internal("the read panicked"))?;
+        result.map_err(convert_storage_error)
+    }
 }
 
 /// A read of the ledger. It may be interrupted and run again.
@@ -112,11 +128,16 @@ impl Call {
         max_bytes: usize,
         read: impl Read<T>,
     ) -> Result<T, Status> {
-        // In this order, a backlog of reads holds no memory that a read from memory needs.
-        let permit = self.caller.reads.acquire_permit().await;
-        let reservation = self.caller.responses.wait_for_charge(max_bytes).await;
-        let read = move |reader: LedgerReader<'_>| Ok((read(reader)?, reservation));
-        Ok(self.read_in_pool(permit, read).await?.0)
+        let (served, caller) = (self.served.clone(), self.caller.clone());
+        // A task of its own, because a connection whose socket is full does not poll its calls, and
+        // must not keep the permits that the key's other connections need.
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            // In this order, a backlog of reads holds no memory that a read from memory needs.
+            let permit = caller.reads.acquire_permit().await;
+            let reservation = caller.responses.wait_for_charge(max_bytes).await;
+            served.read_in_pool(permit, move |reader| Ok((read(reader)?, reservation))).await
+        }));
+        Ok(task.await.map_err(|error| Status::internal(error.to_string()))??.0)
     }
 
     /// Like [`Call::read_ledger`] for a `read` that takes microseconds if its data is in memory.
@@ -141,7 +162,9 @@ impl Call {
         match self.read_from_memory(&read)? {
             Some(value) => Ok(value),
             None => {
-                self.read_in_pool(self.caller.reads_for_appends.acquire_permit().await, read).await
+                self.served
+                    .read_in_pool(self.caller.reads_for_appends.acquire_permit().await, read)
+                    .await
             }
         }
     }
@@ -152,20 +175,6 @@ impl Call {
             Err(StorageError::Interrupted) => Ok(None),
             result => result.map(Some).map_err(convert_storage_error),
         }
-    }
-
-    async fn read_in_pool<T: Send + 'static>(
-        &self,
-        permit: ReadPermit,
-        read: impl FnOnce(LedgerReader<'_>) -> Result<T, StorageError> + Send + 'static,
-    ) -> Result<T, Status> {
-        let ledger = self.served.ledger.clone();
-        let result = self
-            .served
-            .read_pool
-            .run_read(permit, move |is_awaited| read(ledger.get_interruptible_reader(is_awaited)));
-        let result = result.await.ok_or_else(|| Status::internal("the read panicked"))?;
-        result.map_err(convert_storage_error)
     }
 }
 
