@@ -17,6 +17,8 @@ impl Digest {
     /// Hashes the concatenation of `parts`.
     #[inline]
     pub fn hash_parts(parts: &[&[u8]]) -> Self {
+        #[cfg(feature = "meter")]
+        crate::meter::record_hash(parts);
         let mut hasher = Sha256::new();
         for part in parts {
             hasher.update(part);

@@ -21,6 +21,8 @@ mod ids;
 mod leaf;
 pub mod limits;
 pub mod merkle;
+#[cfg(feature = "meter")]
+pub mod meter;
 mod quorum;
 mod random;
 mod receipt;

@@ -48,7 +48,11 @@ impl SigningKey {
 
     pub fn sign(&self, message: &[u8]) -> Signature {
         let signature = self.key_pair.sign(message);
-        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        let signature =
+            Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"));
+        #[cfg(feature = "meter")]
+        crate::meter::record_signing(self.key_pair.public_key().as_ref(), message, &signature);
+        signature
     }
 }
 
@@ -81,7 +85,9 @@ impl PublicKey {
     }
 
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), VerifyError> {
-        Equation::new(self, message, signature)?.verify()
+        let mut batch = SignatureBatch::default();
+        batch.push(self, message, signature)?;
+        batch.verify()
     }
 }
 
@@ -181,12 +187,18 @@ impl<'key> SignatureBatch<'key> {
         message: &[u8],
         signature: &Signature,
     ) -> Result<(), VerifyError> {
+        #[cfg(feature = "meter")]
+        if crate::meter::record_signature(&key.bytes, message, signature) {
+            return Ok(());
+        }
         self.equations.push(Equation::new(key, message, signature)?);
         Ok(())
     }
 
     /// Succeeds if every signature is valid.
     pub fn verify(mut self) -> Result<(), VerifyError> {
+        #[cfg(feature = "meter")]
+        crate::meter::finish_verification();
         if self.equations.len() < 2 {
             return self.equations.iter().try_for_each(Equation::verify);
         }
