@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_api::{decode_hashes, proto};
+use nuvale_flow::limits::{CATCH_UP_WAIT, LONG_POLL_WAIT};
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
@@ -13,11 +14,6 @@ use tokio::task::JoinSet;
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError, TrustedCheckpoint};
-
-/// How long a node may wait for a size that the client knows to be committed.
-const CATCH_UP_WAIT: Duration = Duration::from_millis(200);
-/// How long a node may wait for a size that may not be committed yet.
-const LONG_POLL_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leaf {

@@ -10,11 +10,15 @@
 //! | [`Router`] | Orders the nodes for both | Client |
 //! | [`ClusterHealth`] | Remembers which nodes are faulty or slow | Process |
 //! | [`Ingress`] | Admits submissions, batches them and reports their outcomes | Node |
+//! | [`peer::Routes`] | Chooses the links that carry a broadcast | Node |
+//! | [`peer::Outbox`] | Bounds and coalesces the frames for a peer | Peer connection |
 
 mod average;
 mod backoff;
 mod health;
 mod ingress;
+pub mod limits;
+pub mod peer;
 mod refusal;
 mod request;
 mod router;

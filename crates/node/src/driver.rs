@@ -8,6 +8,7 @@ use crossbeam_channel::{Receiver, Sender};
 use nuvale_api::files::replace_json_file;
 use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_execution::Commit;
+use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
 use nuvale_storage::{EvidenceStore, LogWriter};
 use parking_lot::Mutex;
 
@@ -20,8 +21,6 @@ use crate::progress::{CommittedSize, SharedStatus};
 use crate::stored_blocks::StoredBlocks;
 use crate::timings::Timings;
 
-/// How many queued events are handled before the replica advances.
-const MAX_EVENTS_PER_STEP: usize = 256;
 /// How long a stopping node keeps running, so that the next view starts with its help.
 const HANDOVER_TIME: Duration = Duration::from_millis(200);
 

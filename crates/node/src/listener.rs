@@ -12,6 +12,7 @@ use futures::{Stream, StreamExt};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use nuvale_api::tls::get_peer_key;
+use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_CONCURRENT_HANDSHAKES};
 use nuvale_types::PublicKey;
 use rustls::ServerConfig;
 use tokio::io::BufReader;
@@ -23,9 +24,6 @@ use tokio_rustls::{TlsAcceptor, server};
 
 use crate::descriptors::MAX_MONITOR_CONNECTIONS;
 use crate::threads::DedicatedRuntime;
-
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// While most handshakes are in use, a connection that has sent nothing for this long is closed.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_millis(250);

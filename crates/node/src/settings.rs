@@ -5,12 +5,10 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use nuvale_consensus::{Settings, SettingsOverrides, VoteRouting};
+use nuvale_flow::limits::MAX_DEFAULT_WORKER_THREADS;
 use nuvale_storage::StorageOptions;
 use nuvale_types::Committee;
 use serde::Deserialize;
-
-/// More network threads cost more in wake-ups than they gain.
-const MAX_DEFAULT_WORKER_THREADS: usize = 4;
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]

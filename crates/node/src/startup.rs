@@ -10,6 +10,7 @@ use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{Input, Replica, ReplicaOptions, StateMachine, TestSwitch};
 use nuvale_storage::{ArchiveFile, Storage};
+use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_types::{Committee, Digest, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -38,8 +39,6 @@ use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
 
-/// How many commits may wait for the committer before consensus waits too.
-const MAX_QUEUED_COMMITS: usize = 64;
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Wraps the replica of a test ledger so that `nuvale fault` can make it misbehave.

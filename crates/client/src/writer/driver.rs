@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
     CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions,
 };
@@ -20,9 +21,6 @@ use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
-/// The limit for a request of which the writer does not know.
-const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_BACKGROUND_REQUESTS: usize = 64;
 /// How often a busy writer looks for a new epoch, and for a fork that another task has found.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 

@@ -3,31 +3,25 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use nuvale_api::tls::{build_client_config, get_server_name};
+use nuvale_flow::limits::{
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
+};
+use nuvale_flow::peer::Urgency;
 use nuvale_types::{NodeIdentity, SigningKey};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::frame::{ALPN_PROTOCOL, Frame};
 use super::inbound::{Inbound, read_frames};
 use super::link::{Connection, Link, SOCKET_BUFFER_BYTES};
-use super::outbox::Urgency;
-use crate::listener::{HANDSHAKE_TIMEOUT, buffer_socket};
+use crate::listener::buffer_socket;
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_DIAL_DELAY: Duration = Duration::from_millis(10);
-const MAX_DIAL_DELAY: Duration = Duration::from_millis(250);
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-/// A connection that delivers nothing for this many ping intervals is replaced.
-const MAX_IDLE_INTERVALS: u32 = 5;
 
 /// What the connections to all peers share.
 pub struct Connector {
@@ -49,7 +43,7 @@ impl Connector {
                 .closed
                 .run_until_cancelled(connector.maintain_connection(&running, accepted))
                 .await;
-            running.set_connected(false);
+            running.set_connection(None);
         });
         link
     }
@@ -67,14 +61,16 @@ impl Connector {
                 None if self.inbound.membership.node_id > link.peer_id => self.dial(link).await,
                 None => accepted.recv().await.expect("the link holds the sender"),
             };
-            link.set_connected(true);
+            let committee = self.inbound.membership.get_committee();
+            let settings = self.settings.derive_consensus_settings(&committee);
+            link.set_connection(Some(settings.batch_interval));
             tokio::select! {
                 error = self.run_connection(link, connection) => {
                     tracing::info!(peer = %link.peer_id, %error, "lost a peer connection");
                 }
                 connection = accepted.recv() => replacement = connection,
             }
-            link.set_connected(false);
+            link.set_connection(None);
         }
     }
 
@@ -88,7 +84,7 @@ impl Connector {
             let committee = self.inbound.membership.get_newest_committee();
             let peer = committee.find_node(link.peer_id).ok_or(io::ErrorKind::NotFound)?;
             let socket =
-                tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&peer.peer_address))
+                tokio::time::timeout(PEER_CONNECT_TIMEOUT, TcpStream::connect(&peer.peer_address))
                     .await??;
             let handshake =
                 connector.connect(get_server_name(), buffer_socket(socket, SOCKET_BUFFER_BYTES)?);
@@ -101,16 +97,16 @@ impl Connector {
             .await??;
             Ok(connection.into())
         };
-        let mut delay = MIN_DIAL_DELAY;
+        let mut failure_count = 0u32;
         loop {
-            tokio::time::sleep(delay).await;
+            tokio::time::sleep(DIAL_BACKOFF.get_delay(failure_count)).await;
             match connect().await {
                 Ok(connection) => return connection,
                 Err(error) => {
                     tracing::debug!(peer = %link.peer_id, %error, "cannot connect to a peer")
                 }
             }
-            delay = MAX_DIAL_DELAY.min(2 * delay);
+            failure_count = failure_count.saturating_add(1);
         }
     }
 
@@ -145,16 +141,9 @@ impl Connector {
         link: Arc<Link>,
         mut writer: impl AsyncWrite + Unpin,
     ) -> anyhow::Result<Infallible> {
-        let coalescing_delay = self
-            .settings
-            .derive_consensus_settings(&self.inbound.membership.get_committee())
-            .batch_interval
-            / 2;
         let (mut frames, mut buffer) = (Vec::new(), Vec::new());
-        let mut written_at = Instant::now();
         loop {
-            link.outbox.take_frames(&mut frames, written_at, coalescing_delay).await;
-            written_at = Instant::now();
+            link.outbox.take_frames(&mut frames).await;
             self.metrics.sent_frames.inc_by(frames.len() as u64);
             frames.drain(..).for_each(|frame| frame.encode_into(&mut buffer));
             self.metrics.sent_bytes.inc_by(buffer.len() as u64);

@@ -7,6 +7,10 @@ use std::task::Poll;
 use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
 use nuvale_consensus::{Envelope, Input};
+use nuvale_flow::limits::{
+    CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
+};
+use nuvale_flow::peer::Hop;
 use nuvale_types::encoding::decode;
 use nuvale_types::{Batch, Committee, Epoch, Height, NodeId, VerifiedBatch, VerifyError};
 use prometheus_client::metrics::counter::Counter;
@@ -16,20 +20,9 @@ use tokio_util::codec::FramedRead;
 
 use super::frame::{Frame, RepairBlock, build_codec};
 use super::link::{Link, SOCKET_BUFFER_BYTES};
-use super::outbox::Urgency;
 use super::topology::Peers;
 use crate::events::{Event, EventSender};
 use crate::membership::Membership;
-
-/// Frames that have already arrived are processed together, which makes their signatures cheaper to
-/// verify. A chunk ends with the frame that reaches this size.
-const CHUNK_BYTES: usize = 512 << 10;
-/// What a frame counts for besides its length, because each costs the consensus thread time.
-const FRAME_COST_BYTES: usize = 1024;
-/// Full chunks mean a backlog, as when catching up. This many are then verified in parallel.
-const MAX_PARALLEL_CHUNKS: usize = 4;
-/// What one peer may have waiting for the consensus thread.
-const MAX_QUEUED_BYTES: usize = 2 << 20;
 
 /// Answers and applies the frames that repair damaged blocks (R5).
 pub trait RepairHandler: Send + Sync {
@@ -75,12 +68,12 @@ pub async fn read_frames(
     };
     let mut processed =
         std::pin::pin!(read_chunks(reader).map_ok(process).try_buffered(MAX_PARALLEL_CHUNKS));
-    let queue_space = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+    let queue_space = Arc::new(Semaphore::new(MAX_QUEUED_PEER_BYTES));
     while let Some((inputs, cost_bytes)) = processed.try_next().await? {
         if !inputs.is_empty() {
             let permit = queue_space
                 .clone()
-                .acquire_many_owned(cost_bytes.min(MAX_QUEUED_BYTES) as u32)
+                .acquire_many_owned(cost_bytes.min(MAX_QUEUED_PEER_BYTES) as u32)
                 .await?;
             inbound.events.send_event(Event::PeerInputs(inputs, permit));
         }
@@ -127,13 +120,11 @@ fn process_frames(
     let (sender, committee) = (link.peer_id, inbound.membership.get_committee());
     for frame in &frames {
         match frame {
-            Frame::RelayBatch(encoded) => {
-                inbound.peers.forward_frame(&Frame::Batch(encoded.clone()), Urgency::Coalesced)
-            }
-            Frame::SpreadBatch(encoded) => inbound.peers.spread_batch(encoded),
+            Frame::RelayBatch(encoded) => inbound.peers.forward_batch(Hop::Relay, encoded),
+            Frame::SpreadBatch(encoded) => inbound.peers.forward_batch(Hop::Spread, encoded),
             // Recipients hold this node responsible for any other message.
             Frame::RelayMessage(body) if decode::<Envelope>(body)?.message.is_relayable() => {
-                inbound.peers.forward_frame(&Frame::Message(body.clone()), Urgency::Immediate);
+                inbound.peers.forward_message(body);
             }
             _ => continue,
         }

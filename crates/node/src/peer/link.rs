@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use nuvale_consensus::Input;
+use nuvale_flow::limits::MAX_READS_PER_PEER;
+use nuvale_flow::peer::Urgency;
 use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -14,14 +16,13 @@ use tokio_util::sync::CancellationToken;
 
 use super::early_batches::EarlyBatches;
 use super::frame::Frame;
-use super::outbox::{Outbox, Urgency};
+use super::outbox::Outbox;
 use crate::events::EventSender;
 use crate::listener::BufferedSocket;
 
 pub const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 /// How long a retired link keeps writing.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
-const MAX_CONCURRENT_READS: usize = 2;
 
 pub type Connection = TlsStream<BufferedSocket>;
 
@@ -53,10 +54,10 @@ impl Link {
             host_key: identity.host_key,
             early_batches: Mutex::default(),
             is_retired: Mutex::new(false),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(),
             accepted_connections,
             idle_interval_count: AtomicU32::new(0),
-            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            read_permits: Arc::new(Semaphore::new(MAX_READS_PER_PEER)),
             dropped_frames,
             events,
             closed: CancellationToken::new(),
@@ -84,7 +85,7 @@ impl Link {
     }
 
     pub fn push_frame(&self, frame: Frame, urgency: Urgency) {
-        if !self.outbox.push_frame(frame, urgency) {
+        if self.outbox.push_frame(frame, urgency).is_err() {
             self.dropped_frames.inc();
         }
     }
@@ -106,10 +107,12 @@ impl Link {
         self.idle_interval_count.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub fn set_connected(&self, is_connected: bool) {
+    /// `batch_interval` is set while there is a connection.
+    pub fn set_connection(&self, batch_interval: Option<Duration>) {
+        let is_connected = batch_interval.is_some();
         let is_retired = self.is_retired.lock();
         if is_connected != self.is_connected() {
-            self.outbox.set_open(is_connected);
+            self.outbox.reset_queue(batch_interval);
             if !*is_retired {
                 self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });
             }

@@ -6,7 +6,6 @@ mod frame;
 mod inbound;
 mod link;
 mod outbox;
-mod relay;
 mod topology;
 
 use std::pin::pin;

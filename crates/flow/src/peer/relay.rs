@@ -5,11 +5,6 @@
 
 use nuvale_types::NodeId;
 
-/// The fewest nodes for which relaying is worth its extra hop.
-pub const MIN_NODES_FOR_RELAY: usize = 20;
-/// Sending this many bytes takes longer than the extra hop, so such messages are relayed too.
-pub const MIN_RELAYED_BROADCAST_BYTES: usize = 256 << 10;
-
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct RelayPlan {
     /// The other nodes of this node's group.

@@ -1,0 +1,8 @@
+//! Which links carry each message and batch between nodes, and when a link writes.
+
+mod outbox;
+mod relay;
+mod routes;
+
+pub use outbox::{Outbox, OutboxFull, Urgency};
+pub use routes::{Hop, Route, Routes};
