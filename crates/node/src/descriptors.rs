@@ -1,11 +1,11 @@
 //! Divides the process's limit on open files, so that no connection takes one that the log needs.
 
 use anyhow::ensure;
+use nuvale_flow::limits::MAX_CONCURRENT_HANDSHAKES;
 use nuvale_types::limits::MAX_NODES;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub const MAX_MONITOR_CONNECTIONS: usize = 16;
-const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 const STORAGE_DESCRIPTORS: usize = 64;
 /// Listeners, runtimes, the enclave's connections and name lookups.
 const PROCESS_DESCRIPTORS: usize = 48;

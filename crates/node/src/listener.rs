@@ -12,7 +12,7 @@ use futures::{Stream, StreamExt};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use nuvale_api::tls::get_peer_key;
-use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_CONCURRENT_HANDSHAKES};
+use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG};
 use nuvale_types::PublicKey;
 use rustls::ServerConfig;
 use tokio::io::BufReader;

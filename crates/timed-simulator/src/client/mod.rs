@@ -1,0 +1,11 @@
+//! The load generator's processes, with the tasks of `nuvale-bench` and `nuvale-client`.
+
+mod append_call;
+mod channel;
+mod generator;
+mod reads;
+mod session;
+mod writer;
+
+pub use generator::Generator;
+pub use session::Recorder;

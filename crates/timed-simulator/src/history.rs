@@ -1,0 +1,186 @@
+//! The committed ledger, stored once for all nodes. Each node reads it up to its own size.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use nuvale_execution::{Commit, FullBlock};
+use nuvale_flow::{ProvedEntry, SaltSource, StreamQuery};
+use nuvale_types::limits::MAX_ENTRY_BYTES;
+use nuvale_types::meter::measure_work;
+use nuvale_types::{
+    Batch, Committee, Digest, Height, MemberId, Position, Salt, StreamKey, VerifiedBatch,
+};
+
+use crate::costs::Costs;
+use crate::protocol::{Caller, CheckedBatch, PageSize};
+
+static ZEROS: [u8; MAX_ENTRY_BYTES] = [0; MAX_ENTRY_BYTES];
+
+/// Payloads of `length` zeros share one buffer.
+pub fn get_zero_payload(length: usize) -> Bytes {
+    Bytes::from_static(&ZEROS[..length])
+}
+
+/// One appended submission.
+struct Row {
+    positions: Range<u64>,
+    first_sequence: u64,
+    member_id: MemberId,
+    payload_bytes: u64,
+}
+
+impl Row {
+    fn get_entry_count(&self) -> u64 {
+        self.positions.end - self.positions.start
+    }
+
+    fn get_mean_entry_bytes(&self) -> u64 {
+        self.payload_bytes / self.get_entry_count()
+    }
+
+    /// Adds `leaf_count` of the row's entries, which the caller may see.
+    fn add_entries(&self, leaf_count: u64, page: &mut PageSize) {
+        page.entry_count += leaf_count;
+        page.entry_bytes += leaf_count * self.get_mean_entry_bytes();
+        page.stored_entry_count += self.get_entry_count();
+        page.stored_bytes += self.payload_bytes;
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    /// The digest of the block of height `h` is at index `h - 1`.
+    block_digests: Vec<Digest>,
+    /// The highest blocks: those that some node may still fetch.
+    blocks: VecDeque<Arc<FullBlock>>,
+    checked_batches: HashMap<Digest, Rc<CheckedBatch>>,
+    rows: Vec<Row>,
+    row_indexes: HashMap<StreamKey, Vec<usize>>,
+    leaf_hashes: Vec<Digest>,
+}
+
+impl History {
+    pub fn get_size(&self) -> u64 {
+        self.leaf_hashes.len() as u64
+    }
+
+    /// Panics if `commit` contradicts an earlier one (P2).
+    pub fn record_commit(&mut self, commit: &Commit) {
+        for block in &commit.blocks {
+            let id = block.full_block.id;
+            if let Some(digest) = self.block_digests.get(id.height.0 as usize - 1) {
+                assert_eq!(*digest, id.digest, "the ledger forks at height {}", id.height);
+                continue;
+            }
+            self.block_digests.push(id.digest);
+            self.blocks.push_back(block.full_block.clone());
+            for (Position(position), submission) in block.iter_appended() {
+                self.row_indexes.entry(submission.stream()).or_default().push(self.rows.len());
+                self.leaf_hashes.extend(submission.leaf_hashes());
+                self.rows.push(Row {
+                    positions: position..position + submission.entry_count(),
+                    first_sequence: submission.first_sequence(),
+                    member_id: submission.stream().member_id,
+                    payload_bytes: submission.get_payload_bytes() as u64,
+                });
+            }
+        }
+    }
+
+    /// Frees the payloads of the blocks below `height`.
+    pub fn release_blocks(&mut self, height: Height) {
+        while let Some(block) = self.blocks.pop_front_if(|block| block.id.height < height) {
+            for batch in &block.batches {
+                self.checked_batches.remove(&batch.digest());
+            }
+        }
+    }
+
+    pub fn find_block(&self, height: Height) -> Option<&Arc<FullBlock>> {
+        self.blocks.get(height.0.checked_sub(self.blocks.front()?.id.height.0)? as usize)
+    }
+
+    pub fn check_batch(
+        &mut self,
+        batch: &Arc<Batch>,
+        committee: &Committee,
+        costs: &Costs,
+    ) -> Rc<CheckedBatch> {
+        let check = || {
+            let (result, work) = measure_work(|| VerifiedBatch::verify(batch.clone(), committee));
+            let submissions = batch.submissions().iter();
+            Rc::new(CheckedBatch {
+                verified: result.ok(),
+                encoded_bytes: batch.encoded().len(),
+                decoding_ns: submissions.map(|submission| costs.get_decoding_ns(submission)).sum(),
+                verification: work,
+            })
+        };
+        self.checked_batches.entry(batch.digest()).or_insert_with(check).clone()
+    }
+
+    /// The size of a page from the start of `positions`, which ends once it has `max_bytes`.
+    pub fn measure_page(&self, positions: Range<u64>, caller: Caller, max_bytes: u64) -> PageSize {
+        let first_index = self.rows.partition_point(|row| row.positions.end <= positions.start);
+        let mut page = PageSize::default();
+        for row in &self.rows[first_index..] {
+            let start = row.positions.start.max(positions.start);
+            let leaf_count = row.positions.end.min(positions.end).saturating_sub(start);
+            if leaf_count == 0 || page.entry_bytes >= max_bytes {
+                break;
+            }
+            page.leaf_count += leaf_count;
+            if caller == Caller::Auditor || caller == Caller::Member(row.member_id) {
+                row.add_entries(leaf_count, &mut page);
+            }
+        }
+        page
+    }
+
+    /// Answers `query` from the first `size` entries. Each payload has its submission's mean length.
+    pub fn read_stream(
+        &self,
+        stream: StreamKey,
+        query: StreamQuery,
+        size: u64,
+        max_bytes: u64,
+    ) -> (Vec<ProvedEntry<()>>, PageSize) {
+        let indexes = self.row_indexes.get(&stream).map_or(&[][..], Vec::as_slice);
+        let indexes = &indexes[..indexes.partition_point(|i| self.rows[*i].positions.end <= size)];
+        let get_end = |i: &usize| self.rows[*i].first_sequence + self.rows[*i].get_entry_count();
+        let sequences = match query {
+            StreamQuery::Range { from_sequence, max_count } => {
+                from_sequence..from_sequence.saturating_add(max_count)
+            }
+            StreamQuery::LastEntry => indexes.last().map_or(0..0, |i| get_end(i) - 1..u64::MAX),
+        };
+        let (mut entries, mut page) = (Vec::new(), PageSize::default());
+        for index in &indexes[indexes.partition_point(|i| get_end(i) <= sequences.start)..] {
+            let row = &self.rows[*index];
+            let run = row.first_sequence.max(sequences.start)..get_end(index).min(sequences.end);
+            if run.is_empty() || page.entry_bytes >= max_bytes {
+                break;
+            }
+            page.leaf_count += run.end - run.start;
+            row.add_entries(run.end - run.start, &mut page);
+            entries.extend(run.map(|sequence| self.build_entry(row, sequence)));
+        }
+        (entries, page)
+    }
+
+    fn build_entry(&self, row: &Row, sequence: u64) -> ProvedEntry<()> {
+        let position = row.positions.start + sequence - row.first_sequence;
+        ProvedEntry {
+            position: Position(position),
+            sequence,
+            leaf_hash: self.leaf_hashes[position as usize],
+            payload: get_zero_payload(row.get_mean_entry_bytes() as usize),
+            salt: SaltSource::Entry(Salt([0; 16])),
+            proof: (),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Serves the clients' connections: framed `Append` calls, and gRPC calls.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use nuvale_consensus::NodeState;
+use nuvale_flow::limits::CATCH_UP_WAIT;
+use nuvale_flow::{Answers, Failure, Outcome};
+use nuvale_types::Submission;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::ingress::{Ingress, IngressCall};
+use super::ledger::Ledger;
+use super::resources::Resources;
+use crate::executor::{Task, spawn_task};
+use crate::machine::Thread;
+use crate::network::Socket;
+use crate::protocol::{
+    Caller, ClientRequest, Freshness, MESSAGE_OVERHEAD_BYTES, Method, NodeResponse, PageSize,
+    Reply, estimate_proof_length, get_response_bytes,
+};
+
+const MAX_CALLS_PER_KEY: usize = 2048;
+const MAX_READS_PER_KEY: usize = 4;
+const MAX_PAGE_LEAVES: u64 = 8192;
+const MAX_PAGE_BYTES: u64 = 2 << 20;
+
+type Connection = Socket<NodeResponse, ClientRequest>;
+
+/// The limits that all connections with one key share.
+#[derive(Clone)]
+struct KeyLimits {
+    calls: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+}
+
+pub struct Api {
+    resources: Rc<Resources>,
+    ledger: Rc<Ledger>,
+    ingress: Rc<Ingress>,
+    limits: RefCell<BTreeMap<Caller, KeyLimits>>,
+}
+
+impl Api {
+    pub fn new(resources: Rc<Resources>, ledger: Rc<Ledger>, ingress: Rc<Ingress>) -> Rc<Self> {
+        Rc::new(Self { resources, ledger, ingress, limits: RefCell::default() })
+    }
+
+    pub async fn serve_clients(self: Rc<Self>) {
+        let (api, Resources { host, workers, .. }) = (self.clone(), &*self.resources);
+        let serve = move |caller, connection| {
+            spawn_task(api.clone().serve_connection(caller, Rc::new(connection))).detach();
+        };
+        host.client_port.accept_connections(workers.clone(), serve).await;
+    }
+
+    async fn serve_connection(self: Rc<Self>, caller: Caller, connection: Rc<Connection>) {
+        let calls: Rc<RefCell<BTreeMap<u64, Task>>> = Rc::default();
+        while let Some((request, mut thread)) =
+            connection.read_message(&self.resources.workers).await
+        {
+            thread.spend_time(0.0).await;
+            drop(thread);
+            match request {
+                ClientRequest::StartAppend { known_size } => {
+                    if let Err(failure) = self.serve_append(caller, known_size, &connection).await {
+                        let response = NodeResponse::AppendFailed(failure);
+                        connection.push_message(response, MESSAGE_OVERHEAD_BYTES);
+                    }
+                    return;
+                }
+                ClientRequest::Call { call_index, freshness, method } => {
+                    let (api, connection) = (self.clone(), connection.clone());
+                    let running_calls = Rc::downgrade(&calls);
+                    let task = spawn_task(async move {
+                        let result = api.answer_call(caller, freshness, method).await;
+                        api.send_reply(&connection, call_index, result).await;
+                        running_calls.upgrade().map(|calls| calls.borrow_mut().remove(&call_index));
+                    });
+                    calls.borrow_mut().insert(call_index, task);
+                }
+                ClientRequest::Cancel { call_index } => {
+                    drop(calls.borrow_mut().remove(&call_index))
+                }
+                ClientRequest::Submit(_) => unreachable!("a submission follows StartAppend"),
+            }
+        }
+    }
+
+    fn get_limits(&self, caller: Caller) -> KeyLimits {
+        let build_limits = || KeyLimits {
+            calls: Arc::new(Semaphore::new(MAX_CALLS_PER_KEY)),
+            reads: Arc::new(Semaphore::new(MAX_READS_PER_KEY)),
+        };
+        self.limits.borrow_mut().entry(caller).or_insert_with(build_limits).clone()
+    }
+
+    async fn start_call(
+        &self,
+        caller: Caller,
+        freshness: Freshness,
+    ) -> Result<OwnedSemaphorePermit, Failure> {
+        // R1.
+        if self.resources.get_status().state == NodeState::CatchingUp {
+            return Err(Failure::Unavailable);
+        }
+        let permit = self.get_limits(caller).calls.try_acquire_owned();
+        let permit = permit.map_err(|_| Failure::Unavailable)?;
+        self.ledger.wait_for_size(freshness).await.map(|()| permit)
+    }
+
+    /// Reads a page and its proofs on a blocking thread, which a cancellation does not stop.
+    async fn read_ledger(&self, caller: Caller, page: PageSize) {
+        let _permit = self.get_limits(caller).reads.acquire_owned().await;
+        let (resources, (sender, receiver)) = (self.resources.clone(), oneshot::channel::<()>());
+        let task = spawn_task(async move {
+            let (mut thread, costs) =
+                (resources.blocking.acquire_thread().await, resources.get_costs());
+            if page.stored_bytes > 0 {
+                thread.access_disk(page.stored_bytes as usize).await;
+            }
+            let hashing_ns = costs.get_entries_ns(page.stored_entry_count, page.stored_bytes);
+            thread.spend_time(2.0 * costs.proof_ns + hashing_ns).await;
+            drop(sender);
+        });
+        task.detach();
+        let _ = receiver.await;
+    }
+
+    async fn open_append(&self, caller: Caller) -> Result<IngressCall, Failure> {
+        let Caller::Member(member_id) = caller else { return Err(Failure::Refused) };
+        self.read_ledger(caller, PageSize::default()).await;
+        Ok(self.ingress.open_call(member_id))
+    }
+
+    /// A client that does not read its responses is not read either.
+    async fn serve_append(
+        &self,
+        caller: Caller,
+        known_size: u64,
+        connection: &Connection,
+    ) -> Result<(), Failure> {
+        let freshness = Freshness { min_size: known_size, wait: CATCH_UP_WAIT };
+        let _permit = self.start_call(caller, freshness).await?;
+        let (call, workers) = (self.open_append(caller).await?, &self.resources.workers);
+        let bytes = get_response_bytes(None, known_size.count_ones().into());
+        let response = NodeResponse::AppendStarted;
+        connection.write_message(&mut workers.acquire_thread().await, response, bytes).await;
+        let (mut may_read, mut proven_size) = (true, known_size);
+        loop {
+            tokio::select! {
+                biased;
+                () = call.answers.wait_until(None) => {
+                    let mut thread = workers.acquire_thread().await;
+                    let answers = merge_answers(&call);
+                    may_read |= answers.may_read;
+                    self.send_answers(connection, answers, &mut proven_size, &mut thread).await;
+                }
+                () = connection.wait_for_input(), if may_read => {
+                    let Some((ClientRequest::Submit(submission), mut thread)) =
+                        connection.read_message(workers).await else { return Ok(()) };
+                    may_read = call.submit(&submission, &mut thread).await;
+                }
+            }
+            connection.wait_for_space().await;
+        }
+    }
+
+    async fn send_answers(
+        &self,
+        connection: &Connection,
+        answers: Answers,
+        proven_size: &mut u64,
+        thread: &mut Thread<'_>,
+    ) {
+        if answers.by_submission.is_empty() {
+            return;
+        }
+        let mut proof_hash_count = 0;
+        if let Some(certificate) = &answers.certificate {
+            let size = certificate.checkpoint().size;
+            let leaf_count = size.saturating_sub(std::mem::replace(proven_size, size));
+            let outcomes = answers.by_submission.iter();
+            let run_count = outcomes.filter(|(_, outcome)| matches!(outcome, Outcome::Appended(_)));
+            proof_hash_count = estimate_proof_length(leaf_count, run_count.count() as u64);
+            thread.defer_cost(self.resources.get_costs().proof_ns);
+        }
+        let bytes = get_response_bytes(answers.certificate.as_ref(), proof_hash_count);
+        connection
+            .write_message(thread, NodeResponse::Answers { answers, proof_hash_count }, bytes)
+            .await;
+    }
+
+    async fn answer_call(
+        &self,
+        caller: Caller,
+        freshness: Freshness,
+        method: Method,
+    ) -> Result<Reply, Failure> {
+        let _permit = self.start_call(caller, freshness).await?;
+        let (size, certificate) = (self.ledger.get_size(), self.ledger.get_certificate());
+        let history = &self.resources.cluster.history;
+        let (entries, page) = match method {
+            Method::Append(submission) => return self.append_duplicate(caller, &submission).await,
+            Method::Read { from_position, max_count } => {
+                let positions =
+                    from_position..size.min(from_position + max_count.min(MAX_PAGE_LEAVES));
+                (Vec::new(), history.borrow().measure_page(positions, caller, MAX_PAGE_BYTES))
+            }
+            Method::ReadStream { stream, query } => {
+                history.borrow().read_stream(stream, query, size, MAX_PAGE_BYTES)
+            }
+        };
+        self.read_ledger(caller, page).await;
+        Ok(Reply { certificate, page, entries, proof_hash_count: estimate_proof_length(size, 1) })
+    }
+
+    async fn append_duplicate(
+        &self,
+        caller: Caller,
+        submission: &Submission,
+    ) -> Result<Reply, Failure> {
+        let call = self.open_append(caller).await?;
+        call.submit(submission, &mut self.resources.workers.acquire_thread().await).await;
+        loop {
+            let Answers { certificate, by_submission, .. } = call.answers.receive_item().await;
+            if !by_submission.is_empty() {
+                return Ok(Reply { certificate, ..Reply::default() });
+            }
+        }
+    }
+
+    async fn send_reply(
+        &self,
+        connection: &Connection,
+        call_index: u64,
+        result: Result<Reply, Failure>,
+    ) {
+        let bytes = result.as_ref().map_or(MESSAGE_OVERHEAD_BYTES, |reply| {
+            get_response_bytes(
+                reply.certificate.as_ref(),
+                reply.proof_hash_count + reply.page.leaf_count,
+            ) + reply.page.entry_bytes as usize
+        });
+        let (mut thread, costs) =
+            (self.resources.workers.acquire_thread().await, self.resources.get_costs());
+        thread.defer_cost(costs.rpc_ns + costs.copy_byte_ns * bytes as f64);
+        connection
+            .write_message(&mut thread, NodeResponse::Reply { call_index, result }, bytes)
+            .await;
+    }
+}
+
+/// One response covers everything that the call has not been told.
+fn merge_answers(call: &IngressCall) -> Answers {
+    let mut merged = Answers::default();
+    while let Some(answers) = call.answers.pop_item() {
+        merged.certificate = answers.certificate.or(merged.certificate);
+        merged.by_submission.extend(answers.by_submission);
+        merged.may_read |= answers.may_read;
+    }
+    merged
+}

@@ -1,0 +1,125 @@
+//! The consensus thread.
+
+use std::rc::Rc;
+
+use nuvale_consensus::{
+    Envelope, Input, MAX_PAGE_BYTES, Message, Output, Recipients, StateMachine,
+};
+use nuvale_execution::LogRecord;
+use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
+use nuvale_testkit::faults::FaultyReplica;
+use nuvale_types::meter::measure_work;
+use nuvale_types::{Epoch, Height, NodeId};
+
+use super::enclave::Enclave;
+use super::events::Event;
+use super::ledger::Ledger;
+use super::log::Log;
+use super::peers::Peers;
+use super::resources::Resources;
+use crate::executor::{read_time, spawn_task};
+use crate::machine::Thread;
+use crate::steps::Milestone;
+
+pub struct Driver {
+    pub resources: Rc<Resources>,
+    pub replica: FaultyReplica,
+    pub peers: Rc<Peers>,
+    pub ledger: Rc<Ledger>,
+    pub log: Rc<Log>,
+    pub enclave: Rc<Enclave>,
+}
+
+impl Driver {
+    pub async fn run_steps(mut self) {
+        let resources = self.resources.clone();
+        let consensus_thread = resources.create_thread("consensus");
+        loop {
+            resources.events.wait_until(Some(self.replica.get_deadline())).await;
+            let mut thread = consensus_thread.acquire_thread().await;
+            for _ in 0..MAX_EVENTS_PER_STEP {
+                let Some(event) = resources.events.pop_item() else { break };
+                self.handle_event(event, &mut thread);
+                self.perform_outputs(&mut thread).await;
+            }
+            self.call_replica(&mut thread, |replica| replica.advance(read_time()));
+            thread.spend_time(0.0).await;
+            self.perform_outputs(&mut thread).await;
+            let status = self.replica.get_status();
+            resources.host.status.set(Some(status));
+            resources.host.max_pool_bytes.update(|bytes| bytes.max(status.pool_bytes));
+        }
+    }
+
+    fn call_replica(&mut self, thread: &mut Thread<'_>, call: impl FnOnce(&mut FaultyReplica)) {
+        let ((), work) = measure_work(|| call(&mut self.replica));
+        let costs = self.resources.get_costs();
+        thread.defer_cost(costs.step_ns + costs.get_work_ns(work));
+    }
+
+    fn handle_event(&mut self, event: Event, thread: &mut Thread<'_>) {
+        match event {
+            Event::Input(input) => self.handle_input(*input, thread),
+            Event::PeerInputs(inputs, _permit) => {
+                inputs.into_iter().for_each(|input| self.handle_input(input, thread));
+            }
+            Event::SetBehavior(names) => {
+                self.replica.set_behavior(&names).expect("the schedule's behaviors were checked");
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input, thread: &mut Thread<'_>) {
+        self.call_replica(thread, |replica| replica.handle_input(read_time(), input));
+    }
+
+    /// An output takes effect after the work that has produced it.
+    async fn perform_outputs(&mut self, thread: &mut Thread<'_>) {
+        while let Some(output) = self.replica.poll_output() {
+            thread.spend_time(0.0).await;
+            self.perform_output(output).await;
+        }
+    }
+
+    async fn perform_output(&mut self, output: Output) {
+        match output {
+            Output::Send(recipients, envelope) => self.peers.send_message(recipients, envelope),
+            Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
+            Output::Append(record) => {
+                if let LogRecord::Block(block) = &record {
+                    self.resources.record_own_batches(Milestone::Validated, block);
+                }
+                self.log.append_record(record);
+            }
+            Output::CallEnclave(lane, request) => self.enclave.send_request(lane, request),
+            Output::Commit(commit) => self.ledger.queue_commit(commit).await,
+            Output::StoreEvidence(evidence) => {
+                self.resources.host.disk.borrow_mut().evidence.push(evidence);
+            }
+            Output::ServePage { recipient, epoch, from_height, block_count } => {
+                self.serve_page(recipient, epoch, from_height, block_count);
+            }
+            // The archive works off the path of a commit, and no run changes the configuration.
+            Output::Archive(_) | Output::StoreEpochs(_) => {}
+        }
+    }
+
+    fn serve_page(&self, peer: NodeId, epoch: Epoch, from_height: Height, block_count: usize) {
+        let Some(permit) = self.peers.try_start_read(peer) else { return };
+        let (peers, ledger) = (self.peers.clone(), self.ledger.clone());
+        let task = spawn_task(async move {
+            let (blocks, certificate) =
+                ledger.read_blocks(from_height, block_count, MAX_PAGE_BYTES).await;
+            let recipient = Recipients::One(peer);
+            for block in blocks {
+                let message = Message::CommittedBlock(block.block.clone());
+                peers.send_message(recipient, Envelope { epoch, message });
+                block.batches.iter().for_each(|batch| peers.send_batch(recipient, batch));
+            }
+            let message = Message::PageEnd { certificate };
+            peers.send_message(recipient, Envelope { epoch, message });
+            drop(permit);
+        });
+        task.detach();
+    }
+}

@@ -1,0 +1,134 @@
+//! The connection to each peer: dials or accepts it, writes to it, and replaces it when it fails.
+
+use std::rc::Rc;
+
+use nuvale_consensus::Input;
+use nuvale_flow::limits::{
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
+};
+use nuvale_flow::peer::Outbox;
+use nuvale_types::NodeId;
+
+use super::inbound::read_frames;
+use super::peers::Peers;
+use super::resources::Resources;
+use crate::executor::{
+    Queue, Signal, read_time, round_to_tick, run_with_timeout, sleep_for, spawn_task,
+};
+use crate::network::{Socket, connect_tls};
+use crate::protocol::Frame;
+
+type Connection = Socket<Frame, Frame>;
+
+pub struct Links {
+    resources: Rc<Resources>,
+    peers: Rc<Peers>,
+    /// By node ID.
+    accepted_connections: Vec<Queue<Connection>>,
+}
+
+impl Links {
+    pub fn new(resources: Rc<Resources>, peers: Rc<Peers>) -> Rc<Self> {
+        let accepted_connections = resources.cluster.hosts.iter().map(|_| Queue::default());
+        Rc::new(Self { accepted_connections: accepted_connections.collect(), resources, peers })
+    }
+
+    pub async fn maintain_connections(self: Rc<Self>) {
+        let Resources { cluster, host, workers, .. } = &*self.resources;
+        for peer in cluster.hosts.iter().filter(|peer| peer.node_id != host.node_id) {
+            spawn_task(self.clone().maintain_connection(peer.node_id)).detach();
+        }
+        let links = self.clone();
+        let adopt_connection = move |peer: NodeId, connection| {
+            links.accepted_connections[usize::from(peer.0)].push_item(connection);
+        };
+        host.peer_port.accept_connections(workers.clone(), adopt_connection).await;
+    }
+
+    /// The node with the higher ID dials.
+    async fn maintain_connection(self: Rc<Self>, peer: NodeId) {
+        let accepted = &self.accepted_connections[usize::from(peer.0)];
+        loop {
+            let connection = Rc::new(match self.resources.host.node_id > peer {
+                true => self.dial_peer(peer).await,
+                false => accepted.receive_item().await,
+            });
+            self.set_connected(peer, true);
+            let writer = spawn_task(self.clone().write_frames(peer, connection.clone()));
+            let has_ended = Rc::new(Signal::default());
+            let (links, signal) = (self.clone(), has_ended.clone());
+            let reader = spawn_task(async move {
+                read_frames(&links.resources, &links.peers, peer, &connection).await;
+                signal.notify();
+            });
+            tokio::select! {
+                biased;
+                () = has_ended.wait_until(None) => {}
+                () = accepted.wait_until(None) => {}
+                () = self.send_pings(peer) => {}
+            }
+            drop((reader, writer));
+            self.set_connected(peer, false);
+        }
+    }
+
+    fn set_connected(&self, peer: NodeId, is_connected: bool) {
+        let (link, batch_interval) =
+            (self.peers.get_link(peer), self.resources.settings.batch_interval);
+        link.outbox.replace(is_connected.then(|| Outbox::new(batch_interval)));
+        link.writer_signal.take();
+        link.idle_interval_count.set(0);
+        self.resources.send_input(Input::Connection { peer, is_connected });
+    }
+
+    async fn dial_peer(&self, peer: NodeId) -> Connection {
+        let Resources { cluster, host, workers, .. } = &*self.resources;
+        let connect = async || {
+            let connecting =
+                cluster.get_host(peer).peer_port.connect_tcp(&host.interface, host.node_id);
+            let socket = run_with_timeout(PEER_CONNECT_TIMEOUT, connecting).await??;
+            run_with_timeout(HANDSHAKE_TIMEOUT, connect_tls(socket, workers)).await?
+        };
+        let mut failure_count = 0;
+        loop {
+            sleep_for(DIAL_BACKOFF.get_delay(failure_count)).await;
+            match connect().await {
+                Some(connection) => return connection,
+                None => failure_count += 1,
+            }
+        }
+    }
+
+    /// Returns when the peer has been idle for too long.
+    async fn send_pings(&self, peer: NodeId) {
+        let idle_count = &self.peers.get_link(peer).idle_interval_count;
+        while idle_count.replace(idle_count.get() + 1) < MAX_IDLE_INTERVALS {
+            self.peers.send_ping(peer);
+            sleep_for(PING_INTERVAL).await;
+        }
+    }
+
+    async fn write_frames(self: Rc<Self>, peer: NodeId, connection: Rc<Connection>) {
+        let (link, costs) = (self.peers.get_link(peer), self.resources.get_costs());
+        let (signal, mut frames) = (link.writer_signal.borrow().clone(), Vec::new());
+        loop {
+            let wake_time = link.outbox.borrow().as_ref().and_then(Outbox::get_wake_time);
+            if wake_time.is_none_or(|time| time > read_time()) {
+                signal.wait_until(wake_time.map(round_to_tick)).await;
+                continue;
+            }
+            let mut thread = self.resources.workers.acquire_thread().await;
+            if let Some(outbox) = &mut *link.outbox.borrow_mut() {
+                outbox.poll_frames(read_time(), &mut frames);
+            }
+            let bytes = frames.iter().map(Frame::get_encoded_bytes).sum();
+            thread.spend_time(costs.copy_byte_ns * bytes as f64 + costs.get_write_ns(bytes)).await;
+            drop(thread);
+            for frame in frames.drain(..) {
+                let encoded_bytes = frame.get_encoded_bytes();
+                connection.push_message(frame, encoded_bytes);
+            }
+            connection.wait_for_space().await;
+        }
+    }
+}

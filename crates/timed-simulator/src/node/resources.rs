@@ -1,0 +1,47 @@
+//! The thread pools and the machine that all parts of a node use.
+
+use std::rc::Rc;
+
+use nuvale_consensus::{Input, Settings, Status};
+use nuvale_execution::FullBlock;
+
+use super::events::{Event, Events};
+use crate::cluster::{Cluster, Host};
+use crate::costs::Costs;
+use crate::machine::Threads;
+use crate::steps::Milestone;
+
+pub struct Resources {
+    pub cluster: Rc<Cluster>,
+    pub host: Rc<Host>,
+    pub settings: Settings,
+    /// Tokio's workers, which serve all sockets.
+    pub workers: Rc<Threads>,
+    pub blocking: Threads,
+    pub events: Events,
+}
+
+impl Resources {
+    pub fn get_costs(&self) -> &Costs {
+        &self.cluster.profile.costs
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.host.status.get().expect("the process is running")
+    }
+
+    pub fn create_thread(&self, name: &'static str) -> Threads {
+        Threads::new(&self.host.interface.machine, name, 1)
+    }
+
+    pub fn record_own_batches(&self, milestone: Milestone, block: &FullBlock) {
+        let own = block.batches.iter().filter(|batch| batch.header().origin == self.host.node_id);
+        for submission in own.flat_map(|batch| batch.submissions()) {
+            self.cluster.steps.record_milestone(milestone, submission);
+        }
+    }
+
+    pub fn send_input(&self, input: Input) {
+        self.events.push_item(Event::Input(Box::new(input)));
+    }
+}

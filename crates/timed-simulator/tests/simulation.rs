@@ -1,0 +1,62 @@
+//! Short runs on the profiles that the project ships. Every duration here is simulated.
+
+use std::path::Path;
+
+use nuvale_bench::faults::FaultSchedule;
+use nuvale_bench::workload::Workload;
+use nuvale_timed_simulator::{Profile, Simulation};
+
+/// Seven nodes, and 40 members that append 2,000 entries a second for `duration_s`.
+fn build_simulation(profile_name: &str, duration_s: f64, faults: &str) -> Simulation {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join(format!("profiles/{profile_name}.toml"))).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 2000.0 / 150_000.0).unwrap();
+    workload.member_count = 40;
+    workload.phases[0].duration_s = 1.0;
+    workload.phases[1].duration_s = duration_s;
+    let faults = if faults.is_empty() {
+        FaultSchedule::default()
+    } else {
+        FaultSchedule::parse(faults).unwrap()
+    };
+    Simulation { faults, ..Simulation::new(profile, workload, 7) }
+}
+
+#[test]
+fn a_seed_repeats_its_run_and_another_seed_does_not() {
+    let simulation = build_simulation(
+        "lan",
+        1.0,
+        r#"steps = [{ at_s = 1, action = "kill", nodes = ["leader"] }]"#,
+    );
+    let [first, repeated, other] =
+        [1, 1, 2].map(|seed| Simulation { seed, ..simulation.clone() }.run().unwrap());
+    assert_eq!(first, repeated);
+    assert_ne!(first.clients, other.clients);
+}
+
+#[test]
+fn a_healthy_lan_commits_within_milliseconds_and_keeps_its_leader() {
+    let report = build_simulation("lan", 2.0, "").run().unwrap();
+    let total = &report.clients.total;
+    assert!(total.failed_count == 0 && total.acknowledged_count > 3500, "{report}");
+    // Five hops and two writes take more than 1 ms.
+    assert!(total.latency.p50_ms > 1.0 && total.latency.p99_ms < 8.0, "{report}");
+    assert_eq!(report.cluster.leader_changes, []);
+}
+
+#[test]
+fn a_paused_leader_is_replaced_and_catches_up() {
+    let faults = r#"steps = [{ at_s = 1, action = "pause", nodes = ["leader"], duration_s = 1 }]"#;
+    let report = build_simulation("lan", 3.0, faults).run().unwrap();
+    assert_eq!(
+        (report.clients.total.failed_count, report.cluster.leader_changes.len()),
+        (0, 1),
+        "{report}"
+    );
+    assert!(report.cluster.leader_changes[0].at_s < 1.2, "{report}");
+    assert!(
+        report.cluster.nodes.iter().all(|node| node.seconds[3].lag_entry_count < 50),
+        "{report}"
+    );
+}
