@@ -238,6 +238,38 @@ fn a_connected_standby_node_is_no_part_of_a_quorum() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_standby_node_does_not_count_as_the_holder_of_a_batch() -> Result<(), Violation> {
+    let (mut simulation, _) = start_default_cluster()?;
+    simulation.submit_change(Change::AddStandby, 0);
+    simulation.wait_until_settled()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let (origin, standby) = ((leader + 1) % NODE_COUNT, NODE_COUNT);
+    // The origin's batches reach only the leader, until it asks who holds them.
+    let (record_query, queries) = mpsc::channel();
+    simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {
+        None => sender != origin || recipient == leader,
+        Some(Message::QueryBatches(digests)) => record_query.send(digests.clone()).is_err(),
+        Some(_) => true,
+    });
+    let digests = (0..20).find_map(|_| {
+        simulation.submit_entries(0, origin, 1);
+        simulation.run_for(15 * STEP).expect("no invariant fails");
+        queries.try_iter().last()
+    });
+    let message = Message::HaveBatches(digests.expect("the leader defers the origin's batches"));
+    let packet = Packet::Message(Envelope { epoch: Epoch(1), message });
+    let size = simulation.get_status(leader).committed_size;
+    let voters = [1, 2, 3, 4].map(|offset| (leader + offset) % NODE_COUNT);
+    for holder in [standby].into_iter().chain(voters) {
+        assert_eq!(simulation.get_status(leader).committed_size, size, "before host {holder}");
+        simulation.deliver_packet(holder, leader, packet.clone());
+        simulation.run_for(15 * STEP)?;
+    }
+    assert!(simulation.get_status(leader).committed_size > size);
+    Ok(())
+}
+
+#[test]
 fn rejoin_records_gain_faulty_nodes_no_longer_or_frequent_stalls() -> Result<(), Violation> {
     for faulty_count in [1, 2] {
         let scenario = Scenario { faults: vec![Fault::Behaviors], ..Scenario::new(7, 0) };
