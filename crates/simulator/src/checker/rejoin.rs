@@ -73,25 +73,31 @@ impl StateLosses {
         let (enclave_id, view) = (identity.get_enclave_id(), (epoch, statement.view()));
         let highest = &mut self.highest_views.entry(enclave_id).or_default().statement;
         *highest = view.max(*highest);
-        let is_vote = matches!(statement, Statement::Vote(_));
+        // A report also shows a vote that became durable just before a crash, and never left.
+        let vote_view = match *statement {
+            Statement::Vote(vote) | Statement::Report { last_vote: Some(vote), .. } => {
+                Some((epoch, vote.view))
+            }
+            _ => None,
+        };
         self.rejoining.retain(|id, highest| {
-            *id != enclave_id || !is_vote || view <= highest.statement.max(highest.timeout)
+            *id != enclave_id || vote_view <= Some(highest.statement.max(highest.timeout))
         });
 
         let Some(&forgotten_view) = self.forgotten_views.get(&enclave_id) else { return Ok(()) };
         let loss = self.lost_counters.get_mut(&enclave_id).expect("the counter was lost");
         let is_report = matches!(statement, Statement::Report { .. });
-        if view <= forgotten_view || is_report && epoch == forgotten_view.0 {
+        if vote_view > Some(forgotten_view) {
+            self.forgotten_views.remove(&enclave_id);
+            if *loss == CounterLoss::Pending {
+                *loss = CounterLoss::Harmless;
+            }
+        } else if view <= forgotten_view || is_report && epoch == forgotten_view.0 {
             if *loss == CounterLoss::Harmless {
                 let (node_id, statement) = (identity.node_id(), *statement);
                 return Err(Violation::SignedInForgottenView { node_id, statement });
             }
             *loss = CounterLoss::Resumed;
-        } else if is_vote {
-            self.forgotten_views.remove(&enclave_id);
-            if *loss == CounterLoss::Pending {
-                *loss = CounterLoss::Harmless;
-            }
         }
         Ok(())
     }
