@@ -41,10 +41,30 @@ pub struct Driver {
     pub timings: Timings,
 }
 
+/// R1: clients read what the committer has applied, so the node keeps catching up until that reaches
+/// the replica's committed size when it started to serve.
+#[derive(Default)]
+struct ServingGate {
+    min_served_size: Option<u64>,
+}
+
+impl ServingGate {
+    fn limit_state(
+        &mut self,
+        state: NodeState,
+        committed_size: u64,
+        applied_size: u64,
+    ) -> NodeState {
+        self.min_served_size = (state != NodeState::CatchingUp)
+            .then(|| self.min_served_size.unwrap_or(committed_size));
+        if self.min_served_size > Some(applied_size) { NodeState::CatchingUp } else { state }
+    }
+}
+
 impl Driver {
     /// Returns after a shutdown or a failure.
     pub fn run(mut self, events: &Receiver<Event>) -> anyhow::Result<()> {
-        let (mut stop_at, mut min_served_size) = (None, None);
+        let (mut stop_at, mut serving_gate) = (None, ServingGate::default());
         loop {
             let first = events.recv_deadline(self.clock.to_instant(self.replica.get_deadline()));
             for event in first.into_iter().chain(events.try_iter().take(MAX_EVENTS_PER_STEP)) {
@@ -57,24 +77,16 @@ impl Driver {
             let now = self.clock.read_time();
             self.replica.advance(now);
             self.perform_outputs()?;
-            self.publish_status(&mut min_served_size);
+            let mut status = self.replica.get_status();
+            let applied_size = self.committed_size.get_size();
+            status.state =
+                serving_gate.limit_state(status.state, status.committed_size, applied_size);
+            self.status.publish_status(status);
             self.metrics.record_step(self.clock.read_uptime());
             if stop_at.is_some_and(|stop_at| now >= stop_at) {
                 return Ok(());
             }
         }
-    }
-
-    /// R1: clients read what the committer has applied, so the node keeps catching up until that
-    /// reaches `min_served_size`, the replica's committed size when it started to serve.
-    fn publish_status(&self, min_served_size: &mut Option<u64>) {
-        let mut status = self.replica.get_status();
-        *min_served_size = (status.state != NodeState::CatchingUp)
-            .then(|| min_served_size.unwrap_or(status.committed_size));
-        if *min_served_size > Some(self.committed_size.get_size()) {
-            status.state = NodeState::CatchingUp;
-        }
-        self.status.publish_status(status);
     }
 
     fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
@@ -142,5 +154,27 @@ impl Driver {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_serves_once_the_committer_has_applied_its_catch_up() {
+        use NodeState::{Active, CatchingUp, Rejoining};
+        let mut gate = ServingGate::default();
+        let steps = [
+            (CatchingUp, 5, 5, CatchingUp),
+            (Rejoining, 10, 5, CatchingUp),
+            (Active, 20, 9, CatchingUp),
+            (Active, 30, 10, Active),
+            (CatchingUp, 30, 30, CatchingUp),
+            (Active, 40, 30, CatchingUp),
+        ];
+        for (state, committed_size, applied_size, expected) in steps {
+            assert_eq!(gate.limit_state(state, committed_size, applied_size), expected);
+        }
     }
 }
