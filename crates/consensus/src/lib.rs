@@ -10,9 +10,12 @@ mod core;
 mod environment;
 mod epoch_config;
 mod evidence;
+#[cfg(test)]
+mod fixtures;
 mod input;
 mod message;
 mod output;
+mod overhead;
 mod pacemaker;
 mod proposer;
 mod rebuild;

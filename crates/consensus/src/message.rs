@@ -15,8 +15,8 @@ use crate::{PollReply, Report, ShareCursor, StatementPage};
 pub const MAX_PAGE_BLOCKS: usize = 96;
 /// The most bytes in an answer to [`Message::FetchCommitted`] that has more than one block.
 pub const MAX_PAGE_BYTES: usize = 2 << 20;
-/// The most digests in [`Message::QueryBatches`] and [`Message::HaveBatches`].
-pub(crate) const MAX_QUERY_DIGESTS: usize = 256;
+/// The most digests in a query, an acknowledgement or an offer of batches.
+pub(crate) const MAX_LISTED_DIGESTS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Envelope {
@@ -64,6 +64,13 @@ pub enum Message {
     /// The leader asks which of these batches the recipient holds.
     QueryBatches(Vec<Digest>),
     HaveBatches(Vec<Digest>),
+    /// V1: batches that have waited too long at the sender. The recipient fetches those that it lacks.
+    OfferBatches(Vec<Digest>),
+    /// V1: tells an origin that its batch has arrived, and how long the sender's votes take.
+    BatchReceived {
+        digest: Digest,
+        vote_latency_us: u32,
+    },
 
     /// Asks for a page of committed blocks. The answer is each [`Message::CommittedBlock`] followed
     /// by its batches, then [`Message::PageEnd`].

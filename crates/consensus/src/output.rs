@@ -29,6 +29,9 @@ pub enum EnclaveLane {
 pub enum Output {
     Send(Recipients, Envelope),
     SendBatch(Recipients, Arc<Batch>),
+    /// This node's batch will not be proposed. Its submissions need another batch, and its bytes no
+    /// longer count against the node's credit.
+    DiscardBatch(Arc<Batch>),
     /// Append to the log, and report progress with `Input::LogDurable`.
     Append(LogRecord),
     /// Answer with `Input::EnclaveResponse`.

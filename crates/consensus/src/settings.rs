@@ -39,8 +39,10 @@ pub struct Settings {
     /// V1: the view timer before it adapts or backs off.
     pub min_view_timeout: Duration,
     pub max_view_timeout: Duration,
-    /// How long a leader may keep taking to propose a batch before it counts as slow.
-    pub max_ordering_delay: Duration,
+    /// V1: what a commit may take besides its rounds of messages and writes.
+    pub commit_allowance: Duration,
+    /// V1: the least time between two acknowledgements of one origin's batches.
+    pub acknowledgement_interval: Duration,
     /// How long a proposed batch may be missing before it is fetched.
     pub fetch_delay: Duration,
     /// The time between repetitions of an unanswered message.
@@ -74,7 +76,8 @@ impl Settings {
             heartbeat_interval: min_view_timeout / 5,
             min_view_timeout,
             max_view_timeout: min_view_timeout.max(Duration::from_secs(4)),
-            max_ordering_delay: scale(1000, 15_000) + 2 * (batch_interval + block_interval),
+            commit_allowance: scale(1000, 15_000) + 2 * (batch_interval + block_interval),
+            acknowledgement_interval: scale(5000, 50_000),
             fetch_delay: Duration::from_millis(3) + 4 * batch_interval,
             retry_interval: min_view_timeout / 2,
             rejoin_timeout: Duration::from_secs(1),

@@ -14,6 +14,8 @@ pub(crate) enum Timer {
     BatchQuery,
     /// V1: the leader has made no progress.
     View,
+    /// V1: the pool is searched for batches that have waited too long.
+    StaleScan,
     /// V1: this node's timeout is sent again.
     TimeoutRepeat,
     /// V2, V5: the report, the selected reports or the view start is sent again.

@@ -2,6 +2,7 @@
 //!
 //! Consensus, storage, the audit and the simulator all derive the ledger with this code.
 
+mod block_builder;
 mod committed;
 mod encoding;
 mod execute;
@@ -10,6 +11,7 @@ pub mod fixtures;
 mod replay;
 mod validate;
 
+pub use block_builder::{BatchEffect, BlockBuilder};
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use replay::{LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};

@@ -138,3 +138,20 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_refused_batch_leaves_no_trace_in_the_block() {
+    let mut chain = start_chain();
+    let [first, second, third] = sign_stream(&chain, 0, 0, "kept");
+    let [opener, ..] = sign_stream(&chain, 0, 1, "refused");
+    let [other_opener, ..] = sign_stream(&chain, 0, 2, "kept");
+    chain.commit_batches(vec![chain.build_batch(vec![first], Vec::new())]);
+    let refused = chain.build_batch(vec![second.clone(), third, opener], Vec::new());
+    let kept = chain.build_batch(vec![second, other_opener], Vec::new());
+
+    let mut builder = chain.state.start_block(&[]);
+    assert_eq!(builder.try_add_batch(&refused, |_| false).skipped_bytes, 0);
+    assert_eq!(builder.try_add_batch(&kept, |_| true).skipped_bytes, 0);
+    let (built, expected) = (builder.finish(), chain.state.execute(&[], &[kept]));
+    assert_eq!((built.checkpoint, built.appended), (expected.checkpoint, expected.appended));
+}

@@ -5,12 +5,18 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use nuvale_execution::Commit;
 use nuvale_storage::{Ledger, LedgerWriter};
-use nuvale_types::{CommitPath, Committee};
+use nuvale_types::{Batch, CommitPath, Committee};
 use tokio::sync::watch;
 
 use crate::ingress::Ingress;
 use crate::metrics::Metrics;
 use crate::progress::CommittedSize;
+
+/// The ingress must see commits and discards in the order of the replica's outputs.
+pub enum BatchOutcome {
+    Commit(Commit),
+    Discard(Arc<Batch>),
+}
 
 pub struct Committer {
     pub ledger_writer: LedgerWriter,
@@ -22,17 +28,25 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn run(mut self, commits: &Receiver<Commit>) -> anyhow::Result<()> {
-        for commit in commits {
-            // Receipts take their proofs from the ledger, so it comes first.
-            self.ledger_writer.apply_commit(&commit)?;
-            if commit.ends_epoch() {
-                self.committee.send_replace(self.ledger.get_epochs().current().clone());
+    pub fn run(mut self, outcomes: &Receiver<BatchOutcome>) -> anyhow::Result<()> {
+        for outcome in outcomes {
+            match outcome {
+                BatchOutcome::Commit(commit) => self.apply_commit(&commit)?,
+                BatchOutcome::Discard(batch) => self.ingress.discard_batch(&batch),
             }
-            self.ingress.resolve_submissions(&commit, &self.committee.borrow());
-            self.committed_size.publish_size(commit.certificate.checkpoint().size);
-            count_commit(&self.metrics, &commit);
         }
+        Ok(())
+    }
+
+    fn apply_commit(&mut self, commit: &Commit) -> anyhow::Result<()> {
+        // Receipts take their proofs from the ledger, so it comes first.
+        self.ledger_writer.apply_commit(commit)?;
+        if commit.ends_epoch() {
+            self.committee.send_replace(self.ledger.get_epochs().current().clone());
+        }
+        self.ingress.resolve_submissions(commit, &self.committee.borrow());
+        self.committed_size.publish_size(commit.certificate.checkpoint().size);
+        count_commit(&self.metrics, commit);
         Ok(())
     }
 }

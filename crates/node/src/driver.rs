@@ -7,12 +7,12 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use nuvale_api::files::replace_json_file;
 use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
-use nuvale_execution::Commit;
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
 use nuvale_storage::{EvidenceStore, LogWriter};
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
+use crate::committer::BatchOutcome;
 use crate::enclave::{EnclaveClient, EnclaveEvent, OpenedSession};
 use crate::events::Event;
 use crate::metrics::Metrics;
@@ -30,7 +30,7 @@ pub struct Driver {
     pub log: LogWriter,
     pub enclave: EnclaveClient,
     pub peers: Arc<Peers>,
-    pub commits: Sender<Commit>,
+    pub commits: Sender<BatchOutcome>,
     pub evidence: Arc<Mutex<EvidenceStore>>,
     pub received_epoch_file: PathBuf,
     pub archive_requests: Sender<ArchiveRequest>,
@@ -140,7 +140,10 @@ impl Driver {
                 Output::Append(record) => self.log.append(vec![record]),
                 Output::CallEnclave(lane, request) => self.enclave.send_request(lane, &request),
                 // If the committer has stopped, its failure is already queued.
-                Output::Commit(commit) => drop(self.commits.send(commit)),
+                Output::Commit(commit) => drop(self.commits.send(BatchOutcome::Commit(commit))),
+                Output::DiscardBatch(batch) => {
+                    drop(self.commits.send(BatchOutcome::Discard(batch)))
+                }
                 Output::StoreEvidence(evidence) => {
                     self.evidence.lock().insert(&evidence)?;
                 }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use nuvale_consensus::{Input, Timestamp, stretch_interval};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_flow::{Answers, BatchTiming, CallId, get_batch_time};
-use nuvale_types::{Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
+use nuvale_types::{Batch, Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
@@ -98,6 +98,13 @@ impl Ingress {
             state.flow.set_committee(committee.clone());
         }
         state.flow.handle_commit(commit, now);
+        self.flush_outputs(state);
+    }
+
+    pub fn discard_batch(&self, batch: &Batch) {
+        let now = self.clock.read_time();
+        let mut state = self.state.lock();
+        state.flow.handle_discard(batch, now);
         self.flush_outputs(state);
     }
 

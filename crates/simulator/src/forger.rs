@@ -130,9 +130,11 @@ impl Forgery<'_> {
             }
             Message::FetchBatches(digests)
             | Message::QueryBatches(digests)
+            | Message::OfferBatches(digests)
             | Message::HaveBatches(digests) => {
                 alter_list(digests, self.random);
             }
+            Message::BatchReceived { vote_latency_us, .. } => *vote_latency_us = u32::MAX,
             Message::PageEnd { certificate } => *certificate = None,
             Message::PollReply { reply, certificate, statements } => {
                 reply.highest_view = Some(self.random.choose_from([View(0), View(u64::MAX)]));

@@ -1,4 +1,4 @@
-use crate::{ConfigurationError, Epoch, Height, LedgerId, MemberId, NodeId, OperatorId};
+use crate::{ConfigurationError, Digest, Epoch, Height, LedgerId, MemberId, NodeId, OperatorId};
 
 /// Why bytes from a peer, a client or a disk were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +37,8 @@ pub enum VerifyError {
     InvalidBlock(&'static str),
     #[error("the ancestor at height {0} is unknown")]
     UnknownAncestor(Height),
+    #[error("batch {0} appends less than a quarter of its bytes, or may not be proposed")]
+    UselessBatch(Digest),
     #[error("invalid report: {0}")]
     InvalidReport(&'static str),
     #[error("invalid evidence: {0}")]

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use nuvale_flow::MovingAverage;
 use nuvale_types::{Block, Height, NodeId};
 
 use super::Demand;
@@ -43,7 +44,7 @@ pub(super) struct CatchUp {
     failed_peers: BTreeSet<NodeId>,
     request_count: usize,
     retry_at: Timestamp,
-    average_block_bytes: usize,
+    average_block_bytes: MovingAverage<16>,
     /// Since when the highest certificate has been ahead without any commit.
     stalled_since: Option<Timestamp>,
     /// Peers that may have commits beyond the highest certificate. The first is asked until a page
@@ -61,7 +62,7 @@ impl CatchUp {
 
     pub fn record_committed_block(&mut self, block_bytes: usize) {
         self.stalled_since = None;
-        self.average_block_bytes = (15 * self.average_block_bytes + block_bytes) / 16;
+        self.average_block_bytes.record_value(block_bytes as u64);
     }
 
     fn find_open_page(&mut self, peer: NodeId) -> Option<(&Height, &mut Page)> {
@@ -70,8 +71,9 @@ impl CatchUp {
 
     /// The first height and the block count of the lowest range that no page covers.
     fn find_gap(&self) -> (Height, u64) {
-        let block_count =
-            (TARGET_PAGE_BYTES / self.average_block_bytes.max(1)).clamp(1, MAX_PAGE_BLOCKS) as u64;
+        let block_count = (TARGET_PAGE_BYTES
+            / (self.average_block_bytes.get_value() as usize).max(1))
+        .clamp(1, MAX_PAGE_BLOCKS) as u64;
         let mut height = self.validated_height.next();
         for (first_height, page) in &self.pages {
             if height < *first_height {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nuvale_flow::Backoff;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, BlockId, Digest, NodeId};
 
@@ -17,7 +18,7 @@ pub(crate) const MAX_BLOCKS_PER_REPLY: usize = PIPELINE_WINDOW as usize;
 /// For how many blocks of one chain batches are fetched at once.
 const MAX_FETCHING_BLOCKS: usize = 32;
 /// Repeated fetches back off, because their answers may only be queued behind other traffic.
-const MAX_BACKOFF_EXPONENT: usize = 2;
+const MAX_BACKOFF_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Missing {
@@ -67,6 +68,8 @@ impl Fetcher {
         }
         self.attempts.retain(|item, _| missing.contains_key(item));
         let delay = get_fetch_delay(demand, &config.settings);
+        let first_retry = delay.max(config.settings.retry_interval / 2);
+        let backoff = Backoff::new(first_retry, MAX_BACKOFF_FACTOR * first_retry);
         for (item, holder) in missing {
             let attempt =
                 self.attempts.entry(item).or_insert(Attempt { count: 0, due_at: now + delay });
@@ -83,8 +86,7 @@ impl Fetcher {
             if let Some(peer) = peer {
                 environment.outbox.send(peer, build_request(item, chain, pool));
             }
-            let backoff = 2u32.pow(attempt.count.min(MAX_BACKOFF_EXPONENT) as u32);
-            attempt.due_at = now + backoff * delay.max(config.settings.retry_interval / 2);
+            attempt.due_at = now + backoff.get_delay(attempt.count as u32);
             attempt.count += 1;
         }
     }

@@ -4,28 +4,29 @@ mod catch_up;
 mod fetch;
 mod pool;
 mod serve;
+mod stale;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_execution::ExecutedBlock;
-use nuvale_execution::check_batch_vote_rules;
-use nuvale_types::{Batch, Block, BlockId, Height, NodeId, VerifiedBatch, View};
+use nuvale_execution::{BatchEffect, Commit};
+use nuvale_types::{Batch, Block, BlockId, Digest, Height, NodeId, View};
 
 use self::catch_up::CatchUp;
 use self::fetch::Fetcher;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
-pub(crate) use self::pool::{ArrivalIndex, Pool, PooledBatch};
+pub(crate) use self::pool::{Pool, PooledBatch, Source};
 pub(crate) use self::serve::{answer_batch_query, serve_batches, serve_blocks, serve_page};
+use self::stale::{StaleBatches, send_offers};
 use crate::core::{BlockKey, Chain};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
-use crate::{Output, Recipients, Timestamp};
-
-/// What one scan for stale batches may send, summed over all peers.
-const MAX_RELAY_BYTES: usize = 2 << 20;
-const MAX_SCANNED_BATCHES: usize = 4096;
+use crate::message::MAX_LISTED_DIGESTS;
+use crate::output::Outbox;
+use crate::timers::Timer;
+use crate::{Message, Output, Recipients, Timestamp};
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -48,25 +49,19 @@ pub(crate) struct Availability {
     pool: Pool,
     fetcher: Fetcher,
     catch_up: CatchUp,
-}
-
-/// Whether no node may vote for the batch, or all of its sequence numbers are already committed.
-fn is_batch_obsolete(batch: &Batch, chain: &Chain) -> bool {
-    let streams = chain.state().streams();
-    check_batch_vote_rules(chain.state().epochs(), batch).is_err()
-        || batch.header().control_records.is_empty()
-            && batch.submissions().iter().all(|submission| {
-                submission.first_sequence() < streams.get_head(submission.stream()).next_sequence
-            })
+    stale_batches: StaleBatches,
+    scanned_at: Timestamp,
 }
 
 impl Availability {
-    pub fn new(config: EpochConfig) -> Self {
+    pub fn new(config: EpochConfig, view: View, now: Timestamp) -> Self {
         Self {
-            config,
             pool: Pool::default(),
             fetcher: Fetcher::default(),
             catch_up: CatchUp::default(),
+            stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
+            scanned_at: now,
+            config,
         }
     }
 
@@ -74,50 +69,135 @@ impl Availability {
         &self.pool
     }
 
+    pub fn enter_view(&mut self, view: View, now: Timestamp) {
+        self.stale_batches = StaleBatches::new(self.config.committee.get_leader(view), now);
+    }
+
     /// Admits a batch to the pool, and sends it to all nodes if it is this node's own.
     pub fn handle_batch(
         &mut self,
         sender: NodeId,
-        batch: VerifiedBatch,
-        chain: &Chain,
+        batch: &Arc<Batch>,
         environment: &mut Environment,
     ) {
-        let (epoch, origin) = (batch.header().epoch, batch.header().origin);
-        if epoch != self.config.epoch() {
+        if sender == self.config.node_id {
+            environment.outbox.push(Output::SendBatch(Recipients::All, batch.clone()));
+        }
+        self.insert_batch(sender, batch.clone(), environment);
+    }
+
+    /// Also restores the batches of the log's uncommitted blocks, with this node as the sender.
+    pub fn insert_batch(
+        &mut self,
+        sender: NodeId,
+        batch: Arc<Batch>,
+        environment: &mut Environment,
+    ) {
+        let source = Source::new(sender, &batch, &self.config.committee);
+        for evicted in self.pool.insert(source, batch, environment.now()) {
+            self.report_discard(evicted, &mut environment.outbox);
+        }
+    }
+
+    pub fn discard_batch(&mut self, digest: &Digest, outbox: &mut Outbox) {
+        if let Some(pooled) = self.pool.remove(digest) {
+            self.report_discard(pooled, outbox);
+        }
+    }
+
+    fn report_discard(&self, pooled: PooledBatch, outbox: &mut Outbox) {
+        if pooled.source == Source::from_origin(self.config.node_id) {
+            outbox.push(Output::DiscardBatch(pooled.batch));
+        }
+    }
+
+    /// A peer that was disconnected may have missed this node's batches.
+    pub fn handle_connection(&self, peer: NodeId, environment: &mut Environment) {
+        send_offers(
+            peer,
+            self.pool.iter_source(Source::from_origin(self.config.node_id)),
+            environment,
+        );
+    }
+
+    /// Fetches the offered batches that this node lacks, and returns the uncommitted ones that it has.
+    pub fn handle_offer(
+        &self,
+        peer: NodeId,
+        mut digests: Vec<Digest>,
+        chain: &Chain,
+        outbox: &mut Outbox,
+    ) -> Vec<Arc<Batch>> {
+        digests.truncate(MAX_LISTED_DIGESTS);
+        let held = digests.iter().filter_map(|digest| self.pool.find_uncommitted(digest));
+        let held = held.map(|pooled| pooled.batch.clone()).collect();
+        digests.retain(|digest| self.pool.find_batch(digest).is_none());
+        if !digests.is_empty() && !chain.is_far_behind() {
+            outbox.send(peer, Message::FetchBatches(digests));
+        }
+        held
+    }
+
+    /// Call it after the commit's output, so that the ingress sees the commit before any discard.
+    pub fn apply_commit(&mut self, commit: &Commit, chain: &Chain, environment: &mut Environment) {
+        for block in &commit.blocks {
+            self.pool.commit_batches(&block.full_block.batches);
+            self.catch_up.record_committed_block(block.full_block.get_batch_bytes());
+        }
+        let own_source = Source::from_origin(self.config.node_id);
+        self.discard_useless_batches(own_source, Duration::ZERO, chain, environment);
+    }
+
+    /// Discards the oldest batches of `source` that no block may have (S2), and returns the next one
+    /// if it is useful. A peer's batch with a gap waits `gap_timeout` for its predecessor.
+    fn discard_useless_batches(
+        &mut self,
+        source: Source,
+        gap_timeout: Duration,
+        chain: &Chain,
+        environment: &mut Environment,
+    ) -> Option<(PooledBatch, BatchEffect)> {
+        // Each predecessor of an own submission is committed or in an earlier own batch.
+        let is_own = source == Source::from_origin(self.config.node_id);
+        loop {
+            let oldest = self.pool.iter_source(source).next()?;
+            let (effect, digest) =
+                (chain.state().measure_batch(&oldest.batch), oldest.batch.digest());
+            let age = environment.now() - oldest.arrived_at;
+            // The state does not show that control records are committed. Their senders repeat them.
+            let is_expired = oldest.batch.submissions().is_empty()
+                && age >= 2 * self.config.settings.max_view_timeout;
+            if effect.is_useful() && !is_expired {
+                return Some((oldest.clone(), effect));
+            }
+            if !is_own && (effect.has_gap && age < gap_timeout || chain.is_batch_awaited(&digest)) {
+                return None;
+            }
+            self.discard_batch(&digest, &mut environment.outbox);
+        }
+    }
+
+    /// V1: discards the batches that are of no use, and offers those that have waited for `timeout`.
+    pub fn scan_pool(&mut self, timeout: Duration, chain: &Chain, environment: &mut Environment) {
+        let (now, interval) = (environment.now(), self.config.settings.heartbeat_interval);
+        if !environment.timers.is_due(Timer::StaleScan, self.scanned_at + interval) {
             return;
         }
-        let is_useful = self.config.committee.find_node(origin).is_some()
-            && !self.pool.is_over_skip_quota(sender, origin, environment.now())
-            && !is_batch_obsolete(&batch, chain);
-        if is_useful || chain.is_batch_awaited(&batch.digest()) {
-            let batch = batch.as_shared().clone();
-            if sender == self.config.node_id {
-                environment.outbox.push(Output::SendBatch(Recipients::All, batch.clone()));
-            }
-            self.pool.insert(PooledBatch {
-                batch,
-                sender,
-                arrived_at: environment.now(),
-                relayed_at: None,
-            });
+        self.scanned_at = now;
+        // A node that is behind cannot tell what is uncommitted.
+        let sources: Vec<_> = self.pool.iter_sources().filter(|_| !chain.is_far_behind()).collect();
+        let find_oldest =
+            |source| self.discard_useless_batches(source, timeout, chain, environment);
+        let oldest: Vec<_> = sources.into_iter().filter_map(find_oldest).collect();
+        self.stale_batches.offer_batches(&oldest, timeout, &self.config, environment);
+        if !oldest.is_empty() {
+            self.stale_batches.offer_own_backlog(&self.pool, timeout, &self.config, environment);
         }
     }
 
-    /// Restores the batches of an uncommitted block from the log.
-    pub fn restore_batches(&mut self, batches: &[Arc<Batch>], now: Timestamp) {
-        for batch in batches.iter().cloned() {
-            self.pool.insert(PooledBatch {
-                batch,
-                sender: self.config.node_id,
-                arrived_at: now,
-                relayed_at: None,
-            });
-        }
-    }
-
-    pub fn commit_block(&mut self, block: &ExecutedBlock, now: Timestamp) {
-        self.pool.commit_block(block, now);
-        self.catch_up.record_committed_block(block.full_block.get_batch_bytes());
+    /// V1: when this node first offered the batch that has waited longest.
+    pub fn find_oldest_offer_time(&self) -> Option<Timestamp> {
+        self.stale_batches.find_oldest_offer_time()
     }
 
     /// Notes the latest block that the leader of its view has announced.
@@ -153,54 +233,5 @@ impl Availability {
             self.catch_up.request_pages(demand, &self.config, chain, environment);
         }
         self.fetcher.request_missing_data(demand, &self.config, chain, &self.pool, environment);
-    }
-
-    /// V1: relays the batches that have waited for `timeout` since `started_at`. Returns whether one
-    /// that was relayed has stayed uncommitted for another `timeout`.
-    pub fn relay_stale_batches(
-        &mut self,
-        view: View,
-        (started_at, timeout): (Timestamp, Duration),
-        chain: &Chain,
-        environment: &mut Environment,
-    ) -> bool {
-        let now = environment.now();
-        let has_waited = |since: Timestamp| now >= since.max(started_at) + timeout;
-        let waiting =
-            self.pool.iter_from(0).take_while(|(_, pooled)| has_waited(pooled.arrived_at));
-        let waiting: Vec<_> = waiting
-            .take(MAX_SCANNED_BATCHES)
-            .map(|(index, pooled)| (index, pooled.clone()))
-            .collect();
-        let blocks = chain
-            .iter_validated()
-            .filter(|block| !waiting.is_empty() && block.full_block.id.view == view);
-        let proposed: BTreeSet<_> =
-            blocks.flat_map(|block| &block.full_block.block.batch_digests).collect();
-
-        let mut has_stale_batch = false;
-        let mut relay_bytes = 0;
-        for (index, pooled) in waiting {
-            // The relay must be within this view, or the leader may never have received the batch.
-            let relayed_at = pooled.relayed_at.filter(|time| *time >= started_at);
-            if is_batch_obsolete(&pooled.batch, chain) {
-                self.pool.remove(&pooled.batch.digest());
-            } else if let Some(relayed_at) = relayed_at {
-                has_stale_batch |= has_waited(relayed_at);
-            } else if proposed.contains(&pooled.batch.digest()) {
-                self.pool.mark_relayed(index, now);
-            } else if relay_bytes < MAX_RELAY_BYTES {
-                relay_bytes +=
-                    pooled.batch.encoded().len() * self.config.quorums().node_count.pow(2);
-                self.pool.mark_relayed(index, now);
-                // Directly, because a faulty relay may be why the batch is stale.
-                for peer in environment.peers.iter() {
-                    environment
-                        .outbox
-                        .push(Output::SendBatch(Recipients::One(peer), pooled.batch.clone()));
-                }
-            }
-        }
-        has_stale_batch
     }
 }

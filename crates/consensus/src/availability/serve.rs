@@ -7,7 +7,7 @@ use nuvale_types::{Batch, Digest, Epoch, Height, NodeId};
 
 use super::{MAX_BLOCKS_PER_REPLY, Pool};
 use crate::core::{BlockKey, Chain};
-use crate::message::MAX_QUERY_DIGESTS;
+use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::{Envelope, MAX_PAGE_BLOCKS, Message, Output, Recipients};
 
@@ -70,7 +70,7 @@ pub(crate) fn answer_batch_query(
     pool: &Pool,
     outbox: &mut Outbox,
 ) {
-    digests.truncate(MAX_QUERY_DIGESTS);
+    digests.truncate(MAX_LISTED_DIGESTS);
     digests.retain(|digest| pool.find_batch(digest).is_some());
     if !digests.is_empty() {
         outbox.send(peer, Message::HaveBatches(digests));

@@ -5,13 +5,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
-    validate_block,
+    Ancestry, Commit, CommittedState, ExecutedBlock, FullBlock, check_vote_rules, validate_block,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Batch, Block, BlockId, BlockRef, Digest, Header, Height, NodeId, VerifiedCertificate,
-    VerifyError, View, VoteProof,
+    Block, BlockId, BlockRef, Digest, Header, Height, NodeId, VerifiedCertificate, VerifyError,
+    View, VoteProof,
 };
 
 use crate::{BlockKey, Timestamp};
@@ -235,13 +234,6 @@ impl Chain {
         candidates
             .take_while(|pending| pending.id.height <= top_height.next())
             .find(|pending| self.find_extendable(get_parent_key(&pending.block.header)).is_some())
-    }
-
-    /// Executes `batches` on top of the extendable block `parent`.
-    pub fn execute(&self, parent: BlockKey, batches: &[Arc<Batch>]) -> Execution {
-        let ancestors: Vec<_> =
-            self.iter_uncommitted(parent).map(|block| &block.execution).collect();
-        self.state.execute(&ancestors, batches)
     }
 
     /// S2: validates a block whose parent is extendable.

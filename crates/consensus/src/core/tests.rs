@@ -1,32 +1,117 @@
-use nuvale_enclave::Request;
-use nuvale_execution::fixtures::Branch;
-use nuvale_types::fixtures::*;
-use nuvale_types::{ControlRecord, Digest, Epoch, Height};
+use std::sync::Arc;
 
-use super::*;
+use nuvale_enclave::{Counter, Request};
+use nuvale_execution::fixtures::{Branch, ChainBuilder};
+use nuvale_execution::{FullBlock, LogRecord};
+use nuvale_types::fixtures::{
+    build_committee, build_configuration, sign_configuration_record, sign_statement,
+};
+use nuvale_types::{
+    Batch, CommitPath, ControlRecord, Digest, Epoch, Height, NodeId, Signature, Statement,
+};
+
+use super::{Chain, Core, PendingBlock, SigningPermission, ValidatedBlock};
+use crate::epoch_config::EpochConfig;
+use crate::fixtures::*;
 use crate::output::Outbox;
-use crate::{Output, ReplicaOptions, SettingsOverrides, Timestamp};
+use crate::{Output, Vote};
+
+const PERMISSION: SigningPermission =
+    SigningPermission { must_declare_loss: false, may_sign: true, may_report: true };
+
+/// A follower at the genesis, and the first block of view 1, which is pending.
+fn receive_first_block(batches: Vec<Arc<Batch>>) -> (Core, Arc<FullBlock>) {
+    let config = build_config(NodeId(0));
+    let mut builder = ChainBuilder::new((*config.committee).clone());
+    let mut core =
+        Core::new(config, Chain::new(builder.state.clone(), Vec::new()), Counter::default(), None);
+    let full_block = builder.commit_batches(batches).blocks[0].full_block.clone();
+    let (id, block) = (full_block.id, full_block.block.clone());
+    core.insert_pending_block(PendingBlock {
+        id,
+        block,
+        source: NodeId(1),
+        received_at: START_TIME,
+        logged: None,
+    });
+    (core, full_block)
+}
+
+fn validate_block(
+    core: &mut Core,
+    block: &FullBlock,
+    is_waste_tolerated: bool,
+    outbox: &mut Outbox,
+) -> Option<ValidatedBlock> {
+    let find_batch = |digest: &Digest| block.batches.iter().find(|batch| batch.digest() == *digest);
+    core.validate_next_block(
+        &mut (Height(0), Digest::ZERO),
+        find_batch,
+        |_| is_waste_tolerated,
+        outbox,
+    )
+}
+
+#[test]
+fn a_vote_is_requested_only_once_its_block_is_durable() {
+    let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
+    validate_block(&mut core, &block, false, &mut outbox).unwrap();
+    assert!(core.queue_vote(&block, START_TIME));
+    core.request_signatures(PERMISSION, &mut outbox);
+    assert!(matches!(
+        [outbox.pop(), outbox.pop()],
+        [Some(Output::Append(LogRecord::Block(_))), None]
+    ));
+
+    core.set_durable_record_count(1);
+    core.request_signatures(SigningPermission { may_sign: false, ..PERMISSION }, &mut outbox);
+    assert!(outbox.pop().is_none());
+    core.request_signatures(PERMISSION, &mut outbox);
+    assert!(matches!(
+        outbox.pop(),
+        Some(Output::CallEnclave(_, Request::Vote { vote_count: 1, .. }))
+    ));
+}
+
+#[test]
+fn a_block_that_repeats_a_batch_is_logged_only_where_that_is_tolerated() {
+    let batch = build_batch(NodeId(1), 0, &sign_stream::<1>(0, 1));
+    for is_tolerated in [false, true] {
+        let ((mut core, block), mut outbox) =
+            (receive_first_block(vec![batch.clone(); 2]), Outbox::new(Epoch(0)));
+        let is_valid = validate_block(&mut core, &block, is_tolerated, &mut outbox).is_some();
+        assert_eq!((is_valid, outbox.pop().is_some()), (is_tolerated, is_tolerated));
+    }
+}
+
+#[test]
+fn an_invalid_vote_does_not_count_toward_a_certificate() {
+    let (mut core, block) = receive_first_block(Vec::new());
+    let paths = [0, 1, 2, 3, 4, 5, 6].map(|index| {
+        let signed =
+            sign_statement(&core.config.committee, NodeId(index), Statement::Vote(block.id));
+        let signature = if index == 0 { Signature::ZERO } else { signed.signature };
+        let vote =
+            Vote { block: block.id, signature, proposal_signature: block.block.proposal_signature };
+        core.insert_votes(NodeId(index), &[vote]).unwrap();
+        core.form_certificate(block.id).map(|certificate| certificate.path())
+    });
+    assert_eq!(paths[4..], [None, Some(CommitPath::TwoRounds), Some(CommitPath::OneRound)]);
+}
 
 /// The heights of the blocks of `branch` that node 0 votes for.
 fn list_votes(branch: &Branch) -> Vec<Height> {
-    let options = ReplicaOptions {
-        node_id: NodeId(0),
-        host_key: derive_host_key(NodeId(0)),
-        nonce_seed: Digest::ZERO,
-        overrides: SettingsOverrides::default(),
-    };
-    let config = EpochConfig::new(branch.state.committee().clone(), &options);
+    let config =
+        EpochConfig { committee: branch.state.committee().clone(), ..build_config(NodeId(0)) };
     let chain = Chain::new(branch.state.clone(), Vec::new());
     let (mut core, mut outbox) =
         (Core::new(config, chain, Counter::default(), None), Outbox::new(Epoch(0)));
     for block in branch.iter_full_blocks() {
-        core.validate_carried_block(block.clone(), Timestamp::ZERO, &mut outbox).unwrap();
-        core.queue_vote(&block, Timestamp::ZERO);
+        core.validate_carried_block(block.clone(), &mut outbox).unwrap();
+        core.queue_vote(&block, START_TIME);
     }
     core.set_durable_record_count(branch.blocks.len() as u64);
-    let permission =
-        SigningPermission { must_declare_loss: false, may_sign: true, may_report: true };
-    core.request_signatures(permission, &mut outbox);
+    core.request_signatures(PERMISSION, &mut outbox);
     let headers = std::iter::from_fn(|| outbox.pop()).flat_map(|output| match output {
         Output::CallEnclave(_, Request::Vote { headers, .. }) => headers,
         _ => Vec::new(),

@@ -8,14 +8,12 @@ use nuvale_types::{
 };
 
 use super::{BlockKey, Core, PendingBlock, get_key, get_ref_key};
-use crate::Timestamp;
 use crate::output::Outbox;
 
 /// A block that has passed S2 and is in the log.
 #[derive(Debug)]
 pub(crate) struct ValidatedBlock {
     pub full_block: Arc<FullBlock>,
-    pub received_at: Timestamp,
     /// Whether the log had the block before this start.
     pub is_replayed: bool,
     /// S4: the commit certificate that the block's justification also is.
@@ -46,11 +44,13 @@ impl Core {
     }
 
     /// Validates the first valid block after `cursor` whose parent and batches are present, and moves
-    /// `cursor` to it. Invalid blocks on the way are dropped.
+    /// `cursor` to it. Invalid blocks on the way are dropped. So is one with a useless batch (S2), unless
+    /// the log has it already or `is_waste_tolerated`.
     pub fn validate_next_block<'pool>(
         &mut self,
         cursor: &mut BlockKey,
         find_batch: impl Fn(&Digest) -> Option<&'pool Arc<Batch>>,
+        is_waste_tolerated: impl Fn(BlockId) -> bool,
         outbox: &mut Outbox,
     ) -> Option<ValidatedBlock> {
         loop {
@@ -65,12 +65,9 @@ impl Core {
             let Some(batches) = batches else { continue };
             let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
             let full_block = Arc::new(FullBlock { id: pending.id, block: pending.block, batches });
-            match self.accept_block(
-                full_block,
-                pending.received_at,
-                pending.logged.is_some(),
-                outbox,
-            ) {
+            let is_replayed = pending.logged.is_some();
+            let is_waste_tolerated = is_replayed || is_waste_tolerated(pending.id);
+            match self.accept_block(full_block, is_replayed, is_waste_tolerated, outbox) {
                 Ok(validated) => return Some(validated),
                 Err(error) => {
                     tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block")
@@ -83,29 +80,32 @@ impl Core {
     pub fn validate_carried_block(
         &mut self,
         full_block: Arc<FullBlock>,
-        now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
         full_block.verify_signatures(&self.config.committee)?;
         self.chain.remove_pending(get_key(full_block.id));
-        self.accept_block(full_block, now, false, outbox)
+        self.accept_block(full_block, false, true, outbox)
     }
 
     /// S2. The signatures of the leader and in the batches are verified.
     fn accept_block(
         &mut self,
         full_block: Arc<FullBlock>,
-        received_at: Timestamp,
         is_replayed: bool,
+        is_waste_tolerated: bool,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
         let executed = self.chain.validate_block(full_block.clone())?;
+        if let Some(index) = executed.execution.useless_batch_index.filter(|_| !is_waste_tolerated)
+        {
+            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
+        }
         let certificate = self.verify_justification(&full_block.block)?;
         match is_replayed {
             true => self.chain.insert_validated(executed),
             false => self.append_block(executed, outbox),
         }
-        Ok(ValidatedBlock { full_block, received_at, is_replayed, certificate })
+        Ok(ValidatedBlock { full_block, is_replayed, certificate })
     }
 
     /// Adds a valid block to the chain and the log.

@@ -50,7 +50,7 @@ struct QueuedVote {
     proposal_signature: Signature,
     /// S3: the vote waits until this many log records are durable.
     record_count: u64,
-    received_at: Timestamp,
+    validated_at: Timestamp,
 }
 
 /// The chain that this node votes for in one view.
@@ -91,8 +91,8 @@ pub(crate) enum EnclaveEvent {
     Voted {
         /// The votes that can still contribute to a certificate.
         votes: Vec<Vote>,
-        /// When the highest voted block was received.
-        received_at: Timestamp,
+        /// When the highest voted block was validated.
+        validated_at: Timestamp,
     },
     /// The report or view start of the current view is signed.
     LeaderChangeSigned,
@@ -101,7 +101,7 @@ pub(crate) enum EnclaveEvent {
 impl Core {
     /// S2: queues a vote for a validated block of the current view that extends the last one. Returns
     /// `false` if the queue has overflowed, after which this node can vote only in a later view.
-    pub fn queue_vote(&mut self, full_block: &FullBlock, received_at: Timestamp) -> bool {
+    pub fn queue_vote(&mut self, full_block: &FullBlock, validated_at: Timestamp) -> bool {
         assert_eq!(full_block.id.view, self.view.number);
         self.view.has_started = true;
         let (queue, block) = (&mut self.view.vote_queue, &full_block.block);
@@ -127,7 +127,7 @@ impl Core {
                 header: block.header,
                 proposal_signature: block.proposal_signature,
                 record_count: self.log.get_record_count(),
-                received_at,
+                validated_at,
             });
         }
         true
@@ -250,7 +250,7 @@ impl Core {
                 counter.has_lost_state = false;
                 let statements = if is_current_epoch { statements } else { &[] };
                 let votes = self.build_votes(statements, requested_votes);
-                Some(EnclaveEvent::Voted { votes, received_at: last.received_at })
+                Some(EnclaveEvent::Voted { votes, validated_at: last.validated_at })
             }
             _ if !is_current_epoch => None,
             Statement::Proposal(id) => Some(EnclaveEvent::Proposed(id, signature)),

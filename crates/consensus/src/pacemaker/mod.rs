@@ -1,5 +1,11 @@
 //! Decides when this node leaves a view (V1).
+//!
+//! Both limits on the leader derive from the baseline, which the leader does not control, and from
+//! one backoff level, which covers what the baseline misses.
 
+mod baseline;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 mod watchdog;
 
@@ -7,23 +13,27 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nuvale_enclave::Counter;
-use nuvale_types::{NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_execution::FullBlock;
+use nuvale_flow::{Backoff, MovingAverage};
+use nuvale_types::{Batch, Digest, NodeId, SigningKey, Timeout, VerifyError, View};
 
+use self::baseline::Baseline;
 use self::timeouts::Timeouts;
-use self::watchdog::Watchdog;
+use self::watchdog::{LeaderFault, Watchdog};
 use crate::Timestamp;
 use crate::core::Chain;
 use crate::environment::{ConnectedPeers, Environment};
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
 
-/// The view timer is at least this multiple of the average commit latency.
-const LATENCY_MULTIPLE: u32 = 4;
-const SHORT_VIEW_DURATION: Duration = Duration::from_secs(3);
-/// Each short view doubles the limits, up to this many times.
-const MAX_SHORT_VIEW_COUNT: u32 = 4;
-/// After this many slow leaders in a row the network is taken to be slow, and the limit doubles.
-const SLOW_VIEWS_PER_DOUBLING: u32 = 3;
+/// A commit takes up to three rounds: the batch, and two of votes. The limit allows one more.
+const ROUNDS_PER_COMMIT: u32 = 4;
+/// This many failed views raise no limit, because two faulty leaders in a row explain them.
+const TOLERATED_VIEW_COUNT: u32 = 2;
+/// Enough doublings to reach `max_view_timeout`.
+const MAX_BACKOFF_LEVEL: u32 = 8;
+/// While views commit, one failed view is forgotten per this interval.
+const BACKOFF_DECAY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What this node can do in the current view.
 #[derive(Clone, Copy, Debug)]
@@ -44,91 +54,57 @@ pub(crate) struct Pacemaker {
     timeouts: Timeouts,
     /// The view of this node's highest timeout, which may not be durable and sent yet.
     requested_timeout: Option<View>,
-    /// R3: whether a rejoin record ends the current view.
-    is_view_ended_by_record: bool,
     watchdog: Watchdog,
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
     is_shutting_down: bool,
-    /// When this node last gave up a view because it was rejoining.
+    /// When this node last gave up a view because it was rejoining or behind.
     handed_over_at: Timestamp,
-    /// Consecutive views whose timer expired before a commit.
+    /// Whether the view ends for a reason that says nothing about the limits.
+    is_view_end_expected: bool,
     failed_view_count: u32,
-    /// Consecutive views that ended within `SHORT_VIEW_DURATION` although their leader was usable.
-    short_view_count: u32,
-    view_entered_at: Timestamp,
-    /// Consecutive views whose leader was slow.
-    slow_view_count: u32,
-    /// The time from a batch's arrival to its commit, averaged.
-    commit_latency: Duration,
-    /// The time from receiving a proposal to voting for it, averaged.
-    vote_latency: Duration,
+    failed_view_count_changed_at: Timestamp,
+    baseline: Baseline,
+    /// The time from a batch's arrival to its commit. No limit on the leader depends on it.
+    commit_latency: MovingAverage<16>,
 }
 
 impl Pacemaker {
     pub fn new(config: EpochConfig, host_key: SigningKey, view: View, now: Timestamp) -> Self {
         Self {
-            config,
             host_key,
             view,
             timeouts: Timeouts::default(),
             requested_timeout: None,
-            is_view_ended_by_record: false,
-            watchdog: Watchdog::new(now),
+            watchdog: Watchdog::new(&config, now),
             excluded_leaders: BTreeSet::new(),
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
+            is_view_end_expected: false,
             failed_view_count: 0,
-            short_view_count: 0,
-            view_entered_at: Timestamp::ZERO,
-            slow_view_count: 0,
-            commit_latency: Duration::ZERO,
-            vote_latency: Duration::ZERO,
+            failed_view_count_changed_at: now,
+            baseline: Baseline::default(),
+            commit_latency: MovingAverage::ZERO,
+            config,
         }
     }
 
     pub fn enter_epoch(&mut self, config: EpochConfig, view: View, now: Timestamp) {
-        let Self { is_shutting_down, vote_latency, .. } = *self;
-        *self = Self {
-            is_shutting_down,
-            vote_latency,
-            ..Self::new(config, self.host_key.clone(), view, now)
-        };
+        let is_shutting_down = self.is_shutting_down;
+        *self = Self { is_shutting_down, ..Self::new(config, self.host_key.clone(), view, now) };
     }
 
-    pub fn enter_view(
-        &mut self,
-        view: View,
-        chain: &Chain,
-        is_active: bool,
-        environment: &Environment,
-    ) {
-        let now = environment.now();
-        let is_short = now < self.view_entered_at + SHORT_VIEW_DURATION
-            && is_active
-            && !self.is_leader_unusable(self.view, &environment.peers);
-        self.short_view_count =
-            MAX_SHORT_VIEW_COUNT.min(self.count_short_views(now) + u32::from(is_short));
-        // Such a view counts as one that lasted, so that no node can raise the timers with records.
-        if std::mem::take(&mut self.is_view_ended_by_record) {
-            self.short_view_count = 0;
+    pub fn enter_view(&mut self, view: View, now: Timestamp) {
+        if !std::mem::take(&mut self.is_view_end_expected) {
+            self.failed_view_count =
+                (self.failed_view_count + 1).min(TOLERATED_VIEW_COUNT + MAX_BACKOFF_LEVEL);
+            self.failed_view_count_changed_at = now;
         }
-        self.view_entered_at = now;
-        if chain.has_committed_in(self.view) {
-            self.failed_view_count = 0;
-        } else if self.watchdog.has_timer_expired {
-            self.failed_view_count = self.failed_view_count.saturating_add(1);
-        }
-        self.slow_view_count = self.watchdog.count_slow_view(self.slow_view_count, now);
-        (self.view, self.watchdog) = (view, Watchdog::new(now));
+        (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
 
-    pub fn handle_enclave_restart(&mut self, now: Timestamp) {
-        (self.watchdog, self.vote_latency) = (Watchdog::new(now), Duration::ZERO);
-    }
-
-    /// Time that this node spent paused says nothing about the leader.
-    pub fn handle_pause(&mut self, now: Timestamp) {
+    /// Time in which this node was paused, or without its enclave, says nothing about the leader.
+    pub fn handle_interruption(&mut self, now: Timestamp) {
         self.watchdog.restart(now);
     }
 
@@ -149,30 +125,36 @@ impl Pacemaker {
         self.timeouts.handle_timeouts(sender, timeouts, self.view, &self.config, environment)
     }
 
-    pub fn commit_latency(&self) -> Duration {
-        self.commit_latency
+    pub fn get_commit_latency(&self) -> Duration {
+        self.commit_latency.get_duration()
     }
 
-    /// V1: adapts to the commit latency and backs off while views fail, up to a maximum.
-    pub fn get_view_timeout(&self, chain: &Chain, now: Timestamp) -> Duration {
+    /// How long one round of messages and writes takes at present, under any leader.
+    pub fn get_round_delay(&self, now: Timestamp) -> Duration {
+        self.baseline.get_round_delay(now)
+    }
+
+    /// V1: the time within which a batch commits under an honest leader, and at least `minimum`.
+    fn get_limit(&self, minimum: Duration, now: Timestamp) -> Duration {
         let settings = &self.config.settings;
-        let failed_view_count =
-            if chain.has_committed_in(self.view) { 0 } else { self.failed_view_count };
-        let adapted = settings.min_view_timeout.max(LATENCY_MULTIPLE * self.commit_latency);
-        adapted
-            .saturating_mul(2u32.saturating_pow(failed_view_count.max(self.count_short_views(now))))
-            .min(settings.max_view_timeout)
+        let expected = settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now);
+        Backoff::new(expected.max(minimum), settings.max_view_timeout)
+            .get_delay(self.get_backoff_level())
     }
 
-    /// Under a backlog each leader commits a little and then looks silent or slow, and each leader
-    /// change adds to the backlog. The limits therefore stay raised until a view lasts.
-    fn count_short_views(&self, now: Timestamp) -> u32 {
-        if now >= self.view_entered_at + SHORT_VIEW_DURATION { 0 } else { self.short_view_count }
+    pub fn get_backoff_level(&self) -> u32 {
+        self.failed_view_count.saturating_sub(TOLERATED_VIEW_COUNT)
     }
 
-    /// Whether the view has outlasted the timer by so much that the others are probably staying in it.
-    pub fn is_cut_off_from_leader(&self, chain: &Chain, now: Timestamp) -> bool {
-        now >= self.watchdog.leader_heard_at + 2 * self.get_view_timeout(chain, now)
+    pub fn get_view_timeout(&self, now: Timestamp) -> Duration {
+        self.get_limit(self.config.settings.min_view_timeout, now)
+    }
+
+    /// Whether this node has found the leader faulty for so long that the others are probably staying
+    /// in the view. `offered_at` is as in [`Pacemaker::check_leader`].
+    pub fn is_cut_off_from_leader(&self, offered_at: Option<Timestamp>, now: Timestamp) -> bool {
+        let since = offered_at.unwrap_or(Timestamp::MAX).min(self.watchdog.leader_heard_at);
+        now >= since + 2 * self.get_view_timeout(now)
     }
 
     /// Messages alone do not restart the timer of a view that has committed nothing.
@@ -182,80 +164,103 @@ impl Pacemaker {
         }
     }
 
-    pub fn record_commit(&mut self, batch_arrived_at: Timestamp, now: Timestamp) {
-        let latency = now - batch_arrived_at.max(self.watchdog.started_at);
-        self.commit_latency = (15 * self.commit_latency + latency) / 16;
+    pub fn record_batch(&mut self, sender: NodeId, batch: &Batch, environment: &mut Environment) {
+        self.baseline.record_batch(sender, batch, &self.config, environment);
     }
 
-    pub fn record_vote(&mut self, proposal_received_at: Timestamp, now: Timestamp) {
-        self.vote_latency = (7 * self.vote_latency + (now - proposal_received_at)) / 8;
-    }
-
-    /// Detects a leader that stays just within the timers. Only this node's own batches count,
-    /// because it knows that it sent those to the leader.
-    pub fn record_own_batch_proposal(
+    pub fn record_acknowledgement(
         &mut self,
-        sent_at: Timestamp,
-        proposed_at: Timestamp,
+        peer: NodeId,
+        digest: Digest,
+        vote_latency: Duration,
         now: Timestamp,
     ) {
-        let delay = proposed_at.saturating_sub(sent_at.max(self.watchdog.started_at));
-        // Slow disks hold back the pipeline under any leader (S6).
-        let limit = self.config.settings.max_ordering_delay + 2 * self.vote_latency;
-        let doubling_count = (self.slow_view_count / SLOW_VIEWS_PER_DOUBLING)
-            .max(self.count_short_views(now).saturating_sub(1));
-        let limit = limit.saturating_mul(2u32.saturating_pow(doubling_count));
-        self.watchdog.record_ordering_delay(delay, limit, now);
+        self.baseline.record_acknowledgement(peer, digest, vote_latency, &self.config, now);
     }
 
-    /// Requests a timeout if the leader has failed. `has_stale_batch` receives the time from which a
-    /// batch's age counts, the view timeout and the environment.
+    /// Takes each block of the current view that was not committed when this node validated it.
+    pub fn record_block(&mut self, block: &FullBlock) {
+        self.watchdog.overhead.record_block();
+        block.batches.iter().for_each(|batch| self.watchdog.overhead.record_batch(batch));
+    }
+
+    pub fn record_vote(&mut self, validated_at: Timestamp, now: Timestamp) {
+        self.baseline.record_vote(validated_at, now);
+    }
+
+    pub fn record_commit(&mut self, batch_arrived_at: Timestamp, now: Timestamp) {
+        self.commit_latency.record_duration(self.watchdog.get_delay(batch_arrived_at, now));
+    }
+
+    /// Detects a leader that stays just within the view timeout. Only this node's own batches count,
+    /// because it knows that it sent those to all nodes.
+    pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let (delay, limit) =
+            (self.watchdog.get_delay(sent_at, now), self.get_limit(Duration::ZERO, now));
+        self.watchdog.record_commit_delay(delay, limit, now);
+    }
+
+    /// Requests a timeout if the leader has failed. `offered_at` is when this node first offered the
+    /// batch that has waited longest.
     pub fn check_leader(
         &mut self,
         participation: Participation,
+        offered_at: Option<Timestamp>,
         chain: &Chain,
         environment: &mut Environment,
-        has_stale_batch: impl FnOnce(Timestamp, Duration, &mut Environment) -> bool,
     ) {
-        let (view, now) = (self.view, environment.now());
-        if self.config.is_leader_of(view) {
+        let (view, now, is_leader) =
+            (self.view, environment.now(), self.config.is_leader_of(self.view));
+        self.lower_backoff(chain, now);
+        if is_leader {
             self.check_own_leadership(participation, chain, environment);
         }
         if !participation.may_report {
+            self.is_view_end_expected = true;
             return self.watchdog.restart(now);
         }
         if participation.is_proposing {
             self.record_leader_message(chain, now);
         }
+        // A node that is behind cannot tell what is uncommitted.
+        if chain.is_far_behind() {
+            self.watchdog.restart_batch_delays(now);
+        }
+        if self.requested_timeout >= Some(view) {
+            return;
+        }
         // A leader's own timeout hands its view over.
         if self.is_leader_unusable(view, &environment.peers)
             || self.timeouts.has_timed_out(self.config.committee.get_leader(view), view)
         {
+            return self.end_view(environment);
+        }
+        let timeout = self.get_view_timeout(now);
+        let fault =
+            match environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout) {
+                true => Some(LeaderFault::NoProgress),
+                false => self.watchdog.find_fault(offered_at, timeout, now).filter(|_| !is_leader),
+            };
+        if let Some(fault) = fault {
+            tracing::info!(%view, ?fault, ?timeout, "the leader timed out");
+            self.is_view_end_expected = false;
             self.request_timeout(view, environment);
         }
-        let timeout = self.get_view_timeout(chain, now);
-        let is_silent =
-            environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout);
-        self.watchdog.has_timer_expired |= is_silent;
-        if self.requested_timeout >= Some(view) {
-            return;
+    }
+
+    fn lower_backoff(&mut self, chain: &Chain, now: Timestamp) {
+        if chain.has_certificate_in(self.view)
+            && now >= self.failed_view_count_changed_at + BACKOFF_DECAY_INTERVAL
+        {
+            self.failed_view_count = self.failed_view_count.saturating_sub(1);
+            self.failed_view_count_changed_at = now;
         }
-        let is_scan_due =
-            !is_silent && now >= self.watchdog.scanned_at + self.config.settings.heartbeat_interval;
-        if is_scan_due {
-            self.watchdog.scanned_at = now;
-            // A node that is behind cannot tell what is uncommitted.
-            if chain.is_far_behind() {
-                self.watchdog.started_at = now;
-            }
-        }
-        let has_stale_batch =
-            is_scan_due && has_stale_batch(self.watchdog.started_at, timeout, environment);
-        let is_slow = self.watchdog.is_leader_slow();
-        if is_silent || has_stale_batch || is_slow {
-            tracing::info!(%view, is_silent, has_stale_batch, is_slow, "the leader timed out");
-            self.request_timeout(view, environment);
-        }
+    }
+
+    /// Asks to leave the view for a reason that longer limits would not remove.
+    pub fn end_view(&mut self, environment: &mut Environment) {
+        self.is_view_end_expected = true;
+        self.request_timeout(self.view, environment);
     }
 
     /// Hands the view over if this node cannot start or continue it.
@@ -267,15 +272,15 @@ impl Pacemaker {
     ) {
         let has_lost_pipeline = !participation.is_proposing
             && (participation.has_view_started || chain.has_committed_in(self.view));
-        // If all leaders are rejoining, views would otherwise pass at network speed.
-        let is_rejoining = participation.must_hand_over
+        // If no leader is able, views would otherwise pass at network speed.
+        let is_unable = (participation.must_hand_over || chain.is_far_behind())
             && environment.now() >= self.handed_over_at + self.config.settings.max_view_timeout;
-        if is_rejoining {
+        if is_unable {
             self.handed_over_at = environment.now();
         }
         // Once only, for the same reason: all nodes may be stopping.
-        if std::mem::take(&mut self.is_shutting_down) || has_lost_pipeline || is_rejoining {
-            self.request_timeout(self.view, environment);
+        if std::mem::take(&mut self.is_shutting_down) || has_lost_pipeline || is_unable {
+            self.end_view(environment);
         }
     }
 
@@ -297,7 +302,7 @@ impl Pacemaker {
 
     /// R3: a committed rejoin record ends the current view, and those up to `last_view`.
     pub fn handle_rejoin_record(&mut self, last_view: View, environment: &mut Environment) {
-        self.is_view_ended_by_record = true;
+        self.is_view_end_expected = true;
         self.request_timeout(last_view, environment);
     }
 

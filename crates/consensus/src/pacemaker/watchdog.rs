@@ -1,63 +1,88 @@
-//! Times the leader of one view (V1).
+//! What this node has seen of the leader of one view (V1).
 
 use std::time::Duration;
 
 use crate::Timestamp;
+use crate::epoch_config::EpochConfig;
+use crate::overhead::OverheadMeter;
 
-/// A leader is slow once it has delayed this node's batches for this long in total...
-const MAX_SLOW_TIME: Duration = Duration::from_millis(400);
-/// ...not counting one part in this many of the elapsed time.
-const SLOW_TIME_DECAY: u32 = 5;
-const LASTING_VIEW_DURATION: Duration = Duration::from_secs(10);
+/// A leader is slow once this node's batches have been over the commit limit for this long in total...
+const MAX_SLOW_TIME: Duration = Duration::from_millis(500);
+/// ...less one part in this many of the time for which they were within it.
+const SLOW_TIME_DECAY: u32 = 8;
+/// A commit stands for the time since the previous one, up to this. One stall is then no verdict, and
+/// at any rate five slow commits in a row can be.
+const MAX_COMMIT_WEIGHT: Duration = Duration::from_millis(100);
+
+/// Why this node asks to leave a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LeaderFault {
+    /// No message has come from it, or its view has committed nothing, within the view timeout.
+    NoProgress,
+    /// A batch that it was offered has stayed uncommitted for the view timeout.
+    OmittedBatch,
+    SlowCommits,
+    /// It has proposed more blocks or rejoin records than an honest leader does.
+    ExcessOverhead,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Watchdog {
-    /// No timer counts time before this.
-    pub started_at: Timestamp,
+    /// No delay counts from before this time.
+    started_at: Timestamp,
     pub leader_heard_at: Timestamp,
-    pub scanned_at: Timestamp,
     slow_time: Duration,
     slow_time_updated_at: Timestamp,
-    pub has_timer_expired: bool,
+    pub overhead: OverheadMeter,
 }
 
 impl Watchdog {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(config: &EpochConfig, now: Timestamp) -> Self {
         Self {
             started_at: now,
             leader_heard_at: now,
-            scanned_at: now,
             slow_time: Duration::ZERO,
             slow_time_updated_at: now,
-            has_timer_expired: false,
+            overhead: OverheadMeter::new(config, now),
         }
+    }
+
+    /// Forgets the delays of the batches so far, which this node may have caused itself.
+    pub fn restart_batch_delays(&mut self, now: Timestamp) {
+        self.started_at = now;
     }
 
     pub fn restart(&mut self, now: Timestamp) {
         (self.started_at, self.leader_heard_at) = (now, now);
     }
 
-    /// The count of consecutive slow views once this one has ended. A view counts even if other
-    /// nodes found it slow first, and only a lasting view shows that the limit can be met.
-    pub fn count_slow_view(&self, count: u32, now: Timestamp) -> u32 {
-        if self.slow_time >= MAX_SLOW_TIME / 4 {
-            count.saturating_add(1)
-        } else if now >= self.started_at + LASTING_VIEW_DURATION {
-            0
+    pub fn get_delay(&self, since: Timestamp, now: Timestamp) -> Duration {
+        now.saturating_sub(since.max(self.started_at))
+    }
+
+    pub fn record_commit_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.slow_time_updated_at, now);
+        let weight = elapsed.min(MAX_COMMIT_WEIGHT);
+        self.slow_time = match delay > limit {
+            true => self.slow_time + weight,
+            false => self.slow_time.saturating_sub(weight / SLOW_TIME_DECAY),
+        };
+    }
+
+    /// The faults that only a follower judges. `offered_at` is when it first offered the batch that
+    /// has waited longest.
+    pub fn find_fault(
+        &self,
+        offered_at: Option<Timestamp>,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Option<LeaderFault> {
+        if offered_at.is_some_and(|offered_at| self.get_delay(offered_at, now) >= timeout) {
+            Some(LeaderFault::OmittedBatch)
+        } else if self.slow_time >= MAX_SLOW_TIME {
+            Some(LeaderFault::SlowCommits)
         } else {
-            count
+            self.overhead.is_exceeded(now).then_some(LeaderFault::ExcessOverhead)
         }
-    }
-
-    pub fn record_ordering_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {
-        if !self.is_leader_slow() {
-            let elapsed = now - std::mem::replace(&mut self.slow_time_updated_at, now);
-            let added = if delay > limit { delay.min(elapsed) } else { Duration::ZERO };
-            self.slow_time = (self.slow_time + added).saturating_sub(elapsed / SLOW_TIME_DECAY);
-        }
-    }
-
-    pub fn is_leader_slow(&self) -> bool {
-        self.slow_time >= MAX_SLOW_TIME
     }
 }

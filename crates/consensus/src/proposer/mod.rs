@@ -1,8 +1,8 @@
 //! Proposes the blocks of one view (S1, S5, S6).
 
-mod reorder;
 mod selection;
-mod withholding;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use nuvale_types::{
     Justification, NodeId, Signature, View,
 };
 
-use self::selection::BatchSelector;
+use self::selection::{BatchSelector, Selection};
 use crate::availability::Pool;
 use crate::core::{Chain, VoteCollector, get_ref_key};
 use crate::environment::Environment;
@@ -32,7 +32,8 @@ pub(crate) struct ProposerInputs<'a> {
     pub votes: &'a mut VoteCollector,
     pub pool: &'a Pool,
     pub commit_latency: Duration,
-    pub view_timeout: Duration,
+    /// How long one round of messages and writes takes.
+    pub round_delay: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -55,7 +56,10 @@ pub(crate) struct Proposer {
     heartbeat_at: Timestamp,
     /// The view and committed height of the newest certificate that was sent to all nodes.
     announced: (View, Height),
+    queried_at: Timestamp,
     selector: BatchSelector,
+    /// The batches that the selector has dropped since the last [`Proposer::take_useless_batches`].
+    useless_batches: Vec<Digest>,
 }
 
 impl Proposer {
@@ -64,9 +68,16 @@ impl Proposer {
         view: View,
         (base, view_certificate): (BlockRef, Justification),
         chain: &Chain,
+        pool: &Pool,
         now: Timestamp,
     ) -> Self {
+        let ancestors = chain.iter_uncommitted(get_ref_key(base));
+        let inherited =
+            ancestors.flat_map(|block| block.full_block.block.batch_digests.iter().copied());
         Self {
+            selector: BatchSelector::new(config.clone(), inherited, pool, now),
+            useless_batches: Vec::new(),
+            queried_at: Timestamp::ZERO,
             config,
             view,
             tip: base,
@@ -78,7 +89,6 @@ impl Proposer {
             proposed_at: Timestamp::ZERO,
             heartbeat_at: now,
             announced: Default::default(),
-            selector: BatchSelector::new(chain.iter_uncommitted(get_ref_key(base))),
         }
     }
 
@@ -94,7 +104,11 @@ impl Proposer {
         {
             return None;
         }
-        let block = self.build_block(inputs, environment.now())?;
+        let block = self.build_block(inputs, environment.now());
+        if let Some(ready_at) = self.selector.find_ready_time(environment.now()) {
+            environment.timers.is_due(Timer::Proposal, ready_at);
+        }
+        let block = block?;
         self.proposed_at = environment.now();
         Some(self.unsigned.insert(block).header)
     }
@@ -120,22 +134,41 @@ impl Proposer {
 
     /// Sends the leader's messages other than proposals.
     pub fn send_announcements(&mut self, inputs: ProposerInputs, environment: &mut Environment) {
-        self.selector.withholding.query_holders(&self.config, inputs.pool, environment);
+        self.query_deferred_batches(environment);
         self.announce_certificate(&inputs, environment);
         self.send_heartbeat(&inputs, environment);
     }
 
-    pub fn record_fetch(&mut self, batch: &Batch, fetcher: NodeId, now: Timestamp) {
-        self.selector.withholding.record_fetch(
-            batch,
-            fetcher,
-            self.config.quorums().max_faulty,
-            now,
-        );
+    /// `sender` has delivered or offered `batch`, which the pool holds.
+    pub fn enqueue_batch(&mut self, sender: NodeId, batch: &Batch, now: Timestamp) {
+        self.selector.enqueue_batch(sender, batch, now);
     }
 
-    pub fn record_holder(&mut self, holder: NodeId, digests: &[Digest], pool: &Pool) {
-        self.selector.withholding.record_holder(holder, digests, &self.config, pool);
+    /// The batches that no block may have (S2), which the pool need not keep.
+    pub fn take_useless_batches(&mut self) -> Vec<Digest> {
+        std::mem::take(&mut self.useless_batches)
+    }
+
+    pub fn record_fetch(&mut self, batch: &Batch, fetcher: NodeId, now: Timestamp) {
+        self.selector.record_fetch(&batch.digest(), fetcher, now);
+    }
+
+    pub fn record_holder(&mut self, holder: NodeId, digests: &[Digest], now: Timestamp) {
+        self.selector.record_holder(holder, digests, now);
+    }
+
+    /// Asks the other nodes which batches of the late sources they hold.
+    fn query_deferred_batches(&mut self, environment: &mut Environment) {
+        let (now, due_at) =
+            (environment.now(), self.queried_at + 2 * self.config.settings.block_interval);
+        if self.selector.has_deferred_batch(now)
+            && environment.timers.is_due(Timer::BatchQuery, due_at)
+        {
+            self.queried_at = now;
+            environment
+                .outbox
+                .broadcast(Message::QueryBatches(self.selector.list_deferred_batches(now)));
+        }
     }
 
     fn get_proposal_id(&self, block: BlockRef) -> BlockId {
@@ -172,47 +205,44 @@ impl Proposer {
         is_needed.then_some(block)
     }
 
-    /// Makes `block` the prepared one, if a quorum of its votes is valid, and returns those votes.
-    fn advance_prepared(
-        &mut self,
-        block: BlockRef,
-        votes: &mut VoteCollector,
-    ) -> Option<Justification> {
-        let (id, quorum) = (self.get_proposal_id(block), self.config.quorums().quorum);
-        let votes = votes.collect_verified(id, quorum, &self.config.committee)?;
-        self.prepared = block;
-        self.unprepared.retain(|proposal| proposal.height > block.height);
-        Some(Justification::Votes(votes))
-    }
-
     fn build_block(&mut self, inputs: ProposerInputs, now: Timestamp) -> Option<Block> {
-        let ProposerInputs { chain, votes, pool, view_timeout, .. } = inputs;
+        let ProposerInputs { chain, votes, .. } = inputs;
         let next_prepared = self.find_next_prepared(chain, votes);
         // S5: an empty block carries the certificate that uncommitted entries wait for.
         let must_carry = next_prepared.is_some_and(|block| block.height > chain.committed_height())
             && self.content_height > self.prepared.height.max(chain.committed_height());
-        if !must_carry
-            && self.view_certificate.is_none()
-            && !self.has_proposable_batch(chain, pool, now)
+        if !must_carry && self.view_certificate.is_none() && !self.has_proposable_batch(chain, now)
         {
             return None;
         }
-        let view_certificate = self.view_certificate.take();
-        let justification = next_prepared
-            .and_then(|block| self.advance_prepared(block, votes))
-            .or(view_certificate);
-        if self.unprepared.len() as u64 >= PIPELINE_WINDOW {
+        let certified = next_prepared.and_then(|block| {
+            let (id, quorum) = (self.get_proposal_id(block), self.config.quorums().quorum);
+            Some((block, votes.collect_verified(id, quorum, &self.config.committee)?))
+        });
+        let prepared = certified.as_ref().map_or(self.prepared, |(block, _)| *block);
+        if self.tip.height.0 - prepared.height.0 >= PIPELINE_WINDOW {
             return None;
         }
-        // A lost predecessor is sent again after one view timeout (V1).
-        let hold_deadline = now + view_timeout * 3 / 2;
-        let batches = match self.is_sealed(chain) {
-            true => Vec::new(),
-            false => self.selector.take_batches(pool, chain.state(), hold_deadline, now),
-        };
-        if batches.is_empty() && justification.is_none() {
+
+        let ancestors: Vec<_> =
+            chain.iter_uncommitted(get_ref_key(self.tip)).map(|block| &block.execution).collect();
+        let mut builder = chain.state().start_block(&ancestors);
+        let gap_timeout = self.config.settings.fetch_delay.max(inputs.round_delay);
+        let Selection { batches, useless, .. } =
+            self.selector.take_batches(&mut builder, inputs.pool, gap_timeout, now);
+        self.useless_batches.extend(useless);
+        if batches.is_empty()
+            && self.view_certificate.is_none()
+            && !(must_carry && certified.is_some())
+        {
             return None;
         }
+        let justification = certified
+            .map(|(_, votes)| Justification::Votes(votes))
+            .or(self.view_certificate.take());
+        self.prepared = prepared;
+        self.unprepared.retain(|proposal| proposal.height > prepared.height);
+
         let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
         let header = Header {
             format_version: FORMAT_VERSION,
@@ -222,7 +252,7 @@ impl Proposer {
             height: self.tip.height.next(),
             parent: self.tip.digest,
             batch_list_digest: Header::hash_batch_list(&batch_digests),
-            checkpoint: chain.execute(get_ref_key(self.tip), &batches).checkpoint,
+            checkpoint: builder.finish().checkpoint,
             prepared: self.prepared,
             timestamp_ms: now.as_millis() as u64,
         };
@@ -237,8 +267,8 @@ impl Proposer {
             .is_some_and(|tip| tip.execution.seal.is_some())
     }
 
-    fn has_proposable_batch(&self, chain: &Chain, pool: &Pool, now: Timestamp) -> bool {
-        self.selector.has_batch(pool, chain.state().streams(), now) && !self.is_sealed(chain)
+    fn has_proposable_batch(&self, chain: &Chain, now: Timestamp) -> bool {
+        self.selector.find_ready_time(now).is_some_and(|time| time <= now) && !self.is_sealed(chain)
     }
 
     /// Sends a new certificate to the nodes that receive no votes, unless a proposal carries it.
@@ -249,7 +279,7 @@ impl Proposer {
             return;
         }
         let is_carried = self.prepared.height >= certificate.header.height
-            || self.has_proposable_batch(inputs.chain, inputs.pool, environment.now());
+            || self.has_proposable_batch(inputs.chain, environment.now());
         if certificate.path() == CommitPath::OneRound || !is_carried {
             self.announced = certified;
             environment.outbox.broadcast(Message::Certificate(certificate.as_shared().clone()));

@@ -1,77 +1,254 @@
-//! Chooses the batches of the next block (S1).
+//! Chooses the batches of the next block (S1). Each source has a queue of its own, and the sources
+//! take turns, so a batch that must wait delays no other source.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use nuvale_execution::{CommittedState, ExecutedBlock, StreamTable, check_batch_vote_rules};
+use foldhash::HashMap;
+use nuvale_execution::{BatchEffect, BlockBuilder};
 use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
-use nuvale_types::{Batch, Digest};
+use nuvale_types::{Batch, Digest, NodeId};
 
-use super::reorder::ReorderBuffer;
-use super::withholding::Withholding;
 use crate::Timestamp;
-use crate::availability::{ArrivalIndex, Pool};
+use crate::availability::{Pool, Source};
+use crate::epoch_config::EpochConfig;
+use crate::message::MAX_LISTED_DIGESTS;
+use crate::overhead::OverheadMeter;
+
+/// Above the number of batches that an origin's credit admits.
+const MAX_QUEUED_BATCHES: usize = 16_384;
+/// A source is late while this many of its batches were fetched widely within `LATE_PERIOD`.
+const LATE_BATCH_COUNT: usize = 4;
+const LATE_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+struct QueuedBatch {
+    nonce: u64,
+    digest: Digest,
+    queued_at: Timestamp,
+    /// The nodes that have acknowledged it. Only a late source's batches are queried.
+    holders: BTreeSet<NodeId>,
+}
 
 #[derive(Clone, Debug, Default)]
+struct SourceQueue {
+    /// By nonce, which restores the origin's order if relays have changed it.
+    batches: VecDeque<QueuedBatch>,
+    /// When the first batch stops waiting for its predecessor or for the overhead allowance.
+    blocked_until: Timestamp,
+    /// When the latest batches were found to be late, newest first.
+    late_times: VecDeque<Timestamp>,
+}
+
+impl SourceQueue {
+    fn is_late(&self, now: Timestamp) -> bool {
+        self.late_times.get(LATE_BATCH_COUNT - 1).is_some_and(|time| now < *time + LATE_PERIOD)
+    }
+
+    /// The first batch, unless a quorum must acknowledge it first.
+    fn find_available(&self, quorum: usize, now: Timestamp) -> Option<&QueuedBatch> {
+        self.batches.front().filter(|first| !self.is_late(now) || first.holders.len() + 1 >= quorum)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct TakenBatch {
+    /// `None` for a batch of an earlier view.
+    source: Option<Source>,
+    fetchers: BTreeSet<NodeId>,
+}
+
+/// The result of [`BatchSelector::take_batches`].
+#[derive(Debug, Default)]
+pub(super) struct Selection {
+    pub batches: Vec<Arc<Batch>>,
+    pub bytes: usize,
+    /// S2: the batches that no block may have.
+    pub useless: Vec<Digest>,
+}
+
+impl Selection {
+    fn has_room_for(&self, batch: &Batch) -> bool {
+        self.batches.len() < MAX_BLOCK_BATCHES
+            && self.bytes + batch.encoded().len() <= MAX_BLOCK_BYTES
+    }
+}
+
+#[derive(Clone, Debug)]
 pub(super) struct BatchSelector {
-    /// The first batch of the pool that has not been considered.
-    next_arrival_index: ArrivalIndex,
-    /// The batches of the base's uncommitted ancestors.
-    inherited_batches: BTreeSet<Digest>,
-    reorder: ReorderBuffer,
-    pub withholding: Withholding,
+    config: EpochConfig,
+    queues: BTreeMap<Source, SourceQueue>,
+    /// The uncommitted batches of this view's chain.
+    taken: HashMap<Digest, TakenBatch>,
+    /// The source whose turn was last.
+    last_source: Option<Source>,
+    overhead: OverheadMeter,
 }
 
 impl BatchSelector {
-    pub fn new<'chain>(inherited_blocks: impl Iterator<Item = &'chain Arc<ExecutedBlock>>) -> Self {
-        let mut selector = Self::default();
-        for block in inherited_blocks {
-            selector.reorder.record_inherited_block(block);
-            selector.inherited_batches.extend(&block.full_block.block.batch_digests);
+    /// `inherited` are the batches of the base's uncommitted ancestors.
+    pub fn new(
+        config: EpochConfig,
+        inherited: impl Iterator<Item = Digest>,
+        pool: &Pool,
+        now: Timestamp,
+    ) -> Self {
+        let mut selector = Self {
+            queues: BTreeMap::new(),
+            taken: inherited.map(|digest| (digest, TakenBatch::default())).collect(),
+            last_source: None,
+            overhead: OverheadMeter::new(&config, now),
+            config,
+        };
+        for pooled in pool.iter_sources().flat_map(|source| pool.iter_source(source)) {
+            selector.enqueue_batch(pooled.source.sender, &pooled.batch, now);
         }
         selector
     }
 
-    pub fn has_batch(&self, pool: &Pool, streams: &StreamTable, now: Timestamp) -> bool {
-        pool.iter_from(self.next_arrival_index).next().is_some()
-            || self.withholding.has_released_batch()
-            || self.reorder.has_ready_batch(streams, now)
+    /// Each node that delivers or offers a batch queues it, so no node can hold up another's batch by
+    /// delivering it first.
+    pub fn enqueue_batch(&mut self, sender: NodeId, batch: &Batch, now: Timestamp) {
+        let (nonce, digest) = (batch.header().nonce, batch.digest());
+        let queue =
+            self.queues.entry(Source::new(sender, batch, &self.config.committee)).or_default();
+        let key = |queued: &QueuedBatch| (queued.nonce, queued.digest);
+        if let Err(index) = queue.batches.binary_search_by_key(&(nonce, digest), key)
+            && queue.batches.len() < MAX_QUEUED_BATCHES
+            && !self.taken.contains_key(&digest)
+        {
+            queue.batches.insert(
+                index,
+                QueuedBatch { nonce, digest, queued_at: now, holders: BTreeSet::new() },
+            );
+            if index == 0 {
+                queue.blocked_until = Timestamp::ZERO;
+            }
+        }
     }
 
-    /// Takes verified batches in order of arrival, except for those that must wait.
+    /// When [`Self::take_batches`] can next take or drop a batch, if no other arrives.
+    pub fn find_ready_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let quorum = self.config.quorums().quorum;
+        let available =
+            self.queues.values().filter(|queue| queue.find_available(quorum, now).is_some());
+        available.map(|queue| queue.blocked_until).min()
+    }
+
+    /// Adds batches to `builder` until the block is full or every queue waits. A batch that has
+    /// overtaken a predecessor of one of its submissions waits for at most `gap_timeout`.
     pub fn take_batches(
         &mut self,
+        builder: &mut BlockBuilder,
         pool: &Pool,
-        state: &CommittedState,
-        hold_deadline: Timestamp,
+        gap_timeout: Duration,
         now: Timestamp,
-    ) -> Vec<Arc<Batch>> {
-        let streams = state.streams();
-        let mut batches = Vec::new();
-        let mut free_bytes = MAX_BLOCK_BYTES;
-        let mut try_add = |batch: &Arc<Batch>| {
-            let fits = batches.len() < MAX_BLOCK_BATCHES && batch.encoded().len() <= free_bytes;
-            if fits {
-                free_bytes -= batch.encoded().len();
-                batches.push(batch.clone());
+    ) -> Selection {
+        self.taken.retain(|digest, _| pool.find_uncommitted(digest).is_some());
+        self.queues.retain(|_, queue| !queue.batches.is_empty() || !queue.late_times.is_empty());
+        let mut sources: Vec<_> = self.queues.keys().copied().collect();
+        let turn_index = sources.partition_point(|source| Some(*source) <= self.last_source);
+        sources.rotate_left(turn_index);
+
+        let mut selection = Selection::default();
+        let mut has_progress = true;
+        while std::mem::take(&mut has_progress) {
+            for &source in &sources {
+                has_progress |= !builder.is_sealed()
+                    && self.consume_first_batch(
+                        source,
+                        builder,
+                        &mut selection,
+                        pool,
+                        gap_timeout,
+                        now,
+                    );
             }
-            fits
-        };
-        let mut try_take = |batch: &Arc<Batch>| {
-            self.reorder.try_hold(batch, streams, hold_deadline)
-                || try_add(batch).then(|| self.reorder.record_batch(batch)).is_some()
-        };
-        self.withholding.take_released_batches(pool, &mut try_take);
-        for (index, pooled) in pool.iter_from(self.next_arrival_index) {
-            let is_skipped = self.inherited_batches.remove(&pooled.batch.digest())
-                || check_batch_vote_rules(state.epochs(), &pooled.batch).is_err()
-                || self.withholding.try_defer(&pooled.batch, now);
-            if !is_skipped && !try_take(&pooled.batch) {
-                break;
-            }
-            self.next_arrival_index = index + 1;
         }
-        self.reorder.take_ready_batches(streams, now, try_add);
-        batches
+        selection
+    }
+
+    /// Takes or drops the first batch of `source`. Returns `false` if it must wait.
+    fn consume_first_batch(
+        &mut self,
+        source: Source,
+        builder: &mut BlockBuilder,
+        selection: &mut Selection,
+        pool: &Pool,
+        gap_timeout: Duration,
+        now: Timestamp,
+    ) -> bool {
+        let queue = self.queues.get_mut(&source).expect("the source has a queue");
+        let is_gone = |first: &mut QueuedBatch| {
+            self.taken.contains_key(&first.digest) || pool.find_uncommitted(&first.digest).is_none()
+        };
+        while queue.batches.pop_front_if(is_gone).is_some() {}
+        queue.blocked_until = Timestamp::ZERO;
+        let Some(first) = queue.find_available(self.config.quorums().quorum, now) else {
+            return false;
+        };
+        let (batch, gap_deadline) = (
+            &pool.find_uncommitted(&first.digest).expect("it is not gone").batch,
+            first.queued_at + gap_timeout,
+        );
+        queue.blocked_until = self.overhead.get_allowed_time(batch);
+        if now < queue.blocked_until || !selection.has_room_for(batch) {
+            return false;
+        }
+        let must_wait = |effect: &BatchEffect| effect.has_gap && now < gap_deadline;
+        let effect =
+            builder.try_add_batch(batch, |effect| !must_wait(effect) && effect.is_useful());
+        if must_wait(&effect) {
+            queue.blocked_until = gap_deadline;
+            return false;
+        }
+        queue.batches.pop_front();
+        if effect.is_useful() {
+            self.taken.insert(
+                batch.digest(),
+                TakenBatch { source: Some(source), ..TakenBatch::default() },
+            );
+            self.overhead.record_batch(batch);
+            self.last_source = Some(source);
+            selection.bytes += batch.encoded().len();
+            selection.batches.push(batch.clone());
+        } else {
+            selection.useless.push(batch.digest());
+        }
+        true
+    }
+
+    /// A proposed batch is late once more nodes fetch it than can be faulty.
+    pub fn record_fetch(&mut self, digest: &Digest, fetcher: NodeId, now: Timestamp) {
+        if let Some(TakenBatch { source: Some(source), fetchers }) = self.taken.get_mut(digest)
+            && fetchers.insert(fetcher)
+            && fetchers.len() == self.config.quorums().max_faulty + 1
+        {
+            let times = &mut self.queues.entry(*source).or_default().late_times;
+            times.push_front(now);
+            times.truncate(LATE_BATCH_COUNT);
+        }
+    }
+
+    pub fn has_deferred_batch(&self, now: Timestamp) -> bool {
+        self.queues.values().any(|queue| queue.is_late(now) && !queue.batches.is_empty())
+    }
+
+    /// The oldest batches of each late source. They wait until a quorum holds them.
+    pub fn list_deferred_batches(&self, now: Timestamp) -> Vec<Digest> {
+        let late = || self.queues.values().filter(|queue| queue.is_late(now));
+        let count_per_source = MAX_LISTED_DIGESTS.div_ceil(late().count().max(1));
+        let oldest = late().flat_map(|queue| queue.batches.iter().take(count_per_source));
+        oldest.map(|queued| queued.digest).take(MAX_LISTED_DIGESTS).collect()
+    }
+
+    pub fn record_holder(&mut self, holder: NodeId, digests: &[Digest], now: Timestamp) {
+        let digests: BTreeSet<_> = digests.iter().take(MAX_LISTED_DIGESTS).collect();
+        let late = self.queues.values_mut().filter(|queue| queue.is_late(now));
+        let queried = late.flat_map(|queue| queue.batches.iter_mut().take(MAX_LISTED_DIGESTS));
+        for queued in queried.filter(|queued| digests.contains(&queued.digest)) {
+            queued.holders.insert(holder);
+        }
     }
 }

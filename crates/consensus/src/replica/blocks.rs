@@ -6,8 +6,8 @@ use nuvale_execution::{Commit, FullBlock};
 use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertificate, VerifyError};
 
 use super::Replica;
-use crate::availability::MAX_BLOCKS_PER_REPLY;
-use crate::core::{PendingBlock, ValidatedBlock, get_key, get_parent_key};
+use crate::availability::{MAX_BLOCKS_PER_REPLY, Source};
+use crate::core::{BlockKey, PendingBlock, ValidatedBlock, get_key, get_parent_key};
 use crate::{Message, Output, Vote, VoteRouting};
 
 impl Replica {
@@ -126,7 +126,9 @@ impl Replica {
             return;
         }
         let (source, received_at) = (self.config.node_id, self.environment.now());
-        self.availability.restore_batches(&full_block.batches, received_at);
+        for batch in &full_block.batches {
+            self.availability.insert_batch(source, batch.clone(), &mut self.environment);
+        }
         let (id, block) = (full_block.id, full_block.block.clone());
         self.witness.observe_logged_block(received_at, &block, &self.config.committee);
         self.core.insert_pending_block(PendingBlock {
@@ -143,17 +145,27 @@ impl Replica {
     /// Validates every pending block whose parent and batches are present.
     pub(super) fn validate_blocks(&mut self) {
         let mut cursor = (self.core.chain().committed_height(), Digest::ZERO);
-        while let Some(validated) = self.core.validate_next_block(
-            &mut cursor,
-            |digest| self.availability.pool().find_batch(digest),
-            &mut self.environment.outbox,
-        ) {
+        while let Some(validated) = self.validate_next_block(&mut cursor) {
             self.apply_validated_block(validated);
         }
     }
 
+    /// S2: a block with a useless batch may be committed, as in a ledger of an earlier version. It may
+    /// also be the only base that a leader change can find, which shows when views keep failing.
+    fn validate_next_block(&mut self, cursor: &mut BlockKey) -> Option<ValidatedBlock> {
+        let committed_height =
+            self.find_recovered_height().unwrap_or(self.core.chain().get_certified_height());
+        let (view, is_backing_off) = (self.core.view(), self.pacemaker.get_backoff_level() > 0);
+        self.core.validate_next_block(
+            cursor,
+            |digest| self.availability.pool().find_batch(digest),
+            |block| block.height <= committed_height || block.view < view && is_backing_off,
+            &mut self.environment.outbox,
+        )
+    }
+
     pub(super) fn apply_validated_block(&mut self, validated: ValidatedBlock) {
-        let ValidatedBlock { full_block, received_at, is_replayed, certificate } = validated;
+        let ValidatedBlock { full_block, is_replayed, certificate } = validated;
         let now = self.environment.now();
         if !is_replayed {
             self.certificate_records.record_block(now);
@@ -162,17 +174,11 @@ impl Replica {
         // The block or an ancestor has the view certificate, so a quorum has entered its view.
         self.enter_view(full_block.id.view);
         if full_block.id.view == self.core.view() {
-            if !self.core.queue_vote(&full_block, received_at) {
+            if !self.core.queue_vote(&full_block, now) {
                 self.rejoin.request_new_view();
             }
-            let pool = self.availability.pool();
-            let mut batches = full_block
-                .block
-                .batch_digests
-                .iter()
-                .filter_map(|digest| pool.find_uncommitted(digest));
-            if let Some(own) = batches.find(|pooled| pooled.sender == self.config.node_id) {
-                self.pacemaker.record_own_batch_proposal(own.arrived_at, received_at, now);
+            if full_block.id.height > self.core.chain().get_certified_height() {
+                self.pacemaker.record_block(&full_block);
             }
         }
         if let Some(certificate) = certificate {
@@ -239,7 +245,7 @@ impl Replica {
             outbox.push(Output::Commit(commit));
             return self.enter_epoch();
         }
-        self.apply_commit(&commit);
+        self.measure_commit(&commit);
         let has_uncommitted_block = self.core.chain().iter_validated().next().is_some();
         if self.certificate_records.poll_burst_end(
             has_uncommitted_block,
@@ -248,21 +254,29 @@ impl Replica {
         ) {
             self.core.log_certificate(&mut self.environment.outbox);
         }
-        self.environment.outbox.push(Output::Commit(commit));
+        self.environment.outbox.push(Output::Commit(commit.clone()));
+        self.availability.apply_commit(&commit, self.core.chain(), &mut self.environment);
+        self.handle_committed_rejoins(&commit);
     }
 
-    fn apply_commit(&mut self, commit: &Commit) {
-        let now = self.environment.now();
+    /// Call it while the pool still has the commit's batches as uncommitted.
+    fn measure_commit(&mut self, commit: &Commit) {
+        let (now, own_source) = (self.environment.now(), Source::from_origin(self.config.node_id));
         for block in &commit.blocks {
+            let digests = block.full_block.block.batch_digests.iter();
+            let pooled =
+                digests.filter_map(|digest| self.availability.pool().find_uncommitted(digest));
             // An origin that withholds batches cannot inflate the age of the block's newest batch.
-            let newest = block.full_block.block.batch_digests.last();
-            if let Some(pooled) =
-                newest.and_then(|digest| self.availability.pool().find_uncommitted(digest))
-            {
-                self.pacemaker.record_commit(pooled.arrived_at, now);
+            if let Some(arrived_at) = pooled.clone().map(|pooled| pooled.arrived_at).max() {
+                self.pacemaker.record_commit(arrived_at, now);
             }
-            self.availability.commit_block(block, now);
+            // A node that lags has delayed the commit itself.
+            let own = pooled.filter(|pooled| pooled.source == own_source);
+            if let Some(sent_at) = own.map(|pooled| pooled.arrived_at).min()
+                && self.core.has_committed_in_view()
+            {
+                self.pacemaker.record_own_commit(sent_at, now);
+            }
         }
-        self.handle_committed_rejoins(commit);
     }
 }

@@ -75,8 +75,7 @@ impl Replica {
             self.handle_certificate(certificate).expect("an epoch proof has a valid certificate");
         }
         while let Some(full_block) = self.take_carried_block() {
-            let (now, outbox) = (self.environment.timers.now(), &mut self.environment.outbox);
-            match self.core.validate_carried_block(full_block, now, outbox) {
+            match self.core.validate_carried_block(full_block, &mut self.environment.outbox) {
                 Ok(validated) => self.apply_validated_block(validated),
                 Err(error) => tracing::error!(%error, "a block of the recovery plan is invalid"),
             }

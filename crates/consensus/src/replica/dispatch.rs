@@ -1,5 +1,7 @@
 //! Routes each input to the rule that handles it.
 
+use std::time::Duration;
+
 use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
 use super::Replica;
@@ -20,6 +22,9 @@ impl Replica {
             Input::Connection { peer, is_connected } => {
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
+                if is_connected {
+                    self.availability.handle_connection(peer, &mut self.environment);
+                }
             }
             Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
             Input::EnclaveResponse(lane, response) => {
@@ -103,8 +108,18 @@ impl Replica {
             Message::HaveBatches(digests) => {
                 self.config.committee.get_voter(sender)?;
                 if let Some(proposer) = &mut self.proposer {
-                    proposer.record_holder(sender, &digests, self.availability.pool());
+                    proposer.record_holder(sender, &digests, self.environment.now());
                 }
+            }
+            Message::OfferBatches(digests) => self.handle_offer(sender, digests),
+            Message::BatchReceived { digest, vote_latency_us } => {
+                let vote_latency = Duration::from_micros(vote_latency_us.into());
+                self.pacemaker.record_acknowledgement(
+                    sender,
+                    digest,
+                    vote_latency,
+                    self.environment.now(),
+                );
             }
             Message::CommittedBlock(block) => self.handle_page_block(sender, block)?,
             Message::PageEnd { certificate } => self.handle_page_end(sender, certificate)?,
@@ -125,7 +140,26 @@ impl Replica {
     }
 
     pub(super) fn handle_batch(&mut self, sender: NodeId, batch: VerifiedBatch) {
-        self.availability.handle_batch(sender, batch, self.core.chain(), &mut self.environment);
+        if batch.header().epoch == self.config.epoch() {
+            self.availability.handle_batch(sender, batch.as_shared(), &mut self.environment);
+            self.pacemaker.record_batch(sender, &batch, &mut self.environment);
+            if let Some(proposer) = &mut self.proposer {
+                proposer.enqueue_batch(sender, &batch, self.environment.now());
+            }
+        }
+    }
+
+    fn handle_offer(&mut self, peer: NodeId, digests: Vec<Digest>) {
+        let held = self.availability.handle_offer(
+            peer,
+            digests,
+            self.core.chain(),
+            &mut self.environment.outbox,
+        );
+        if let Some(proposer) = &mut self.proposer {
+            held.iter()
+                .for_each(|batch| proposer.enqueue_batch(peer, batch, self.environment.now()));
+        }
     }
 
     fn handle_batch_fetch(&mut self, peer: NodeId, digests: &[Digest]) {
@@ -144,8 +178,8 @@ impl Replica {
         match event {
             EnclaveEvent::Proposed(id, signature) => self.handle_signed_proposal(id, signature),
             EnclaveEvent::ProposalRefused => self.handle_refused_proposal(),
-            EnclaveEvent::Voted { votes, received_at } => {
-                self.pacemaker.record_vote(received_at, self.environment.now());
+            EnclaveEvent::Voted { votes, validated_at } => {
+                self.pacemaker.record_vote(validated_at, self.environment.now());
                 self.record_own_vote(&votes);
                 self.repeater.send_votes(votes.clone(), &self.config, &mut self.environment);
                 // The only error is that a new epoch has taken this node's vote away.

@@ -20,8 +20,8 @@ fn get_proposer_inputs<'a>(
         chain,
         votes,
         pool: availability.pool(),
-        commit_latency: pacemaker.commit_latency(),
-        view_timeout: pacemaker.get_view_timeout(chain, now),
+        commit_latency: pacemaker.get_commit_latency(),
+        round_delay: pacemaker.get_round_delay(now),
     }
 }
 
@@ -45,8 +45,14 @@ impl Replica {
         let start = self.core.handle_view_start(signed)?;
         if let Some(start) = start.filter(|_| self.proposer.is_none()) {
             let (view, now) = (self.core.view(), self.environment.now());
-            self.proposer =
-                Some(Proposer::new(self.config.clone(), view, start, self.core.chain(), now));
+            self.proposer = Some(Proposer::new(
+                self.config.clone(),
+                view,
+                start,
+                self.core.chain(),
+                self.availability.pool(),
+                now,
+            ));
         }
         Ok(())
     }
@@ -101,6 +107,9 @@ impl Replica {
         {
             core.request_proposal(header, &mut environment.outbox);
         }
+        for digest in proposer.take_useless_batches() {
+            availability.discard_batch(&digest, &mut environment.outbox);
+        }
         proposer.send_announcements(
             get_proposer_inputs(core, availability, pacemaker, now),
             environment,
@@ -124,7 +133,7 @@ impl Replica {
     /// E4: a leader whose enclave has restarted must end its view.
     pub(super) fn handle_refused_proposal(&mut self) {
         if self.proposer.take_if(|proposer| proposer.is_awaiting_signature()).is_some() {
-            self.pacemaker.request_timeout(self.core.view(), &mut self.environment);
+            self.pacemaker.end_view(&mut self.environment);
         }
     }
 }

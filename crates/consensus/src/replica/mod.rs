@@ -26,7 +26,7 @@ use crate::pacemaker::{Pacemaker, Participation};
 use crate::proposer::Proposer;
 use crate::rejoin::Rejoin;
 use crate::repeater::Repeater;
-use crate::{Envelope, Input, NodeState, Output, Settings, SettingsOverrides, Status, Timestamp};
+use crate::{Envelope, Input, Output, Settings, SettingsOverrides, Status, Timestamp};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaOptions {
@@ -73,7 +73,7 @@ impl Replica {
         let mut replica = Self {
             environment: Environment::new(options.node_id, config.epoch(), now),
             pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
-            availability: Availability::new(config.clone()),
+            availability: Availability::new(config.clone(), core.view(), now),
             proposer: None,
             repeater: Repeater::default(),
             certificate_records: CertificateRecords::default(),
@@ -152,14 +152,14 @@ impl Replica {
             committed_size,
             uncommitted_entry_count: validated_size.unwrap_or(0).saturating_sub(committed_size),
             pool_bytes: self.availability.pool().uncommitted_bytes(),
-            commit_latency: self.pacemaker.commit_latency(),
+            commit_latency: self.pacemaker.get_commit_latency(),
             lag_entry_count: certified_size.unwrap_or(0).saturating_sub(committed_size),
         }
     }
 
     fn set_time(&mut self, now: Timestamp) {
         if now > self.get_deadline() + self.config.settings.retry_interval {
-            self.pacemaker.handle_pause(now);
+            self.pacemaker.handle_interruption(now);
         }
         self.environment.timers.set_time(now);
     }
@@ -180,19 +180,10 @@ impl Replica {
             must_hand_over: self.rejoin.must_hand_over(view),
             may_report: self.rejoin.may_report(),
         };
-        self.pacemaker.check_leader(
-            participation,
-            chain,
-            &mut self.environment,
-            |started_at, timeout, environment| {
-                self.availability.relay_stale_batches(
-                    view,
-                    (started_at, timeout),
-                    chain,
-                    environment,
-                )
-            },
-        );
+        let timeout = self.pacemaker.get_view_timeout(self.environment.now());
+        self.availability.scan_pool(timeout, chain, &mut self.environment);
+        let offered_at = self.availability.find_oldest_offer_time();
+        self.pacemaker.check_leader(participation, offered_at, chain, &mut self.environment);
         self.pacemaker.send_recorded_timeout(self.core.counter(), &mut self.environment);
         if let Some(view) = self.pacemaker.poll_next_view(&mut self.environment) {
             self.enter_view(view);
@@ -210,8 +201,10 @@ impl Replica {
             last_vote: self.core.get_last_vote(),
             recovered_height: self.find_recovered_height(),
             is_log_full: self.core.is_log_full(),
-            is_cut_off_from_leader: self.pacemaker.is_cut_off_from_leader(chain, now),
-            commit_latency: self.pacemaker.commit_latency(),
+            is_cut_off_from_leader: self
+                .pacemaker
+                .is_cut_off_from_leader(self.availability.find_oldest_offer_time(), now),
+            commit_latency: self.pacemaker.get_commit_latency(),
         };
         self.availability.request_missing_data(&demand, chain, &mut self.environment);
     }
@@ -221,15 +214,11 @@ impl Replica {
         if view <= self.core.view() {
             return;
         }
-        let Status { state, epoch, uncommitted_entry_count, .. } = self.get_status();
+        let Status { epoch, uncommitted_entry_count, .. } = self.get_status();
         let leader = self.config.committee.get_leader(view);
         tracing::info!(%epoch, %view, %leader, uncommitted_entry_count, "entered view");
-        self.pacemaker.enter_view(
-            view,
-            self.core.chain(),
-            state == NodeState::Active,
-            &self.environment,
-        );
+        self.pacemaker.enter_view(view, self.environment.now());
+        self.availability.enter_view(view, self.environment.now());
         self.core.enter_view(view);
         (self.proposer, self.repeater) = (None, Repeater::default());
     }
@@ -242,7 +231,7 @@ impl Replica {
         self.environment.outbox.set_epoch(epoch);
         self.core.enter_epoch(self.config.clone());
         self.pacemaker.enter_epoch(self.config.clone(), self.core.view(), now);
-        self.availability = Availability::new(self.config.clone());
+        self.availability = Availability::new(self.config.clone(), self.core.view(), now);
         (self.proposer, self.repeater) = (None, Repeater::default());
         self.update_excluded_leaders();
         self.rejoin.enter_epoch();
@@ -262,7 +251,7 @@ impl Replica {
         self.rejoin.restart_signing();
         self.enter_view(self.core.get_first_view());
         self.core.restart_view(now);
-        self.pacemaker.handle_enclave_restart(now);
+        self.pacemaker.handle_interruption(now);
         (self.proposer, self.repeater) = (None, Repeater::default());
     }
 }

@@ -219,6 +219,20 @@ impl Ingress {
         }
     }
 
+    /// Consensus will not propose this batch of the node's own.
+    pub fn handle_discard(&mut self, batch: &Batch, _now: Timestamp) {
+        let mut resolved = Vec::new();
+        for submission in batch.submissions() {
+            self.pending.refuse(
+                submission.stream(),
+                submission.digest(),
+                &RefusalReason::Retry.into(),
+                &mut resolved,
+            );
+        }
+        self.queue_answers(resolved, None);
+    }
+
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
         while let Some(&blocked) = self.blocked_calls.first().filter(|(time, _)| *time <= now) {

@@ -46,6 +46,17 @@ impl Ledger {
     }
 }
 
+/// S2: no node can make an honest leader propose much more than the members append.
+fn check_skipped_bytes(block: &ExecutedBlock) -> Result<(), Violation> {
+    let submissions = block.full_block.batches.iter().flat_map(|batch| batch.submissions());
+    let logged_bytes: usize = submissions.map(|submission| submission.encoded().len()).sum();
+    let appended_bytes: usize =
+        block.iter_appended().map(|(_, submission)| submission.encoded().len()).sum();
+    let violation =
+        Violation::WastedBytes { block: block.full_block.id, logged_bytes, appended_bytes };
+    (logged_bytes <= 4 * appended_bytes).then_some(()).ok_or(violation)
+}
+
 impl Checker {
     pub fn get_ledger_size(&self) -> u64 {
         self.ledger.leaf_hashes.len() as u64
@@ -55,6 +66,13 @@ impl Checker {
         let epoch = commit.certificate.header.epoch;
         for block in &commit.blocks {
             self.ledger.check_block(block)?;
+            let committee = self.get_committee(epoch);
+            let leader = committee.get_voter(committee.get_leader(block.full_block.id.view));
+            if leader
+                .is_ok_and(|leader| !self.broken_enclaves.contains(leader.enclave_key.as_bytes()))
+            {
+                check_skipped_bytes(block)?;
+            }
             let id @ BlockId { height, digest, .. } = block.full_block.id;
             if !self.votes.is_committable(epoch, height, digest) {
                 return Err(Violation::UncertifiedCommit(id));

@@ -33,6 +33,8 @@ pub enum Violation {
     ForkedLedger(u64),
     #[error("the entry at position {0} repeats or skips a sequence number")]
     NotExactlyOnce(u64),
+    #[error("{block:?} committed {logged_bytes} bytes of submissions to append {appended_bytes}")]
+    WastedBytes { block: BlockId, logged_bytes: usize, appended_bytes: usize },
     #[error("the ledger has {actual} entries, and clients submitted {expected}")]
     WrongEntryCount { actual: u64, expected: u64 },
     #[error("S3: node {node_id} asked to vote for {block:?} before the block was durable")]

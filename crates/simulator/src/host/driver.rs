@@ -183,6 +183,10 @@ impl Host {
             Output::SendBatch(recipients, batch) => {
                 environment.outbox.push((recipients, Packet::Batch(batch)));
             }
+            Output::DiscardBatch(batch) => {
+                let clock = self.read_clock(environment);
+                self.get_process().server.handle_discard(&batch, clock);
+            }
             Output::Append(record) => self.append_record(record, environment),
             Output::CallEnclave(lane, request) if self.enclave.is_running() => {
                 let time = environment.now + environment.random.draw_jitter(ENCLAVE_CALL_DELAY);

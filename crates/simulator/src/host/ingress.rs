@@ -8,7 +8,7 @@ use nuvale_flow::{
     Answers, BatchTiming, CallId, Failure, Ingress, Outcome, ProvedEntry, Response, SaltSource,
     StreamQuery, Transmission,
 };
-use nuvale_types::{NodeId, Position, StreamKey, Submission, VerifiedBatch};
+use nuvale_types::{Batch, NodeId, Position, StreamKey, Submission, VerifiedBatch};
 
 use super::{Environment, Event, Host, Process};
 use crate::Acknowledgement;
@@ -62,6 +62,10 @@ impl Server {
     pub fn handle_commit(&mut self, commit: &Commit, state: &CommittedState, clock: Timestamp) {
         self.ingress.set_committee(state.committee().clone());
         self.ingress.handle_commit(commit, clock);
+    }
+
+    pub fn handle_discard(&mut self, batch: &Batch, clock: Timestamp) {
+        self.ingress.handle_discard(batch, clock);
     }
 
     fn read_call(&mut self, call_id: CallId, clock: Timestamp) {

@@ -6,6 +6,7 @@ mod defects;
 mod disaster;
 mod epoch_change;
 mod equivocation;
+mod faulty_load;
 mod late_evidence;
 mod leader_change;
 mod random_faults;

@@ -7,11 +7,14 @@
 mod abuse_rejoins;
 mod behavior;
 mod censor;
+mod delay_certificates;
 mod equivocate;
 mod forge_entries;
+mod forge_origins;
 mod hide_votes;
 mod message_signer;
 mod names;
+mod replay_batches;
 mod slow_leader;
 mod withhold_batches;
 

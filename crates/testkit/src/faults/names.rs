@@ -6,9 +6,12 @@ use std::str::FromStr;
 use super::abuse_rejoins::AbuseRejoins;
 use super::behavior::Behavior;
 use super::censor::Censor;
+use super::delay_certificates::DelayCertificates;
 use super::equivocate::Equivocate;
 use super::forge_entries::ForgeEntries;
+use super::forge_origins::ForgeOrigins;
 use super::hide_votes::HideVotes;
+use super::replay_batches::ReplayBatches;
 use super::slow_leader::SlowLeader;
 use super::withhold_batches::WithholdBatches;
 
@@ -18,10 +21,13 @@ type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 7] = [
+const BEHAVIORS: [(&str, Constructor); 10] = [
     ("slow-leader", build_behavior::<SlowLeader>),
+    ("delay-certificates", build_behavior::<DelayCertificates>),
     ("censor", build_behavior::<Censor>),
     ("forge-entries", build_behavior::<ForgeEntries>),
+    ("forge-origins", build_behavior::<ForgeOrigins>),
+    ("replay-batches", build_behavior::<ReplayBatches>),
     ("withhold-batches", build_behavior::<WithholdBatches>),
     ("abuse-rejoins", build_behavior::<AbuseRejoins>),
     ("hide-votes", build_behavior::<HideVotes>),

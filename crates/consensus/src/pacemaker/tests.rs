@@ -1,0 +1,148 @@
+use std::time::Duration;
+
+use nuvale_types::fixtures::derive_host_key;
+use nuvale_types::{NodeId, View};
+
+use super::{BACKOFF_DECAY_INTERVAL, Pacemaker, Participation};
+use crate::core::Chain;
+use crate::environment::Environment;
+use crate::fixtures::*;
+
+const NODE_ID: NodeId = NodeId(0);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A follower in view 1, which has committed.
+struct Follower {
+    pacemaker: Pacemaker,
+    chain: Chain,
+    environment: Environment,
+}
+
+impl Follower {
+    fn new() -> Self {
+        let pacemaker =
+            Pacemaker::new(build_config(NODE_ID), derive_host_key(NODE_ID), View(1), START_TIME);
+        Self { pacemaker, chain: build_chain(&[]), environment: build_environment(NODE_ID) }
+    }
+
+    /// Lets `duration` pass under a punctual leader, and returns whether this node has timed out.
+    fn has_timed_out_after(&mut self, duration: Duration) -> bool {
+        self.environment.advance_time(duration);
+        self.pacemaker.record_leader_message(&self.chain, self.environment.now());
+        let participation = Participation {
+            has_view_started: true,
+            is_proposing: false,
+            must_hand_over: false,
+            may_report: true,
+        };
+        self.pacemaker.check_leader(participation, None, &self.chain, &mut self.environment);
+        self.pacemaker.get_requested_timeout().is_some()
+    }
+
+    /// Sends a batch, which peer `index + 1` acknowledges with the vote latency `latencies_ms[index]`.
+    fn measure_peers(&mut self, latencies_ms: [u32; 6]) {
+        let (batch, now) = (
+            build_batch(NODE_ID, self.environment.now().as_millis() as u64, &[]),
+            self.environment.now(),
+        );
+        self.pacemaker.record_batch(NODE_ID, &batch, &mut self.environment);
+        for (peer, latency_ms) in (1..).zip(latencies_ms) {
+            self.pacemaker.record_acknowledgement(
+                NodeId(peer),
+                batch.digest(),
+                latency_ms * MILLISECOND,
+                now,
+            );
+        }
+    }
+
+    /// How many own batches commit after `latency`, one per `interval`, until this node times out.
+    fn count_tolerated_commits(
+        &mut self,
+        peer_latencies_ms: [u32; 6],
+        latency: Duration,
+        interval: Duration,
+    ) -> Option<usize> {
+        self.environment.advance_time(latency);
+        (1..1000).find(|_| {
+            self.measure_peers(peer_latencies_ms);
+            let now = self.environment.now() + interval;
+            self.pacemaker.record_commit(now - latency, now);
+            self.pacemaker.record_own_commit(now - latency, now);
+            self.has_timed_out_after(interval)
+        })
+    }
+
+    fn get_view_timeout_ms(&self) -> u128 {
+        self.pacemaker.get_view_timeout(self.environment.now()).as_millis()
+    }
+}
+
+#[test]
+fn slow_commits_end_the_view_at_any_rate_and_do_not_raise_the_timeout() {
+    for (interval_ms, expected_count) in [(10, 46), (5000, 5)] {
+        let mut follower = Follower::new();
+        let count =
+            follower.count_tolerated_commits([2; 6], 40 * MILLISECOND, interval_ms * MILLISECOND);
+        assert_eq!((count, follower.get_view_timeout_ms()), (Some(expected_count), 100));
+    }
+}
+
+#[test]
+fn commits_may_be_as_slow_as_a_quorum_of_peers_makes_them() {
+    let (latency, interval) = (100 * MILLISECOND, 10 * MILLISECOND);
+    assert_eq!(
+        Follower::new().count_tolerated_commits([2, 2, 2, 30, 30, 30], latency, interval),
+        None
+    );
+    // Two faulty peers cannot excuse the leader.
+    assert!(
+        Follower::new()
+            .count_tolerated_commits([2, 2, 2, 2, 999, 999], latency, interval)
+            .is_some()
+    );
+}
+
+#[test]
+fn a_measurement_from_an_outage_expires() {
+    let mut follower = Follower::new();
+    follower.measure_peers([500; 6]);
+    assert_eq!(follower.get_view_timeout_ms(), 2018);
+    follower.environment.advance_time(Duration::from_secs(1));
+    assert_eq!(follower.get_view_timeout_ms(), 100);
+}
+
+#[test]
+fn limits_double_from_the_third_failed_view_on_and_decay_while_views_commit() {
+    let mut follower = Follower::new();
+    let timeouts_ms = [(); 4].map(|()| {
+        follower.pacemaker.enter_view(View(1), START_TIME);
+        follower.get_view_timeout_ms()
+    });
+    assert_eq!(timeouts_ms, [100, 100, 200, 400]);
+    let timeouts_ms = [(); 3].map(|()| {
+        assert!(!follower.has_timed_out_after(BACKOFF_DECAY_INTERVAL));
+        follower.get_view_timeout_ms()
+    });
+    assert_eq!(timeouts_ms, [200, 100, 100]);
+}
+
+#[test]
+fn views_that_rejoin_records_end_raise_no_limit() {
+    let mut follower = Follower::new();
+    for view in (1..10).map(View) {
+        follower.pacemaker.handle_rejoin_record(view, &mut follower.environment);
+        follower.pacemaker.enter_view(view.next(), START_TIME);
+    }
+    assert_eq!(follower.get_view_timeout_ms(), 100);
+}
+
+#[test]
+fn a_leader_that_floods_the_log_with_rejoin_records_is_replaced() {
+    let (mut follower, batch) = (Follower::new(), build_rejoin_batch(NodeId(1), 0));
+    let is_refused = |_: &u32| {
+        follower.pacemaker.watchdog.overhead.record_batch(&batch);
+        follower.has_timed_out_after(Duration::ZERO)
+    };
+    assert_eq!((1..1000).find(is_refused), Some(58));
+}

@@ -1,0 +1,203 @@
+//! Executes batches one at a time, on top of the committed state and any uncommitted ancestors.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use nuvale_types::merkle::Frontier;
+use nuvale_types::{Batch, ControlRecord, Position, StreamHead, StreamKey, Submission};
+
+use crate::{AppendedSubmission, CommittedState, Execution, Seal, check_batch_vote_rules};
+
+/// S2: how many bytes of skipped submissions a batch may have per appended byte. It bounds what a
+/// faulty node can make the others log, and admits a batch in which every submission was sent twice.
+const MAX_SKIPPED_BYTES_PER_APPENDED_BYTE: usize = 3;
+
+/// What executing one batch does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchEffect {
+    pub appended_bytes: usize,
+    pub skipped_bytes: usize,
+    /// Whether a skipped submission starts beyond its stream's head, so that it may append later.
+    pub has_gap: bool,
+    has_control_record: bool,
+    breaks_vote_rule: bool,
+}
+
+impl BatchEffect {
+    /// S2: whether the batch may be proposed, and is worth its bytes in the log.
+    pub fn is_useful(&self) -> bool {
+        !self.breaks_vote_rule
+            && (self.appended_bytes > 0 || self.has_control_record)
+            && self.skipped_bytes <= MAX_SKIPPED_BYTES_PER_APPENDED_BYTE * self.appended_bytes
+    }
+}
+
+/// The execution of a block whose batches are still being chosen.
+pub struct BlockBuilder<'chain> {
+    state: &'chain CommittedState,
+    ancestors: &'chain [&'chain Execution],
+    execution: Execution,
+    batch_count: usize,
+}
+
+impl CommittedState {
+    /// `ancestors` are the uncommitted blocks under the new block, parent first.
+    pub fn start_block<'chain>(
+        &'chain self,
+        ancestors: &'chain [&'chain Execution],
+    ) -> BlockBuilder<'chain> {
+        let parent = ancestors.first();
+        let execution = Execution {
+            checkpoint: parent.map_or(self.tip.checkpoint, |parent| parent.checkpoint),
+            appended: Vec::new(),
+            seal: parent.and_then(|parent| parent.seal.clone()),
+            useless_batch_index: None,
+            frontier: parent.map_or(&self.frontier, |parent| &parent.frontier).clone(),
+            changed_heads: HashMap::default(),
+            new_stream_counts: HashMap::default(),
+        };
+        BlockBuilder { state: self, ancestors, execution, batch_count: 0 }
+    }
+
+    /// Executes `batches`: appends each submission that continues its stream and skips the rest.
+    pub fn execute(&self, ancestors: &[&Execution], batches: &[Arc<Batch>]) -> Execution {
+        let mut builder = self.start_block(ancestors);
+        for batch in batches {
+            builder.try_add_batch(batch, |_| true);
+        }
+        builder.finish()
+    }
+
+    /// The effect that `batch` would have as the next one after the committed tip.
+    pub fn measure_batch(&self, batch: &Batch) -> BatchEffect {
+        self.start_block(&[]).try_add_batch(batch, |_| false)
+    }
+}
+
+impl BlockBuilder<'_> {
+    /// C2: nothing follows a configuration record in its epoch.
+    pub fn is_sealed(&self) -> bool {
+        self.execution.seal.is_some()
+    }
+
+    /// Returns the effect of `batch`, and adds it to the block if `is_accepted` agrees. A refused
+    /// batch costs no hashing.
+    pub fn try_add_batch(
+        &mut self,
+        batch: &Batch,
+        is_accepted: impl FnOnce(&BatchEffect) -> bool,
+    ) -> BatchEffect {
+        let first_index = self.execution.appended.len();
+        let effect = self.advance_heads(batch);
+        if !is_accepted(&effect) {
+            while self.execution.appended.len() > first_index {
+                let appended = self.execution.appended.pop().expect("the length was checked");
+                self.restore_head(&batch.submissions()[appended.submission_index]);
+            }
+            return effect;
+        }
+        let Execution { appended, frontier, seal, useless_batch_index, .. } = &mut self.execution;
+        for appended in &appended[first_index..] {
+            frontier.push_leaves(batch.submissions()[appended.submission_index].leaf_hashes());
+        }
+        if seal.is_none() {
+            *seal = try_seal(frontier, batch);
+        }
+        if !effect.is_useful() {
+            useless_batch_index.get_or_insert(self.batch_count);
+        }
+        self.batch_count += 1;
+        effect
+    }
+
+    pub fn finish(mut self) -> Execution {
+        if self.execution.frontier.size() != self.execution.checkpoint.size {
+            self.execution.checkpoint = self.execution.frontier.compute_checkpoint();
+        }
+        self.execution
+    }
+
+    /// Gives positions to the submissions that continue their streams.
+    fn advance_heads(&mut self, batch: &Batch) -> BatchEffect {
+        let has_control_record = !self.is_sealed() && !batch.header().control_records.is_empty();
+        let breaks_vote_rule = check_batch_vote_rules(self.state.epochs(), batch).is_err();
+        let mut effect =
+            BatchEffect { has_control_record, breaks_vote_rule, ..BatchEffect::default() };
+        let mut size = self.execution.frontier.size();
+        self.execution.appended.reserve(batch.submissions().len());
+        for (submission_index, submission) in batch.submissions().iter().enumerate() {
+            let head = self.get_head(submission.stream());
+            if !self.is_sealed()
+                && submission.header().previous == head
+                && self.try_advance_head(submission)
+            {
+                let (batch_index, first_position) = (self.batch_count, Position(size));
+                self.execution.appended.push(AppendedSubmission {
+                    batch_index,
+                    submission_index,
+                    first_position,
+                });
+                size += submission.entry_count();
+                effect.appended_bytes += submission.encoded().len();
+            } else {
+                effect.skipped_bytes += submission.encoded().len();
+                effect.has_gap |= submission.first_sequence() > head.next_sequence;
+            }
+        }
+        effect
+    }
+
+    fn iter_uncommitted(&self) -> impl Iterator<Item = &Execution> {
+        std::iter::once(&self.execution).chain(self.ancestors.iter().copied())
+    }
+
+    fn get_head(&self, stream: StreamKey) -> StreamHead {
+        let changed = self.iter_uncommitted().find_map(|block| block.changed_heads.get(&stream));
+        changed.copied().unwrap_or_else(|| self.state.streams.get_head(stream))
+    }
+
+    /// Returns `false` if `submission` starts a stream beyond its member's limit.
+    fn try_advance_head(&mut self, submission: &Submission) -> bool {
+        let stream = submission.stream();
+        if submission.header().previous == StreamHead::EMPTY {
+            let new_count: usize = self
+                .iter_uncommitted()
+                .filter_map(|block| block.new_stream_counts.get(&stream.member_id))
+                .sum();
+            let limit = self.state.committee().configuration().limits.max_streams_per_member;
+            if self.state.streams.get_stream_count(stream.member_id) + new_count >= limit as usize {
+                return false;
+            }
+            *self.execution.new_stream_counts.entry(stream.member_id).or_default() += 1;
+        }
+        self.execution.changed_heads.insert(stream, submission.get_next_head());
+        true
+    }
+
+    /// Reverses [`Self::try_advance_head`].
+    fn restore_head(&mut self, submission: &Submission) {
+        let (stream, previous) = (submission.stream(), submission.header().previous);
+        if previous == StreamHead::EMPTY {
+            self.execution.changed_heads.remove(&stream);
+            self.execution
+                .new_stream_counts
+                .entry(stream.member_id)
+                .and_modify(|count| *count -= 1);
+        } else {
+            self.execution.changed_heads.insert(stream, previous);
+        }
+    }
+}
+
+/// C2: appends the batch's first configuration record, if it has one.
+fn try_seal(frontier: &mut Frontier, batch: &Batch) -> Option<Arc<Seal>> {
+    let record = batch.header().control_records.iter().find_map(|record| match record {
+        ControlRecord::Configuration(record) => Some(record.clone()),
+        ControlRecord::Rejoin(_) => None,
+    })?;
+    // The siblings of a tree's last leaf are the frontier of the leaves before it.
+    let inclusion_proof = frontier.hashes().iter().rev().copied().collect();
+    let position = Position(frontier.size());
+    frontier.push_leaves(&[record.compute_leaf_hash()]);
+    Some(Arc::new(Seal { record, position, inclusion_proof }))
+}

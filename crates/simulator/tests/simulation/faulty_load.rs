@@ -1,0 +1,144 @@
+//! No behavior of two faulty nodes keeps latency high or fills the logs. Durations are simulated, and
+//! include no processor time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nuvale_execution::LogRecord;
+use nuvale_simulator::{Fault, HostIndex, Scenario, Simulation, Violation};
+use nuvale_testkit::faults::iter_behavior_names;
+use rayon::prelude::*;
+
+const NODE_COUNT: usize = 7;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long the cluster may take to get rid of the faulty leaders.
+const REACTION_TIME: Duration = Duration::from_secs(2);
+const MAX_LATENCY: Duration = Duration::from_millis(50);
+
+/// Appends one entry per `interval` through `hosts` in turn. Returns the highest latency of the entries
+/// after `REACTION_TIME`.
+fn measure_max_latency(
+    simulation: &mut Simulation,
+    hosts: &[HostIndex],
+    interval: Duration,
+    duration: Duration,
+) -> Result<Duration, Violation> {
+    let (mut submitted_at, mut max_latency) = (BTreeMap::new(), Duration::ZERO);
+    let (mut seen_count, mut entry_count) = (simulation.get_acknowledgements().len(), 0);
+    for step in 0..duration.as_millis() as u32 {
+        let now = step * POLL_INTERVAL;
+        if now >= entry_count as u32 * interval {
+            let (client_index, sequence) = (entry_count % hosts.len(), entry_count / hosts.len());
+            simulation.submit_entries(client_index as u32, hosts[client_index], 1);
+            submitted_at.extend(
+                (now >= REACTION_TIME).then_some(((client_index as u32, sequence as u64), now)),
+            );
+            entry_count += 1;
+        }
+        simulation.run_for(POLL_INTERVAL)?;
+        for acknowledgement in &simulation.get_acknowledgements()[seen_count..] {
+            let submission = &acknowledgement.submission;
+            for entry in submission.iter_entries() {
+                submitted_at.remove(&(submission.stream().stream_id.0, entry.sequence));
+            }
+        }
+        seen_count = simulation.get_acknowledgements().len();
+        max_latency =
+            submitted_at.values().map(|time| now - *time).fold(max_latency, Duration::max);
+    }
+    Ok(max_latency)
+}
+
+fn count_logged_batch_bytes(simulation: &Simulation, host: HostIndex) -> usize {
+    let get_bytes = |record: &LogRecord| match record {
+        LogRecord::Block(block) => block.get_batch_bytes(),
+        _ => 0,
+    };
+    simulation.get_log_records(host).iter().map(get_bytes).sum()
+}
+
+/// Starts a cluster in which the nodes at `offsets` after the leader run `behavior`. Returns the others.
+fn start_faulty_cluster(
+    behavior: &str,
+    offsets: [usize; 2],
+) -> Result<(Simulation, Vec<HostIndex>), Violation> {
+    let faults = vec![Fault::Behaviors];
+    let mut simulation =
+        Simulation::new(Scenario { faults, ..Scenario::new(NODE_COUNT as u16, 0) });
+    simulation.wait_until_settled()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let faulty = offsets.map(|offset| (leader + offset) % NODE_COUNT);
+    faulty.iter().try_for_each(|&host| simulation.set_behaviors(host, behavior))?;
+    Ok((simulation, (0..NODE_COUNT).filter(|host| !faulty.contains(host)).collect()))
+}
+
+#[test]
+fn no_behavior_keeps_latency_high_or_fills_the_log() {
+    let leaders_and_followers = |name| [(name, [0, 1]), (name, [3, 4])];
+    let cases: Vec<_> = iter_behavior_names().flat_map(leaders_and_followers).collect();
+    cases.into_par_iter().for_each(|(behavior, offsets)| {
+        let (mut simulation, honest) = start_faulty_cluster(behavior, offsets).unwrap();
+        let (interval, duration) = (Duration::from_millis(4), Duration::from_secs(4));
+        let latency = measure_max_latency(&mut simulation, &honest, interval, duration).unwrap();
+        assert!(latency < MAX_LATENCY, "{behavior} at {offsets:?}: latency {latency:?}");
+
+        let acknowledged = simulation.get_acknowledgements().iter();
+        let appended_bytes: usize =
+            acknowledged.map(|known| known.submission.encoded().len()).sum();
+        let logged_bytes = count_logged_batch_bytes(&simulation, honest[0]);
+        assert!(
+            logged_bytes < appended_bytes * 3 / 2,
+            "{behavior} at {offsets:?}: {logged_bytes} bytes logged for {appended_bytes} appended"
+        );
+    });
+}
+
+#[test]
+fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate() -> Result<(), Violation> {
+    let (mut simulation, honest) = start_faulty_cluster("delay-certificates", [0, 3])?;
+    let view = simulation.get_status(honest[0]).view;
+    measure_max_latency(
+        &mut simulation,
+        &honest,
+        Duration::from_millis(200),
+        Duration::from_secs(6),
+    )?;
+    assert!(simulation.get_status(honest[0]).view > view);
+    Ok(())
+}
+
+#[test]
+fn a_slow_network_raises_the_limits_instead_of_ending_views() -> Result<(), Violation> {
+    let network_delay = Duration::from_millis(15);
+    let mut simulation =
+        Simulation::new(Scenario { network_delay, ..Scenario::new(NODE_COUNT as u16, 0) });
+    simulation.wait_until_settled()?;
+    simulation.run_for(Duration::from_secs(20))?;
+    let (view, hosts) = (simulation.get_status(0).view, Vec::from_iter(0..NODE_COUNT));
+    let latency = measure_max_latency(
+        &mut simulation,
+        &hosts,
+        Duration::from_millis(10),
+        Duration::from_secs(6),
+    )?;
+    assert!(latency > MAX_LATENCY, "latency {latency:?} is within the limit of a fast network");
+    assert_eq!(simulation.get_status(0).view, view);
+    Ok(())
+}
+
+#[test]
+fn a_second_silent_leader_stalls_appends_no_longer_than_the_first() -> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
+    simulation.wait_until_settled()?;
+    let observer = usize::from(simulation.get_status(0).leader_id.0 + 3) % NODE_COUNT;
+    let mut silent = Vec::new();
+    for acknowledged_count in 1..=2 {
+        silent.push(usize::from(simulation.get_status(observer).leader_id.0));
+        let senders = silent.clone();
+        simulation.set_packet_filter(move |sender, _, _| !senders.contains(&sender));
+        simulation.submit_entries(0, observer, 1);
+        simulation.run_for(Duration::from_millis(150))?;
+        assert_eq!(simulation.get_status(observer).committed_size, acknowledged_count);
+    }
+    Ok(())
+}
