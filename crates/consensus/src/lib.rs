@@ -33,7 +33,7 @@ pub use evidence::{
     ShareCursor, StatementPage, StatementRecord, handle_archive_request, load_archive,
 };
 pub use input::Input;
-pub use message::{Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
+pub use message::{Acknowledgement, Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveLane, Output, Recipients};
 pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 pub use rejoin::{PollReply, build_rejoin_nonce};

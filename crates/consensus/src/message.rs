@@ -66,11 +66,8 @@ pub enum Message {
     HaveBatches(Vec<Digest>),
     /// V1: batches that have waited too long at the sender. The recipient fetches those that it lacks.
     OfferBatches(Vec<Digest>),
-    /// V1: tells an origin that its batch has arrived, and how long the sender's votes take.
-    BatchReceived {
-        digest: Digest,
-        vote_latency_us: u32,
-    },
+    /// V1: tells an origin that its batch has arrived.
+    BatchReceived(Acknowledgement),
 
     /// Asks for a page of committed blocks. The answer is each [`Message::CommittedBlock`] followed
     /// by its batches, then [`Message::PageEnd`].
@@ -123,4 +120,14 @@ pub struct Vote {
     pub block: BlockId,
     pub signature: Signature,
     pub proposal_signature: Signature,
+}
+
+/// What an origin needs to judge the leader, and to know which nodes are well placed to lead (V1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub digest: Digest,
+    /// How long the sender takes from validating a block to voting for it.
+    pub vote_latency_us: u32,
+    /// The round trip within which the sender reaches a quorum, if it has measured that.
+    pub distance_us: Option<u32>,
 }

@@ -134,7 +134,10 @@ impl Forgery<'_> {
             | Message::HaveBatches(digests) => {
                 alter_list(digests, self.random);
             }
-            Message::BatchReceived { vote_latency_us, .. } => *vote_latency_us = u32::MAX,
+            Message::BatchReceived(acknowledgement) => {
+                acknowledgement.vote_latency_us = u32::MAX;
+                acknowledgement.distance_us = Some(self.random.choose_from([0, u32::MAX]));
+            }
             Message::PageEnd { certificate } => *certificate = None,
             Message::PollReply { reply, certificate, statements } => {
                 reply.highest_view = Some(self.random.choose_from([View(0), View(u64::MAX)]));

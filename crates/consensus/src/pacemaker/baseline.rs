@@ -7,13 +7,27 @@ use std::time::Duration;
 use nuvale_flow::MovingAverage;
 use nuvale_types::{Batch, Digest, NodeId};
 
+use super::placement::{Placement, find_ranked};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
-use crate::{Message, Timestamp};
+use crate::{Acknowledgement, Message, Timestamp};
 
 /// A measurement says nothing about the present after this time.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_TRACKED_BATCHES: usize = 4096;
+/// The round trip of a larger batch shows its size rather than the distance.
+const MAX_DISTANCE_SAMPLE_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug)]
+struct SentBatch {
+    digest: Digest,
+    bytes: usize,
+    sent_at: Timestamp,
+}
+
+fn encode_microseconds(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Estimate<const WEIGHT: u32> {
@@ -37,8 +51,8 @@ impl<const WEIGHT: u32> Estimate<WEIGHT> {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Baseline {
-    /// This node's latest batches, newest first, with the times at which it sent them.
-    sent_batches: VecDeque<(Digest, Timestamp)>,
+    /// This node's latest batches, newest first.
+    sent_batches: VecDeque<SentBatch>,
     /// When a batch of each origin was last acknowledged. Those that the origin has delivered itself
     /// count apart, so that no other node can suppress them.
     acknowledged_at: BTreeMap<(NodeId, bool), Timestamp>,
@@ -47,6 +61,7 @@ pub(super) struct Baseline {
     /// The round trip of a batch, plus the peer's vote latency.
     peer_delays: BTreeMap<NodeId, Estimate<2>>,
     quorum_delay: Estimate<1>,
+    pub placement: Placement,
 }
 
 impl Baseline {
@@ -73,37 +88,61 @@ impl Baseline {
         let (origin, digest, now) = (batch.header().origin, batch.digest(), environment.now());
         if sender == config.node_id {
             self.sent_batches.truncate(MAX_TRACKED_BATCHES - 1);
-            self.sent_batches.push_front((digest, now));
+            self.sent_batches.push_front(SentBatch {
+                digest,
+                bytes: batch.encoded().len(),
+                sent_at: now,
+            });
         } else if config.is_voter && environment.peers.contains(origin) {
             let acknowledged_at =
                 self.acknowledged_at.entry((origin, sender == origin)).or_default();
             if now >= *acknowledged_at + config.settings.acknowledgement_interval {
                 *acknowledged_at = now;
-                let vote_latency = self.vote_latency.find_duration(now).unwrap_or_default();
-                let vote_latency_us = vote_latency.as_micros().try_into().unwrap_or(u32::MAX);
-                environment.outbox.send(origin, Message::BatchReceived { digest, vote_latency_us });
+                let vote_latency_us =
+                    encode_microseconds(self.vote_latency.find_duration(now).unwrap_or_default());
+                let distance_us =
+                    self.placement.find_distance(config.node_id).map(encode_microseconds);
+                environment.outbox.send(
+                    origin,
+                    Message::BatchReceived(Acknowledgement {
+                        digest,
+                        vote_latency_us,
+                        distance_us,
+                    }),
+                );
             }
         }
     }
 
-    /// `f` faulty peers can raise the result no higher than the delay of an honest one.
+    /// `peer` must be a voting node. `f` faulty ones can raise the result no higher than the delay of an
+    /// honest one.
     pub fn record_acknowledgement(
         &mut self,
         peer: NodeId,
-        digest: Digest,
-        vote_latency: Duration,
+        acknowledgement: Acknowledgement,
         config: &EpochConfig,
         now: Timestamp,
     ) {
-        let sent = self.sent_batches.iter().find(|(sent, _)| *sent == digest);
-        let Some((_, sent_at)) = sent.filter(|_| config.committee.get_voter(peer).is_ok()) else {
+        let Acknowledgement { digest, vote_latency_us, distance_us } = acknowledgement;
+        let Some(sent) = self.sent_batches.iter().find(|sent| sent.digest == digest) else {
             return;
         };
-        self.peer_delays.entry(peer).or_default().record_sample(now - *sent_at + vote_latency, now);
-        let mut delays: Vec<_> =
-            self.peer_delays.values().filter_map(|delay| delay.find_duration(now)).collect();
-        delays.sort_unstable();
-        if let Some(&delay) = delays.get(config.quorums().quorum - 2) {
+        let (round_trip, decode) = (now - sent.sent_at, |us: u32| Duration::from_micros(us.into()));
+        if sent.bytes <= MAX_DISTANCE_SAMPLE_BYTES {
+            self.placement.record_round_trip(
+                peer,
+                round_trip,
+                distance_us.map(decode),
+                config,
+                now,
+            );
+        }
+        self.peer_delays
+            .entry(peer)
+            .or_default()
+            .record_sample(round_trip + decode(vote_latency_us), now);
+        let delays = self.peer_delays.values().filter_map(|delay| delay.find_duration(now));
+        if let Some(delay) = find_ranked(delays, config.quorums().quorum - 1) {
             self.quorum_delay.record_sample(delay, now);
         }
     }

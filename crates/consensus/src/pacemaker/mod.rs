@@ -4,6 +4,7 @@
 //! one backoff level, which covers what the baseline misses.
 
 mod baseline;
+mod placement;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -15,16 +16,16 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
-use nuvale_types::{Batch, Digest, NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Watchdog};
-use crate::Timestamp;
 use crate::core::Chain;
 use crate::environment::{ConnectedPeers, Environment};
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
+use crate::{Acknowledgement, Timestamp};
 
 /// A commit takes up to three rounds: the batch, and two of votes. The limit allows one more.
 const ROUNDS_PER_COMMIT: u32 = 4;
@@ -34,6 +35,10 @@ const TOLERATED_VIEW_COUNT: u32 = 2;
 const MAX_BACKOFF_LEVEL: u32 = 8;
 /// While views commit, one failed view is forgotten per this interval.
 const BACKOFF_DECAY_INTERVAL: Duration = Duration::from_secs(2);
+/// The time between a node's handovers because it is remote. It grows, so that peers which delay their
+/// acknowledgements cannot keep the leadership moving.
+const REMOTE_HANDOVER_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(4), Duration::from_secs(600));
 
 /// What this node can do in the current view.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +65,8 @@ pub(crate) struct Pacemaker {
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
     handed_over_at: Timestamp,
+    remote_handover_count: u32,
+    next_remote_handover_at: Timestamp,
     /// Whether the view ends for a reason that says nothing about the limits.
     is_view_end_expected: bool,
     failed_view_count: u32,
@@ -80,6 +87,8 @@ impl Pacemaker {
             excluded_leaders: BTreeSet::new(),
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
+            remote_handover_count: 0,
+            next_remote_handover_at: Timestamp::ZERO,
             is_view_end_expected: false,
             failed_view_count: 0,
             failed_view_count_changed_at: now,
@@ -171,11 +180,10 @@ impl Pacemaker {
     pub fn record_acknowledgement(
         &mut self,
         peer: NodeId,
-        digest: Digest,
-        vote_latency: Duration,
+        acknowledgement: Acknowledgement,
         now: Timestamp,
     ) {
-        self.baseline.record_acknowledgement(peer, digest, vote_latency, &self.config, now);
+        self.baseline.record_acknowledgement(peer, acknowledgement, &self.config, now);
     }
 
     /// Takes each block of the current view that was not committed when this node validated it.
@@ -263,7 +271,7 @@ impl Pacemaker {
         self.request_timeout(self.view, environment);
     }
 
-    /// Hands the view over if this node cannot start or continue it.
+    /// Hands the view over if this node cannot start or continue it, or is too far from the others.
     fn check_own_leadership(
         &mut self,
         participation: Participation,
@@ -278,20 +286,35 @@ impl Pacemaker {
         if is_unable {
             self.handed_over_at = environment.now();
         }
+        let is_remote = self.baseline.placement.is_remote(self.config.node_id)
+            && environment.now() >= self.next_remote_handover_at;
+        if is_remote {
+            tracing::info!(view = %self.view, "handing over the view, because a quorum of nodes is better placed");
+            self.next_remote_handover_at =
+                environment.now() + REMOTE_HANDOVER_BACKOFF.get_delay(self.remote_handover_count);
+            self.remote_handover_count += 1;
+        }
         // Once only, for the same reason: all nodes may be stopping.
-        if std::mem::take(&mut self.is_shutting_down) || has_lost_pipeline || is_unable {
+        if std::mem::take(&mut self.is_shutting_down) || has_lost_pipeline || is_unable || is_remote
+        {
             self.end_view(environment);
         }
     }
 
-    /// Asks to leave `view`, and the views after it whose leaders are known to be unusable. The node
+    /// Asks to leave `view`, and the views after it whose leaders are known to be unusable or remote. The node
     /// keeps voting until a quorum agrees.
     pub fn request_timeout(&mut self, mut view: View, environment: &mut Environment) {
         if !self.config.is_voter || self.requested_timeout >= Some(view) {
             return;
         }
+        // Nodes may disagree on who is remote, so one that joins a later view's timeouts skips no more.
+        let skips_remote = view == self.view;
         for _ in 0..self.config.quorums().node_count {
-            if !self.is_leader_unusable(view.next(), &environment.peers) {
+            let is_remote =
+                self.baseline.placement.is_remote(self.config.committee.get_leader(view.next()));
+            if !(skips_remote && is_remote
+                || self.is_leader_unusable(view.next(), &environment.peers))
+            {
                 break;
             }
             view = view.next();

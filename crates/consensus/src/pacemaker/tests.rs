@@ -4,6 +4,7 @@ use nuvale_types::fixtures::derive_host_key;
 use nuvale_types::{NodeId, View};
 
 use super::{BACKOFF_DECAY_INTERVAL, Pacemaker, Participation};
+use crate::Acknowledgement;
 use crate::core::Chain;
 use crate::environment::Environment;
 use crate::fixtures::*;
@@ -47,12 +48,12 @@ impl Follower {
         );
         self.pacemaker.record_batch(NODE_ID, &batch, &mut self.environment);
         for (peer, latency_ms) in (1..).zip(latencies_ms) {
-            self.pacemaker.record_acknowledgement(
-                NodeId(peer),
-                batch.digest(),
-                latency_ms * MILLISECOND,
-                now,
-            );
+            let acknowledgement = Acknowledgement {
+                digest: batch.digest(),
+                vote_latency_us: latency_ms * 1000,
+                distance_us: None,
+            };
+            self.pacemaker.record_acknowledgement(NodeId(peer), acknowledgement, now);
         }
     }
 
@@ -71,6 +72,40 @@ impl Follower {
             self.pacemaker.record_own_commit(now - latency, now);
             self.has_timed_out_after(interval)
         })
+    }
+
+    /// Peer `index + 1` answers after `round_trips_ms[index]`, and reports `distances_ms[index]`.
+    fn measure_sites(&mut self, round_trips_ms: [u32; 6], distances_ms: [u32; 6]) {
+        for nonce in 0..8 {
+            let (batch, sent_at) = (build_batch(NODE_ID, nonce, &[]), self.environment.now());
+            self.pacemaker.record_batch(NODE_ID, &batch, &mut self.environment);
+            for (index, peer) in (1..7).map(NodeId).enumerate() {
+                let acknowledgement = Acknowledgement {
+                    digest: batch.digest(),
+                    vote_latency_us: 0,
+                    distance_us: Some(distances_ms[index] * 1000),
+                };
+                self.pacemaker.record_acknowledgement(
+                    peer,
+                    acknowledgement,
+                    sent_at + round_trips_ms[index] * MILLISECOND,
+                );
+            }
+            self.environment.advance_time(50 * MILLISECOND);
+        }
+    }
+
+    /// Makes this node the leader, and returns whether it hands the view over.
+    fn is_view_handed_over(&mut self, view: View) -> bool {
+        self.pacemaker.enter_view(view, self.environment.now());
+        let participation = Participation {
+            has_view_started: true,
+            is_proposing: true,
+            must_hand_over: false,
+            may_report: true,
+        };
+        self.pacemaker.check_leader(participation, None, &self.chain, &mut self.environment);
+        self.pacemaker.get_requested_timeout() >= Some(view)
     }
 
     fn get_view_timeout_ms(&self) -> u128 {
@@ -145,4 +180,21 @@ fn a_leader_that_floods_the_log_with_rejoin_records_is_replaced() {
         follower.has_timed_out_after(Duration::ZERO)
     };
     assert_eq!((1..1000).find(is_refused), Some(58));
+}
+
+#[test]
+fn a_remote_leader_hands_over_past_the_other_remote_node_and_not_again_at_once() {
+    let mut node = Follower::new();
+    node.measure_sites([0, 10, 10, 10, 10, 10], [10, 2, 2, 2, 2, 2]);
+    assert!(node.is_view_handed_over(View(7)));
+    assert_eq!(node.pacemaker.get_requested_timeout(), Some(View(8)));
+    assert!(!node.is_view_handed_over(View(14)));
+}
+
+#[test]
+fn faulty_peers_cannot_make_a_well_placed_leader_hand_over() {
+    // Nodes 1 and 2 delay their answers and claim to be next to everyone. Nodes 5 and 6 are far away.
+    let mut node = Follower::new();
+    node.measure_sites([40, 40, 2, 2, 10, 10], [0, 0, 2, 2, 10, 10]);
+    assert!(!node.is_view_handed_over(View(7)));
 }

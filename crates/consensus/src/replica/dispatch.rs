@@ -1,7 +1,5 @@
 //! Routes each input to the rule that handles it.
 
-use std::time::Duration;
-
 use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
 use super::Replica;
@@ -112,12 +110,11 @@ impl Replica {
                 }
             }
             Message::OfferBatches(digests) => self.handle_offer(sender, digests),
-            Message::BatchReceived { digest, vote_latency_us } => {
-                let vote_latency = Duration::from_micros(vote_latency_us.into());
+            Message::BatchReceived(acknowledgement) => {
+                self.config.committee.get_voter(sender)?;
                 self.pacemaker.record_acknowledgement(
                     sender,
-                    digest,
-                    vote_latency,
+                    acknowledgement,
                     self.environment.now(),
                 );
             }
