@@ -17,15 +17,6 @@ impl Simulation {
         self.environment.checker.record_broken_enclave(&self.hosts[index].identity)
     }
 
-    /// Corrupts the host and gives it the behaviors of `nuvale fault` in `names`. The scenario
-    /// must have [`Fault::Behaviors`].
-    pub fn set_behaviors(&mut self, index: HostIndex, names: &str) -> Result<(), Violation> {
-        assert!(self.environment.scenario.faults.contains(&Fault::Behaviors));
-        self.corrupt_host(index)?;
-        self.hosts[index].set_behaviors(names.into());
-        Ok(())
-    }
-
     /// Corrupts the host and starts an exact copy of it, whose index it returns.
     pub fn fork_twin(&mut self, index: HostIndex) -> Result<HostIndex, Violation> {
         self.corrupt_host(index)?;

@@ -68,7 +68,10 @@ fn start_faulty_cluster(
     simulation.wait_until_settled()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let faulty = offsets.map(|offset| (leader + offset) % NODE_COUNT);
-    faulty.iter().try_for_each(|&host| simulation.set_behaviors(host, behavior))?;
+    for host in faulty {
+        simulation.corrupt_host(host)?;
+        simulation.set_behaviors(host, behavior);
+    }
     Ok((simulation, (0..NODE_COUNT).filter(|host| !faulty.contains(host)).collect()))
 }
 
