@@ -59,6 +59,7 @@ origin, with their vote latency. The fourth fastest of six is a delay that neith
 |---|---|
 | A slow commit counts for its own delay, and time forgives a fifth | At one batch a second, delays under 200 ms never added up. A commit now stands for the time since the previous one, up to 100 ms |
 | A node that hears the leader is not cut off | In 1 of 1,500 seeds a node lost the votes of a commit, and a leader that delays certificates never sent one. It now also polls its peers when an offered batch stays uncommitted |
+| Views that rejoin records end raise no limit, so the records are harmless | Two nodes ended views until their own turn and stayed silent: latency 406 ms, simulated. A failed leader is now passed over |
 | Every failed view should raise the limits | The second of two paused leaders would then stall appends twice as long. Two failures are what `f = 2` explains, so the level rises from the third |
 
 Simulated, 7 nodes, 250 entries a second: with any behavior on two nodes, as leaders or as followers, no entry after the first

@@ -5,6 +5,7 @@
 
 mod baseline;
 mod placement;
+mod suspensions;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -19,6 +20,7 @@ use nuvale_flow::{Backoff, MovingAverage};
 use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
+use self::suspensions::Suspensions;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Watchdog};
 use crate::core::Chain;
@@ -62,6 +64,7 @@ pub(crate) struct Pacemaker {
     watchdog: Watchdog,
     /// The nodes that evidence excludes from leading.
     excluded_leaders: BTreeSet<NodeId>,
+    suspensions: Suspensions,
     is_shutting_down: bool,
     /// When this node last gave up a view because it was rejoining or behind.
     handed_over_at: Timestamp,
@@ -85,6 +88,7 @@ impl Pacemaker {
             requested_timeout: None,
             watchdog: Watchdog::new(&config, now),
             excluded_leaders: BTreeSet::new(),
+            suspensions: Suspensions::default(),
             is_shutting_down: false,
             handed_over_at: Timestamp::ZERO,
             remote_handover_count: 0,
@@ -108,6 +112,8 @@ impl Pacemaker {
             self.failed_view_count =
                 (self.failed_view_count + 1).min(TOLERATED_VIEW_COUNT + MAX_BACKOFF_LEVEL);
             self.failed_view_count_changed_at = now;
+            let leader_id = self.config.committee.get_leader(self.view);
+            self.suspensions.record_failure(leader_id, self.config.quorums().max_faulty, now);
         }
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
@@ -301,24 +307,33 @@ impl Pacemaker {
         }
     }
 
-    /// Asks to leave `view`, and the views after it whose leaders are known to be unusable or remote. The node
-    /// keeps voting until a quorum agrees.
-    pub fn request_timeout(&mut self, mut view: View, environment: &mut Environment) {
+    /// Asks to leave `view`, and the views after it whose leaders are unusable, remote or suspended. The
+    /// node keeps voting until a quorum agrees.
+    pub fn request_timeout(&mut self, view: View, environment: &mut Environment) {
+        self.request_timeout_skipping(view, true, environment);
+    }
+
+    fn request_timeout_skipping(
+        &mut self,
+        mut view: View,
+        skips_usable: bool,
+        environment: &mut Environment,
+    ) {
         if !self.config.is_voter || self.requested_timeout >= Some(view) {
             return;
         }
-        // Nodes may disagree on who is remote, so one that joins a later view's timeouts skips no more.
-        let skips_remote = view == self.view;
-        for _ in 0..self.config.quorums().node_count {
-            let is_remote =
-                self.baseline.placement.is_remote(self.config.committee.get_leader(view.next()));
-            if !(skips_remote && is_remote
-                || self.is_leader_unusable(view.next(), &environment.peers))
-            {
-                break;
-            }
-            view = view.next();
-        }
+        let is_skipped = |view: &View| {
+            let leader_id = self.config.committee.get_leader(*view);
+            let is_unsuitable = self.baseline.placement.is_remote(leader_id)
+                || self.suspensions.is_suspended(leader_id, environment.now());
+            skips_usable && is_unsuitable || self.is_leader_unusable(*view, &environment.peers)
+        };
+        let following = std::iter::successors(Some(view.next()), |view| Some(view.next()));
+        view = following
+            .take(self.config.quorums().node_count)
+            .take_while(is_skipped)
+            .last()
+            .unwrap_or(view);
         self.requested_timeout = Some(view);
         environment.timers.wake_now();
     }
@@ -361,7 +376,8 @@ impl Pacemaker {
         // More timeouts than faulty nodes: an honest node has asked to leave.
         if let Some(view) = self.timeouts.find_view_with_timeouts(quorums.max_faulty + 1, self.view)
         {
-            self.request_timeout(view, environment);
+            // Nodes may disagree on who is remote or suspended. Skipping those again could go on forever.
+            self.request_timeout_skipping(view, view == self.view, environment);
         }
         let next_view =
             self.timeouts.find_view_with_timeouts(quorums.quorum, self.view).map(View::next);

@@ -198,3 +198,16 @@ fn faulty_peers_cannot_make_a_well_placed_leader_hand_over() {
     node.measure_sites([40, 40, 2, 2, 10, 10], [0, 0, 2, 2, 10, 10]);
     assert!(!node.is_view_handed_over(View(7)));
 }
+
+#[test]
+fn the_last_two_failed_leaders_are_passed_over_for_a_while() {
+    for (elapsed_s, expected_view) in [(29, 10), (30, 8)] {
+        let mut follower = Follower::new();
+        [2, 3, 8]
+            .into_iter()
+            .for_each(|view| follower.pacemaker.enter_view(View(view), START_TIME));
+        follower.environment.advance_time(Duration::from_secs(elapsed_s));
+        follower.pacemaker.end_view(&mut follower.environment);
+        assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(expected_view)));
+    }
+}
