@@ -93,6 +93,7 @@ impl Driver {
             }
             Output::CallEnclave(lane, request) => self.enclave.send_request(lane, request),
             Output::Commit(commit) => self.ledger.queue_commit(commit).await,
+            Output::DiscardBatch(batch) => self.ledger.queue_discard(batch),
             Output::StoreEvidence(evidence) => {
                 self.resources.host.disk.borrow_mut().evidence.push(evidence);
             }

@@ -8,7 +8,7 @@ use nuvale_consensus::{Input, stretch_interval};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_flow::{Answers, BatchTiming, CallId, Timestamp};
 use nuvale_types::meter::measure_work;
-use nuvale_types::{MemberId, Submission, VerifiedBatch};
+use nuvale_types::{Batch, MemberId, Submission, VerifiedBatch};
 
 use super::resources::Resources;
 use crate::executor::{Queue, Signal, read_time, spawn_task};
@@ -71,6 +71,10 @@ impl Ingress {
 
     pub fn handle_commit(&self, commit: &Commit) {
         self.update_flow(|flow| flow.handle_commit(commit, read_time()));
+    }
+
+    pub fn handle_discard(&self, batch: &Batch) {
+        self.update_flow(|flow| flow.handle_discard(batch, read_time()));
     }
 
     /// Runs `update`, and then wakes the batcher and the calls that have something to do.

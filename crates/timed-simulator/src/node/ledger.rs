@@ -9,7 +9,7 @@ use std::time::Duration;
 use nuvale_execution::{Commit, CommittedState, FullBlock};
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::{Failure, Timestamp};
-use nuvale_types::{Certificate, Height, VerifiedCertificate};
+use nuvale_types::{Batch, Certificate, Height, VerifiedCertificate};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ingress::Ingress;
@@ -21,10 +21,15 @@ use crate::steps::Milestone;
 
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 
+enum BatchOutcome {
+    Commit(Box<Commit>, OwnedSemaphorePermit),
+    Discard(Arc<Batch>),
+}
+
 pub struct Ledger {
     resources: Rc<Resources>,
     state: RefCell<CommittedState>,
-    commits: Queue<(Commit, OwnedSemaphorePermit)>,
+    outcomes: Queue<BatchOutcome>,
     queue_space: Arc<Semaphore>,
     /// By the size that they wait for.
     waiters: RefCell<BTreeMap<u64, Vec<Rc<Signal>>>>,
@@ -36,7 +41,7 @@ impl Ledger {
         Self {
             resources,
             state: RefCell::new(state),
-            commits: Queue::default(),
+            outcomes: Queue::default(),
             queue_space: Arc::new(Semaphore::new(MAX_QUEUED_COMMITS)),
             waiters: RefCell::default(),
             snapshot_time: Cell::default(),
@@ -57,14 +62,27 @@ impl Ledger {
         let view = commit.certificate.header.view;
         cluster.view_start_times.borrow_mut().entry(view).or_insert(read_time());
         let permit = self.queue_space.clone().acquire_owned().await;
-        self.commits.push_item((commit, permit.expect("the semaphore stays open")));
+        self.outcomes.push_item(BatchOutcome::Commit(
+            commit.into(),
+            permit.expect("the semaphore stays open"),
+        ));
+    }
+
+    pub fn queue_discard(&self, batch: Arc<Batch>) {
+        self.outcomes.push_item(BatchOutcome::Discard(batch));
     }
 
     pub async fn run_committer(self: Rc<Self>, ingress: Rc<Ingress>, log: Rc<Log>) {
         let (committer, costs) =
             (self.resources.create_thread("committer"), self.resources.get_costs());
         loop {
-            let (commit, _permit) = self.commits.receive_item().await;
+            let (commit, _permit) = match self.outcomes.receive_item().await {
+                BatchOutcome::Commit(commit, permit) => (commit, permit),
+                BatchOutcome::Discard(batch) => {
+                    ingress.handle_discard(&batch);
+                    continue;
+                }
+            };
             let entry_count = commit.certificate.checkpoint().size - self.get_size();
             committer.spend_time(costs.step_ns + costs.index_entry_ns * entry_count as f64).await;
             self.state.borrow_mut().apply_commit(&commit);
