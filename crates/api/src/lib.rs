@@ -3,6 +3,7 @@
 
 mod convert;
 pub mod framing;
+pub mod resolver;
 pub mod tls;
 
 pub use convert::{decode_hashes, encode_hashes};

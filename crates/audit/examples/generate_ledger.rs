@@ -74,7 +74,10 @@ fn write_cluster(directory: &ClusterDirectory, base_port: u16) -> Result<Configu
         write_key_file(directory.get_host_key_file(node.id), &derive_host_key(node.id))?;
         write_key_file(directory.get_enclave_key_file(node.id), &derive_enclave_key(node.id))?;
         fs::write(directory.get_settings_file(node.id), "")?;
-        nuvale_enclave::create_counter(&directory.get_counter_directory(node.id, None))?;
+        nuvale_enclave::create_counter(
+            &directory.get_counter_directory(node.id, None),
+            node.enclave_key,
+        )?;
     }
     for member in &configuration.members {
         write_key_file(directory.get_member_key_file(member.id), &derive_member_key(member.id))?;

@@ -14,6 +14,7 @@ mod proof_printer;
 mod public_part;
 mod runtime;
 mod session;
+mod stderr;
 
 use std::process::ExitCode;
 
@@ -51,6 +52,7 @@ Exit codes:
 fn main() -> ExitCode {
     let CommandLine { command, log_format } = CommandLine::parse();
     nuvale_testkit::local_cluster::exit_with_supervisor();
+    let _flush = stderr::FlushGuard;
     logging::install_subscriber(log_format);
     exit::report_outcome(command.run())
 }

@@ -4,7 +4,7 @@
 //! `nuvale append ... | head -1` still appends everything and the exit code stays truthful.
 
 use std::fmt::Display;
-use std::io::{ErrorKind, Write, stderr, stdout};
+use std::io::{ErrorKind, Write, stdout};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -91,9 +91,9 @@ pub fn format_json(buffer: &mut Vec<u8>, value: &impl Serialize) -> anyhow::Resu
     Ok(())
 }
 
-/// Writes `text` and a line end to stderr. A failure has nowhere to be reported, and is ignored.
+/// Writes `text` and a line end to stderr.
 pub fn print_progress(text: impl Display) {
-    let _ = stderr().write_all(format!("{text}\n").as_bytes());
+    crate::stderr::write_record(format!("{text}\n").as_bytes());
 }
 
 /// Shows a count and its rate on stderr, if that is a terminal, until the value is dropped.

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use nuvale_api::proto;
 pub use nuvale_api::proto::NodeState;
+use nuvale_api::resolver::resolve_address;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    Block, ConfigurationRecord, Epoch, Evidence, Height, NodeId, VerifiedCertificate,
+    Block, ConfigurationRecord, Epoch, Evidence, Height, NodeId, NodeIdentity, VerifiedCertificate,
     VerifiedEvidence, VerifyError, View,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -81,9 +82,13 @@ impl Client {
     async fn get_status_of_known_nodes(&self) -> Vec<NodeReport> {
         let committee = self.cluster().get_committee();
         let identities = committee.configuration().iter_all_nodes();
-        let nodes: Vec<_> = identities.filter_map(|node| self.get_node(node.id).ok()).collect();
-        let requests = nodes.into_iter().map(|node| async move {
+        let find_node =
+            |node: &NodeIdentity| Some((self.get_node(node.id).ok()?, node.client_address.clone()));
+        let nodes: Vec<_> = identities.filter_map(find_node).collect();
+        let requests = nodes.into_iter().map(|(node, address)| async move {
             let node_id = node.id;
+            // A slow name server says nothing about the node. The request reports a failed lookup.
+            let _ = timeout(self.0.options.timeout, resolve_address(&address)).await;
             let result = timeout(STATUS_TIMEOUT.min(self.0.options.timeout), node.get_status());
             let status = result.await.unwrap_or(Err(NodeError::Timeout));
             if let Err(error) = &status {

@@ -41,6 +41,9 @@ impl Cluster {
 
     /// Starts from saved epochs, which works even if no node of the genesis remains.
     pub fn from_epochs(epochs: EpochChain) -> Self {
+        // All names are then resolved at once, and not one after each failover.
+        let nodes = epochs.current().configuration().iter_all_nodes();
+        nodes.for_each(|node| nuvale_api::resolver::prefetch_address(&node.client_address));
         Self(Arc::new(SharedState {
             health: ClusterHealth::new(epochs.current().clone()),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),

@@ -11,6 +11,7 @@ use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, enable_keepalive,
 };
 use nuvale_api::proto::ledger_client::LedgerClient;
+use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
 use nuvale_types::{NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
@@ -151,7 +152,7 @@ fn build_connection(node: &NodeIdentity, key: &SigningKey) -> Rpc {
 }
 
 async fn connect_tls(address: &str, connector: TlsConnector) -> io::Result<Connection> {
-    let stream = TcpStream::connect(address).await?;
+    let stream = connect_to_any(&resolve_address(address).await?).await?;
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
     let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);

@@ -13,6 +13,7 @@ pub(crate) struct Environment {
     pub timers: Timers,
     pub peers: ConnectedPeers,
     pub outbox: Outbox,
+    pub wall_clock_offset_ms: i64,
 }
 
 impl Environment {
@@ -21,11 +22,17 @@ impl Environment {
             timers: Timers::new(now),
             peers: ConnectedPeers { node_id, connected: BTreeSet::new() },
             outbox: Outbox::new(epoch),
+            wall_clock_offset_ms: 0,
         }
     }
 
     pub fn now(&self) -> Timestamp {
         self.timers.now()
+    }
+
+    /// Milliseconds since 1970, for headers. It jumps when the clock is corrected.
+    pub fn get_wall_time_ms(&self) -> u64 {
+        (self.now().as_millis() as u64).saturating_add_signed(self.wall_clock_offset_ms)
     }
 }
 

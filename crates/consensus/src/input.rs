@@ -33,6 +33,11 @@ pub enum Input {
     Archived(ArchiveResponse),
     /// Evidence that was found outside the protocol.
     Evidence(VerifiedEvidence),
+    /// From now on, the wall clock is this far ahead of the time that the replica is given, which is
+    /// monotonic. Only the timestamps of headers follow it.
+    WallClockOffset {
+        offset_ms: i64,
+    },
     /// The node is about to stop. It hands over the first view that it leads from now on.
     Shutdown,
 }

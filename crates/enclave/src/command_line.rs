@@ -3,12 +3,15 @@
 use std::ffi::OsString;
 use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use lexopt::prelude::*;
 use nuvale_files::ClusterDirectory;
 
 use crate::process::{PROTOCOL_VERSION, ProcessError, ProcessOptions, run_process};
 
+const STDERR_TIMEOUT: Duration = Duration::from_secs(1);
 const HELP: &str = "\
 Holds a node's signing key and counter, and signs for that node on a Unix socket
 
@@ -45,7 +48,10 @@ pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
             Err(error) => (2, error.to_string()),
         },
     };
-    let _ = writeln!(stderr(), "error: {message}");
+    // The process must end even if nobody reads its stderr.
+    let (sender, written) = mpsc::channel();
+    std::thread::spawn(move || sender.send(writeln!(stderr(), "error: {message}")));
+    let _ = written.recv_timeout(STDERR_TIMEOUT);
     ExitCode::from(exit_code)
 }
 

@@ -1,7 +1,7 @@
 //! The counter on disk: two slots that are overwritten in turn, so a torn write leaves the other.
 //!
-//! A slot holds the magic bytes, which name the format version, a write count, the counter, and at
-//! its end the SHA-256 digest of its first sector's other bytes.
+//! A slot holds the magic bytes, which name the format version, a write count, the counter, zeros,
+//! the counter's owner, and the SHA-256 digest of its first sector's other bytes.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
@@ -9,48 +9,66 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use nuvale_types::Digest;
+use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode_prefix, encode};
+use nuvale_types::{Digest, LedgerId, PublicKey};
 use rustix::fs::OFlags;
 
 use crate::Counter;
 
-const FILE_NAME: &str = "counter";
+pub(crate) const FILE_NAME: &str = "counter";
 const MAGIC: [u8; 8] = *b"nuvcnt01";
 const SLOT_BYTES: usize = 4096;
 /// The checksum follows these bytes and ends the first sector, which a disk writes atomically.
 const CONTENT_BYTES: usize = 480;
+const OWNER_OFFSET: usize = CONTENT_BYTES - 64;
 /// The enclave of a killed host can take a moment to exit and release the lock.
 const LOCK_ATTEMPT_COUNT: u32 = 100;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The public key and the ledger that a counter belongs to. Each is zero until it is known, which in
+/// a file of version 0.1.0 is at the enclave's next start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Owner {
+    pub key: Digest,
+    pub ledger_id: LedgerId,
+}
+
+impl Owner {
+    pub fn new(key: PublicKey, ledger_id: LedgerId) -> Self {
+        Self { key: Digest(*key.as_bytes()), ledger_id }
+    }
+}
 
 /// Aligned for direct I/O.
 #[repr(align(4096))]
 struct Slot([u8; SLOT_BYTES]);
 
 impl Slot {
-    fn encode(write_count: u64, counter: &Counter) -> Self {
+    fn encode(write_count: u64, counter: &Counter, owner: &Owner) -> Self {
         let mut slot = Self([0; SLOT_BYTES]);
         let content = encode(&(MAGIC, write_count, counter));
-        assert!(content.len() <= CONTENT_BYTES);
+        assert!(content.len() <= OWNER_OFFSET);
         slot.0[..content.len()].copy_from_slice(&content);
+        slot.0[OWNER_OFFSET..CONTENT_BYTES].copy_from_slice(&encode(owner));
         let checksum = Digest::hash_parts(&[&slot.0[..CONTENT_BYTES]]);
         slot.0[CONTENT_BYTES..][..32].copy_from_slice(&checksum.0);
         slot
     }
 
-    fn decode(bytes: &[u8]) -> Option<(u64, Counter)> {
+    fn decode(bytes: &[u8]) -> Option<(u64, (Counter, Owner))> {
         let (mut content, checksum) = bytes.split_at_checked(CONTENT_BYTES)?;
         if !checksum.starts_with(&Digest::hash_parts(&[content]).0) {
             return None;
         }
+        let owner = decode_prefix(&mut &content[OWNER_OFFSET..]).ok()?;
         let (magic, write_count, counter): ([u8; 8], _, _) = decode_prefix(&mut content).ok()?;
-        (magic == MAGIC).then_some((write_count, counter))
+        (magic == MAGIC).then_some((write_count, (counter, owner)))
     }
 }
 
 /// Creates the counter of a key that has never signed (R2). Fails if `directory` has a counter.
-pub fn create_counter(directory: &Path) -> io::Result<()> {
+pub fn create_counter(directory: &Path, key: PublicKey) -> io::Result<()> {
     let (mut file, stored_counter) = CounterFile::open(directory)?;
     if stored_counter.is_some() {
         return Err(io::Error::new(
@@ -58,20 +76,21 @@ pub fn create_counter(directory: &Path) -> io::Result<()> {
             format!("{} already has a counter", directory.display()),
         ));
     }
-    file.write(&Counter::default())
+    file.write(&Counter::default(), &Owner::new(key, LedgerId::ZERO))
 }
 
-/// Calls `replace_key`, which durably installs a key that has never signed, and then gives that key
+/// Calls `replace_key`, which durably installs `key`, which has never signed, and then gives it
 /// a fresh counter (R2). Fails before the call if an enclave is using `directory`.
 pub fn reset_counter(
     directory: &Path,
+    key: PublicKey,
     replace_key: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut file, _) = CounterFile::open(directory)?;
     replace_key()?;
     // A damaged slot must not bring the previous key's counter back.
-    file.write(&Counter::default())?;
-    file.write(&Counter::default())
+    file.write(&Counter::default(), &Owner::new(key, LedgerId::ZERO))?;
+    file.write(&Counter::default(), &Owner::new(key, LedgerId::ZERO))
 }
 
 pub(crate) struct CounterFile {
@@ -82,7 +101,7 @@ pub(crate) struct CounterFile {
 
 impl CounterFile {
     /// Locks the file, creating it if needed, and returns the newest intact counter in it.
-    pub(crate) fn open(directory: &Path) -> io::Result<(Self, Option<Counter>)> {
+    pub(crate) fn open(directory: &Path) -> io::Result<(Self, Option<(Counter, Owner)>)> {
         fs::create_dir_all(directory)?;
         let path = directory.join(FILE_NAME);
         let mut lock = OpenOptions::new()
@@ -115,14 +134,14 @@ impl CounterFile {
             write_count: newest.map_or(0, |(write_count, _)| write_count),
             _lock: lock,
         };
-        Ok((file, newest.map(|(_, counter)| counter)))
+        Ok((file, newest.map(|(_, stored)| stored)))
     }
 
     /// Returns once `counter` is durable.
-    pub(crate) fn write(&mut self, counter: &Counter) -> io::Result<()> {
+    pub(crate) fn write(&mut self, counter: &Counter, owner: &Owner) -> io::Result<()> {
         let offset = self.write_count % 2 * SLOT_BYTES as u64;
         self.write_count += 1;
-        self.writer.write_all_at(&Slot::encode(self.write_count, counter).0, offset)
+        self.writer.write_all_at(&Slot::encode(self.write_count, counter, owner).0, offset)
     }
 }
 

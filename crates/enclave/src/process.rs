@@ -32,11 +32,13 @@ pub struct ProcessOptions {
     pub exit_with_parent: bool,
 }
 
+/// Only `Io` may end with a restart.
 #[derive(Debug, thiserror::Error)]
 pub enum ProcessError {
-    /// An unusable file, which a restart does not fix.
     #[error(transparent)]
     File(#[from] FileError),
+    #[error("{mismatch} (from {} and {})", key_file.display(), cluster_file.display())]
+    ForeignCounter { mismatch: io::Error, key_file: PathBuf, cluster_file: PathBuf },
     #[error("cannot {action} {}: {cause}", path.display())]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }
@@ -48,12 +50,18 @@ fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error)
 /// Returns when the parent has exited, or when a write of the counter has failed (R5).
 pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
     let ProcessOptions { directory, node_id, state_directory, socket, .. } = options;
-    let genesis = read_cluster_file(directory.get_cluster_file())?;
-    let key = read_key_file(directory.get_enclave_key_file(*node_id))?;
+    let (cluster_file, key_file) =
+        (directory.get_cluster_file(), directory.get_enclave_key_file(*node_id));
+    let (genesis, key) = (read_cluster_file(&cluster_file)?, read_key_file(&key_file)?);
     let identity = Identity { ledger_id: genesis.compute_digest(), key: key.public_key() };
     let counter_directory = directory.get_counter_directory(*node_id, state_directory.as_deref());
     let enclave = Enclave::open(key, identity.ledger_id, genesis.test_ledger, &counter_directory)
-        .map_err(describe_failure("open the counter in", &counter_directory))?;
+        .map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => {
+            ProcessError::ForeignCounter { mismatch: error, key_file, cluster_file }
+        }
+        _ => describe_failure("open the counter in", &counter_directory)(error),
+    })?;
     let listener = bind_socket(socket).map_err(describe_failure("listen on", socket))?;
 
     // The first thread that reports an outcome ends the process.

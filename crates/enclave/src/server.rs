@@ -4,32 +4,41 @@ use std::io::{self, BufReader};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use nuvale_types::{Epoch, LedgerId, SigningKey, View};
+use nuvale_types::{Digest, Epoch, LedgerId, SigningKey, View};
 use parking_lot::Mutex;
 
-use crate::counter_file::CounterFile;
+use crate::counter_file::{CounterFile, FILE_NAME, Owner};
 use crate::{Counter, Request, Response, Signer, read_frame, write_frame};
 
 /// Connections may be served concurrently, so that a proposal never waits for a vote's fsync.
 pub struct Enclave {
     signer: Mutex<Signer>,
     /// The file and the counter in it. Locked before `signer`.
-    storage: Mutex<(CounterFile, Option<Counter>)>,
+    storage: Mutex<(CounterFile, Option<(Counter, Owner)>)>,
     durable_view: Mutex<Option<(Epoch, View)>>,
+    owner: Owner,
 }
 
 impl Enclave {
+    /// A counter of another key or ledger is an error of kind `InvalidData`.
     pub fn open(
         key: SigningKey,
         ledger_id: LedgerId,
         is_test_ledger: bool,
         counter_directory: &Path,
     ) -> io::Result<Self> {
-        let (file, stored_counter) = CounterFile::open(counter_directory)?;
+        let (file, stored) = CounterFile::open(counter_directory)?;
+        let owner = Owner::new(key.public_key(), ledger_id);
+        if let Some(mismatch) = stored.and_then(|stored| describe_mismatch(stored, owner)) {
+            let message = format!("{} {mismatch}", counter_directory.join(FILE_NAME).display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let stored_counter = stored.map(|(counter, _)| counter);
         Ok(Self {
             signer: Mutex::new(Signer::new(key, ledger_id, is_test_ledger, stored_counter)),
-            storage: Mutex::new((file, stored_counter)),
+            storage: Mutex::new((file, stored)),
             durable_view: Mutex::new(None),
+            owner,
         })
     }
 
@@ -63,13 +72,32 @@ impl Enclave {
     }
 
     fn persist_counter(&self) -> io::Result<()> {
-        let (file, stored_counter) = &mut *self.storage.lock();
+        let (file, stored) = &mut *self.storage.lock();
         let counter = *self.signer.lock().counter();
-        if *stored_counter != Some(counter) {
-            file.write(&counter)?;
-            *stored_counter = Some(counter);
+        if *stored != Some((counter, self.owner)) {
+            file.write(&counter, &self.owner)?;
+            *stored = Some((counter, self.owner));
         }
         *self.durable_view.lock() = Some((counter.epoch, counter.view));
         Ok(())
     }
+}
+
+/// A counter that has signed nothing may change its ledger, as after a correction of the genesis.
+fn describe_mismatch((counter, stored): (Counter, Owner), actual: Owner) -> Option<String> {
+    let is_other = |stored, actual| stored != Digest::ZERO && stored != actual;
+    let has_signed =
+        counter.last_vote.is_some() || (counter.epoch, counter.view) != Default::default();
+    if is_other(stored.key, actual.key) {
+        return Some(format!(
+            "belongs to the public key {}, and the enclave has {}",
+            stored.key, actual.key
+        ));
+    }
+    (has_signed && is_other(stored.ledger_id, actual.ledger_id)).then(|| {
+        format!(
+            "belongs to ledger {}, and the enclave has ledger {}",
+            stored.ledger_id, actual.ledger_id
+        )
+    })
 }

@@ -47,7 +47,7 @@ fn read_counter(directory: &Path) -> Counter {
 /// A counter that was created, and then written once for each view up to `last_view`.
 fn build_counter(last_view: u64) -> TempDir {
     let directory = TempDir::new().unwrap();
-    create_counter(directory.path()).unwrap();
+    create_counter(directory.path(), derive_enclave_key(NodeId(0)).public_key()).unwrap();
     for view in (1..=last_view).map(View) {
         call_enclave(directory.path(), Request::Report { epoch: Epoch(0), view });
     }
@@ -91,7 +91,12 @@ fn a_missing_or_unreadable_counter_is_lost_state() {
 #[test]
 fn an_existing_counter_is_never_replaced() {
     let directory = build_counter(2);
-    assert_eq!(create_counter(directory.path()).unwrap_err().kind(), ErrorKind::AlreadyExists);
+    assert_eq!(
+        create_counter(directory.path(), derive_enclave_key(NodeId(0)).public_key())
+            .unwrap_err()
+            .kind(),
+        ErrorKind::AlreadyExists
+    );
     assert_eq!(read_counter(directory.path()).view, View(2));
 }
 

@@ -23,6 +23,8 @@ use crate::timings::Timings;
 
 /// How long a stopping node keeps running, so that the next view starts with its help.
 const HANDOVER_TIME: Duration = Duration::from_millis(200);
+/// Above the rounding of two clock readings.
+const WALL_CLOCK_TOLERANCE_MS: u64 = 2;
 
 pub struct Driver {
     pub replica: Box<dyn StateMachine>,
@@ -65,8 +67,10 @@ impl Driver {
     /// Returns after a shutdown or a failure.
     pub fn run(mut self, events: &Receiver<Event>) -> anyhow::Result<()> {
         let (mut stop_at, mut serving_gate) = (None, ServingGate::default());
+        let mut wall_offset_ms = 0;
         loop {
             let first = events.recv_deadline(self.clock.to_instant(self.replica.get_deadline()));
+            self.follow_wall_clock(&mut wall_offset_ms);
             for event in first.into_iter().chain(events.try_iter().take(MAX_EVENTS_PER_STEP)) {
                 if matches!(event, Event::Input(Input::Shutdown)) {
                     stop_at.get_or_insert(self.clock.read_time() + HANDOVER_TIME);
@@ -86,6 +90,15 @@ impl Driver {
             if stop_at.is_some_and(|stop_at| now >= stop_at) {
                 return Ok(());
             }
+        }
+    }
+
+    /// `known_offset_ms` is what the replica was last told.
+    fn follow_wall_clock(&mut self, known_offset_ms: &mut i64) {
+        let offset_ms = self.clock.measure_wall_offset_ms();
+        if offset_ms.abs_diff(*known_offset_ms) > WALL_CLOCK_TOLERANCE_MS {
+            *known_offset_ms = offset_ms;
+            self.handle_input(self.clock.read_time(), Input::WallClockOffset { offset_ms });
         }
     }
 

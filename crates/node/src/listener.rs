@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,26 +45,32 @@ pub fn move_to_current_runtime(socket: &mut BufferedSocket) -> io::Result<()> {
 
 /// The address to listen on for the `host:port` that the configuration advertises.
 pub fn derive_listen_address(advertised: &str) -> anyhow::Result<SocketAddr> {
-    let resolved = advertised.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-    let mut address =
-        resolved.with_context(|| format!("cannot resolve this node's address {advertised}"))?;
-    // Some systems map their own name to 127.0.1.1, which peers cannot reach.
-    let is_local = advertised.starts_with("localhost:")
-        || advertised.parse::<SocketAddr>().is_ok() && address.ip().is_loopback();
-    if !is_local {
-        address.set_ip(if address.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        });
+    if let Ok(address) = advertised.parse::<SocketAddr>() {
+        let ip = match address.ip() {
+            ip if ip.is_loopback() => ip,
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        return Ok((ip, address.port()).into());
     }
-    Ok(address)
+    // A name is not resolved, so that a node starts while its name server is down. Peers try each
+    // address of the name, of either family.
+    let (host, port) = advertised.rsplit_once(':').context("the address has no port")?;
+    let ip: IpAddr = match host {
+        "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ if TcpSocket::new_v6().is_ok() => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok((ip, port.parse()?).into())
 }
 
 pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        if address.is_ipv6() {
+            rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+        }
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };

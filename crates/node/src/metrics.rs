@@ -47,6 +47,7 @@ pub struct Metrics {
     pub dropped_frames: Counter,
     pub forwarded_frames: Counter,
     pub enclave_connected: Gauge,
+    pub enclave_key_exposed: Gauge,
     pub client_connections: Gauge,
     pub client_memory_bytes: Gauge,
     pub budget_refusals: Counter,
@@ -75,6 +76,10 @@ impl Metrics {
         let enclave_connected =
             register_gauge("enclave_connected", "1 while the node has a connection to its enclave");
         enclave_connected.set(1);
+        let enclave_key_exposed = register_gauge(
+            "enclave_key_exposed",
+            "1 if the user of a production node can read its enclave's key",
+        );
         let client_connections = register_gauge("client_connections", "Open client connections");
         let client_memory_bytes = register_gauge(
             "client_memory_bytes",
@@ -120,6 +125,7 @@ impl Metrics {
                 "Connections and calls refused because their key was over its share of memory or descriptors",
             ),
             enclave_connected,
+            enclave_key_exposed,
             client_connections,
             client_memory_bytes,
             last_step_uptime_us: AtomicU64::new(0),

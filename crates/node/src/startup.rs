@@ -1,17 +1,18 @@
-//! Opens a node's resources and starts its threads.
+//! Starts a node's threads and tasks, and gives each the handles that it uses.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context as _;
-use nuvale_api::epoch_file::extend_from_file;
+use crossbeam_channel::{Receiver, Sender};
+use futures::FutureExt;
+use futures::future::{BoxFuture, select_all};
 use nuvale_api::files::generate_key;
-use nuvale_consensus::{Input, Replica, ReplicaOptions, StateMachine, TestSwitch};
+use nuvale_consensus::{ArchiveRequest, Input, Replica, ReplicaOptions, StateMachine};
+use nuvale_enclave::Counter;
+use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
-use nuvale_storage::{ArchiveFile, Storage};
-use nuvale_types::{Committee, Digest, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
+use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter, Storage};
+use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -21,258 +22,272 @@ use crate::api::{
 };
 use crate::archive::Archiver;
 use crate::clock::Clock;
-use crate::committer::Committer;
+use crate::committer::{BatchOutcome, Committer};
 use crate::descriptors::SocketLimits;
 use crate::driver::Driver;
-use crate::enclave::{EnclaveClient, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions};
-use crate::events::{Event, create_event_queue};
+use crate::enclave::EnclaveClient;
+use crate::events::{Event, EventSender, create_event_queue};
 use crate::ingress::{Batcher, Ingress, run_batcher};
-use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::{Monitor, SnapshotSources, serve_monitor};
 use crate::peer::{Connector, Inbound, Peers, run_peers};
 use crate::progress::{CommittedSize, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
+use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
 use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
 
-const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Wraps the replica of a test ledger so that `nuvale fault` can make it misbehave.
-pub type FaultInjector = fn(Replica, TestSwitch) -> Box<dyn StateMachine>;
-
-pub struct NodeOptions {
-    /// The genesis, and any later epochs that the operator has saved. The ledger may have more.
-    pub known_epochs: EpochChain,
-    /// `cluster.toml`. The blocks of installed recovery plans are beside it.
-    pub cluster_file: PathBuf,
-    pub node_id: NodeId,
-    pub host_key: SigningKey,
-    pub data_directory: PathBuf,
-    pub enclave: EnclaveSource,
-    /// R2: the operator declares that the node's disks were restored from a copy.
-    pub is_restored: bool,
-    pub settings: NodeSettings,
-    /// Ignored unless the ledger is a test ledger.
-    pub fault_injector: Option<FaultInjector>,
-}
-
 /// Runs a node on the current Tokio runtime until it fails, or until `shutdown` completes and it has
 /// handed over. The process should then exit.
 pub async fn run_node(
-    options: NodeOptions,
+    mut options: NodeOptions,
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<()> {
-    let NodeOptions { node_id, host_key, settings, mut known_epochs, .. } = options;
-    let received_epoch_file = get_received_epoch_file(&options.data_directory);
-    extend_from_file(&mut known_epochs, &received_epoch_file)?;
-    let genesis = known_epochs.get_committee(Epoch(0))?;
-    let fault_injector = options.fault_injector.filter(|_| genesis.configuration().test_ledger);
     let (events, event_receiver) = create_event_queue();
-    let log_events = events.clone();
-    let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence } =
-        nuvale_storage::open(
-            &options.data_directory,
-            Committee::clone(genesis),
-            settings.get_storage_options(),
-            move |durable| {
-                let event =
-                    durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
-                log_events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
-            },
-        )?;
-    let committee = recovered.state.committee().clone();
-    let initial_committee = select_newest_committee(&known_epochs, recovered.state.epochs())?;
-    let socket_limits = SocketLimits::from_process_limit(
-        initial_committee.configuration().iter_all_nodes().count(),
-    )?;
-    tracing::info!(
-        max_client_connections = socket_limits.client_connections,
-        "divided the limit on open files"
-    );
-    let identity = initial_committee.find_node(node_id);
-    let peer_listener =
-        bind_node_listener(settings.peer_listen_address, identity, |node| &node.peer_address)?;
-    let client_listener =
-        bind_node_listener(settings.client_listen_address, identity, |node| &node.client_address)?;
+    let Resources { storage, epochs, listeners, enclave, counter } =
+        Resources::open(&mut options, &events)?;
+    let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence } = storage;
+    let (node_id, committed_size) = (options.node_id, recovered.state.tip().checkpoint.size);
+    let (has_lost_state, max_client_connections) =
+        (counter.has_lost_state, listeners.limits.client_connections);
+    tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state, max_client_connections, "starting");
 
-    let monitor_port = client_listener.local_addr()?.port().wrapping_add(1);
-    let monitor_listener = bind_listener(
-        settings.monitor_listen_address.unwrap_or((Ipv4Addr::LOCALHOST, monitor_port).into()),
-    )?;
-
-    let session_options = SessionOptions {
-        check_identity: &|_| Ok(()),
-        declare_lost_state: options.is_restored,
-        timeout: Some(ENCLAVE_START_TIMEOUT),
-    };
-    let OpenedSession { session, identity: enclave_identity, counter } =
-        EnclaveSession::open(&options.enclave, &session_options)?;
-    let enclave_events = events.clone();
-    let mut enclave = EnclaveClient::new(options.enclave, enclave_identity, move |event| {
-        enclave_events.send_event(Event::Enclave(event))
-    });
-    enclave.attach_session(session)?;
-    let committed_size = recovered.state.tip().checkpoint.size;
-    tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state = counter.has_lost_state, "starting");
-
-    let clock = Clock::start();
-    let metrics = Arc::new(Metrics::new());
+    let (clock, metrics) = (Clock::start(), Arc::new(Metrics::new()));
+    metrics.enclave_key_exposed.set(options.check_enclave_key_exposure().into());
+    let (committee, committees) = watch::channel(recovered.state.committee().clone());
     let ingress = Arc::new(Ingress::new(node_id, &recovered.state, clock, metrics.clone()));
-    let replica_options = ReplicaOptions {
-        node_id,
-        host_key: host_key.clone(),
-        nonce_seed: Digest(*generate_key().seed()),
-        overrides: settings.get_consensus_overrides(),
+    let replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
+    let mut wiring = Wiring {
+        membership: Membership::new(
+            node_id,
+            options.host_key.public_key(),
+            committees,
+            epochs.current().clone(),
+        ),
+        settings: Arc::new(options.settings.clone()),
+        status: SharedStatus::new(replica.get_status()),
+        committed_size: CommittedSize::new(committed_size),
+        evidence: Arc::new(Mutex::new(evidence)),
+        peers: Arc::default(),
+        events: events.clone(),
+        outcomes: Vec::new(),
+        options,
+        clock,
+        metrics,
+        ledger,
+        ingress,
     };
+    let (archive_requests, commits) =
+        (wiring.start_archiver()?, wiring.start_committer(ledger_writer, committee));
+    wiring.start_consensus(replica, log, enclave, commits, archive_requests, event_receiver);
+    wiring.start_batcher();
+    wiring.start_peers(listeners.peers, listeners.limits)?;
+    wiring.start_monitor(listeners.monitor);
+    wiring.start_api(listeners.clients, listeners.limits)?;
+    tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
+    select_all(wiring.outcomes).await.0
+}
+
+fn build_replica(
+    options: &NodeOptions,
+    recovered: Recovered,
+    counter: Counter,
+    evidence: &EvidenceStore,
+    enclave: &EnclaveClient,
+    clock: Clock,
+) -> anyhow::Result<Box<dyn StateMachine>> {
+    let replica_options = ReplicaOptions {
+        node_id: options.node_id,
+        host_key: options.host_key.clone(),
+        nonce_seed: Digest(*generate_key().seed()),
+        overrides: options.settings.get_consensus_overrides(),
+    };
+    let (epochs, committee) = (&options.known_epochs, recovered.state.committee().clone());
     let mut replica =
         Replica::new(replica_options, recovered, counter, evidence.list(), clock.read_time());
     let carried_blocks =
-        read_carried_blocks(&options.cluster_file, &known_epochs, committee.epoch())?;
-    replica.install_recovery_plans(&known_epochs, carried_blocks);
-    let status = SharedStatus::new(replica.get_status());
-    let replica = match fault_injector {
+        read_carried_blocks(&options.directory.get_cluster_file(), epochs, committee.epoch())?;
+    replica.install_recovery_plans(epochs, carried_blocks);
+    Ok(match options.fault_injector.filter(|_| committee.configuration().test_ledger) {
         Some(inject_faults) => inject_faults(replica, enclave.build_test_switch()),
         None => Box::new(replica),
-    };
+    })
+}
 
-    let (settings, evidence) = (Arc::new(settings), Arc::new(Mutex::new(evidence)));
-    let (committee, committees) = watch::channel(committee);
-    let membership = Membership::new(node_id, host_key.public_key(), committees, initial_committee);
-    let committed_size = CommittedSize::new(committed_size);
-    let peers = Arc::new(Peers::default());
-    let stored_blocks =
-        StoredBlocks { ledger: ledger.clone(), peers: peers.clone(), events: events.clone() };
-    let (commits, commit_receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
+/// The handles that are shared. It exists only during the start, and no task receives it.
+struct Wiring {
+    options: NodeOptions,
+    settings: Arc<NodeSettings>,
+    clock: Clock,
+    metrics: Arc<Metrics>,
+    membership: Membership,
+    status: SharedStatus,
+    committed_size: CommittedSize,
+    ledger: Arc<Ledger>,
+    evidence: Arc<Mutex<EvidenceStore>>,
+    ingress: Arc<Ingress>,
+    peers: Arc<Peers>,
+    events: EventSender,
+    /// The first of these to complete ends the node.
+    outcomes: Vec<BoxFuture<'static, anyhow::Result<()>>>,
+}
 
-    let file = ArchiveFile::new(&options.data_directory);
-    let mut archiver = Archiver { file, ledger: ledger.clone(), events: events.clone() };
-    archiver.load_archive()?;
-    let (archive_requests, archive_receiver) = crossbeam_channel::unbounded();
-    let archiver = spawn_thread("archive", move || archiver.run(&archive_receiver));
-
-    let driver = Driver {
-        replica,
-        clock,
-        log,
-        enclave,
-        peers: peers.clone(),
-        commits,
-        evidence: evidence.clone(),
-        received_epoch_file,
-        archive_requests,
-        stored_blocks: stored_blocks.clone(),
-        status: status.clone(),
-        committed_size: committed_size.clone(),
-        metrics: metrics.clone(),
-        timings: Timings::new(node_id, metrics.clone()),
-    };
-    let consensus = spawn_thread("consensus", move || driver.run(&event_receiver));
-
-    let committer = Committer {
-        ledger_writer,
-        ledger: ledger.clone(),
-        ingress: ingress.clone(),
-        committee,
-        committed_size: committed_size.clone(),
-        metrics: metrics.clone(),
-    };
-    let committer = spawn_thread("committer", move || committer.run(&commit_receiver));
-
-    let batcher = Batcher {
-        ingress: ingress.clone(),
-        membership: membership.clone(),
-        status: status.clone(),
-        settings: settings.clone(),
-        events: events.clone(),
-    };
-    let batcher = spawn_thread("batcher", move || run_batcher(&batcher));
-
-    let inbound = Arc::new(Inbound {
-        membership: membership.clone(),
-        peers: peers.clone(),
-        repairs: Box::new(stored_blocks.clone()),
-        forwarded_frames: metrics.forwarded_frames.clone(),
-        events: events.clone(),
-    });
-    let connector = Connector {
-        host_key: host_key.clone(),
-        settings: settings.clone(),
-        inbound,
-        metrics: metrics.clone(),
-    };
-    tokio::spawn(run_peers(
-        connector,
-        peer_listener,
-        socket_limits.peer_handshakes,
-        DedicatedRuntime::start("peer-handshake", 1)?,
-    ));
-    tokio::spawn(stored_blocks.request_repairs());
-
-    let table = ConnectionTable::new(socket_limits.client_connections, &metrics);
-    let sources = SnapshotSources {
-        clock,
-        membership: membership.clone(),
-        status: status.clone(),
-        committed_size: committed_size.clone(),
-        ledger: ledger.clone(),
-        evidence: evidence.clone(),
-        peers: peers.clone(),
-        metrics,
-    };
-    let segment_bytes = settings.get_storage_options().segment_bytes;
-    let monitor = Monitor { sources, data_directory: options.data_directory, segment_bytes };
-    tokio::spawn(serve_monitor(monitor, monitor_listener));
-
-    let read_pool = ReadPool::start()?;
-    let served = Arc::new(ServedLedger { ledger, membership, status, committed_size, read_pool });
-    let admin = Admin { clock, evidence, peers, events: events.clone() };
-    let handshake_runtime =
-        DedicatedRuntime::start("handshake", settings.get_worker_thread_count().div_ceil(2))?;
-    let port = ClientPort {
-        listener: client_listener,
-        host_key,
-        max_handshakes: socket_limits.client_handshakes,
-        handshake_runtime,
-        table,
-    };
-    let api = tokio::spawn(serve_clients(Service { served, ingress, admin }, port));
-    tokio::spawn(async move {
-        shutdown.await;
-        events.send_input(Input::Shutdown);
-    });
-    tokio::select! {
-        outcome = consensus => outcome,
-        Err(error) = committer => Err(error),
-        Err(error) = archiver => Err(error),
-        outcome = batcher => outcome,
-        outcome = api => outcome?,
+impl Wiring {
+    /// For a thread that ends without an error once the consensus thread has, whose outcome counts.
+    fn start_worker(
+        &mut self,
+        name: &'static str,
+        body: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+    ) {
+        let outcome = spawn_thread(name, body);
+        let failure = async {
+            outcome.await?;
+            std::future::pending().await
+        };
+        self.outcomes.push(failure.boxed());
     }
-}
 
-fn select_newest_committee(
-    saved: &EpochChain,
-    logged: &EpochChain,
-) -> anyhow::Result<Arc<Committee>> {
-    let mut epochs = logged.clone();
-    let result = saved.proofs().iter().try_for_each(|proof| epochs.extend(proof.clone()));
-    result.context("cluster.epochs.json conflicts with the epochs in the data directory")?;
-    Ok(epochs.current().clone())
-}
+    fn build_stored_blocks(&self) -> StoredBlocks {
+        StoredBlocks {
+            ledger: self.ledger.clone(),
+            peers: self.peers.clone(),
+            events: self.events.clone(),
+        }
+    }
 
-fn bind_node_listener(
-    setting: Option<SocketAddr>,
-    identity: Option<&NodeIdentity>,
-    get_advertised: fn(&NodeIdentity) -> &String,
-) -> anyhow::Result<TcpListener> {
-    let derive = || {
-        let identity = identity.context(
-            "no known configuration lists this node: add it with `nuvale configuration propose`, then run `nuvale configuration fetch`",
-        )?;
-        derive_listen_address(get_advertised(identity))
-    };
-    bind_listener(setting.map_or_else(derive, Ok)?)
+    fn start_archiver(&mut self) -> anyhow::Result<Sender<ArchiveRequest>> {
+        let file = ArchiveFile::new(&self.options.data_directory);
+        let mut archiver =
+            Archiver { file, ledger: self.ledger.clone(), events: self.events.clone() };
+        archiver.load_archive()?;
+        let (requests, receiver) = crossbeam_channel::unbounded();
+        self.start_worker("archive", move || archiver.run(&receiver));
+        Ok(requests)
+    }
+
+    fn start_committer(
+        &mut self,
+        ledger_writer: LedgerWriter,
+        committee: watch::Sender<Arc<Committee>>,
+    ) -> Sender<BatchOutcome> {
+        let committer = Committer {
+            ledger_writer,
+            ledger: self.ledger.clone(),
+            ingress: self.ingress.clone(),
+            committee,
+            committed_size: self.committed_size.clone(),
+            metrics: self.metrics.clone(),
+        };
+        let (commits, receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
+        self.start_worker("committer", move || committer.run(&receiver));
+        commits
+    }
+
+    fn start_consensus(
+        &mut self,
+        replica: Box<dyn StateMachine>,
+        log: LogWriter,
+        enclave: EnclaveClient,
+        commits: Sender<BatchOutcome>,
+        archive_requests: Sender<ArchiveRequest>,
+        events: Receiver<Event>,
+    ) {
+        let driver = Driver {
+            replica,
+            clock: self.clock,
+            log,
+            enclave,
+            peers: self.peers.clone(),
+            commits,
+            evidence: self.evidence.clone(),
+            received_epoch_file: get_received_epoch_file(&self.options.data_directory),
+            archive_requests,
+            stored_blocks: self.build_stored_blocks(),
+            status: self.status.clone(),
+            committed_size: self.committed_size.clone(),
+            metrics: self.metrics.clone(),
+            timings: Timings::new(self.options.node_id, self.metrics.clone()),
+        };
+        self.outcomes.push(spawn_thread("consensus", move || driver.run(&events)).boxed());
+    }
+
+    fn start_batcher(&mut self) {
+        let batcher = Batcher {
+            ingress: self.ingress.clone(),
+            membership: self.membership.clone(),
+            status: self.status.clone(),
+            settings: self.settings.clone(),
+            events: self.events.clone(),
+        };
+        self.start_worker("batcher", move || run_batcher(&batcher));
+    }
+
+    fn start_peers(&self, listener: TcpListener, limits: SocketLimits) -> anyhow::Result<()> {
+        let inbound = Arc::new(Inbound {
+            membership: self.membership.clone(),
+            peers: self.peers.clone(),
+            repairs: Box::new(self.build_stored_blocks()),
+            forwarded_frames: self.metrics.forwarded_frames.clone(),
+            events: self.events.clone(),
+        });
+        let connector = Connector {
+            host_key: self.options.host_key.clone(),
+            settings: self.settings.clone(),
+            inbound,
+            metrics: self.metrics.clone(),
+        };
+        let handshake_runtime = DedicatedRuntime::start("peer-handshake", 1)?;
+        tokio::spawn(run_peers(connector, listener, limits.peer_handshakes, handshake_runtime));
+        tokio::spawn(self.build_stored_blocks().request_repairs());
+        Ok(())
+    }
+
+    fn start_monitor(&self, listener: TcpListener) {
+        let sources = SnapshotSources {
+            clock: self.clock,
+            membership: self.membership.clone(),
+            status: self.status.clone(),
+            committed_size: self.committed_size.clone(),
+            ledger: self.ledger.clone(),
+            evidence: self.evidence.clone(),
+            peers: self.peers.clone(),
+            metrics: self.metrics.clone(),
+        };
+        let data_directory = self.options.data_directory.clone();
+        let segment_bytes = self.settings.get_storage_options().segment_bytes;
+        tokio::spawn(serve_monitor(Monitor { sources, data_directory, segment_bytes }, listener));
+    }
+
+    fn start_api(&mut self, listener: TcpListener, limits: SocketLimits) -> anyhow::Result<()> {
+        let served = Arc::new(ServedLedger {
+            ledger: self.ledger.clone(),
+            membership: self.membership.clone(),
+            status: self.status.clone(),
+            committed_size: self.committed_size.clone(),
+            read_pool: ReadPool::start()?,
+        });
+        let admin = Admin {
+            clock: self.clock,
+            evidence: self.evidence.clone(),
+            peers: self.peers.clone(),
+            events: self.events.clone(),
+        };
+        let handshake_thread_count = self.settings.get_worker_thread_count().div_ceil(2);
+        let port = ClientPort {
+            listener,
+            host_key: self.options.host_key.clone(),
+            max_handshakes: limits.client_handshakes,
+            handshake_runtime: DedicatedRuntime::start("handshake", handshake_thread_count)?,
+            table: ConnectionTable::new(limits.client_connections, &self.metrics),
+        };
+        let task = tokio::spawn(serve_clients(
+            Service { served, ingress: self.ingress.clone(), admin },
+            port,
+        ));
+        self.outcomes.push(async { task.await.context("the API stopped")? }.boxed());
+        Ok(())
+    }
 }

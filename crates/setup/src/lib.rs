@@ -162,7 +162,7 @@ impl GeneratedCluster {
         }
         self.key_files.par_iter().try_for_each(|(path, key)| write_key_file(path, key))?;
         for node in &self.configuration.nodes {
-            self.create_node_state(node.id, state_directory)
+            self.create_node_state(node, state_directory)
                 .with_context(|| format!("cannot create the files of node {}", node.id))?;
         }
         if let Some(state_directory) = state_directory {
@@ -199,15 +199,16 @@ impl GeneratedCluster {
 
     fn create_node_state(
         &self,
-        node_id: NodeId,
+        node: &NodeIdentity,
         state_directory: Option<&Path>,
     ) -> std::io::Result<()> {
-        let settings_file = self.directory.get_settings_file(node_id);
+        let settings_file = self.directory.get_settings_file(node.id);
         let mut file =
             File::options().write(true).create_new(true).mode(0o600).open(settings_file)?;
         file.write_all(SETTINGS_TEMPLATE.as_bytes())?;
         nuvale_enclave::create_counter(
-            &self.directory.get_counter_directory(node_id, state_directory),
+            &self.directory.get_counter_directory(node.id, state_directory),
+            node.enclave_key,
         )
     }
 }

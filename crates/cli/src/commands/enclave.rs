@@ -35,6 +35,7 @@ pub fn run(Arguments { location, socket, exit_with_parent }: Arguments) -> anyho
         let error = command.args(exit_with_parent.then_some("--exit-with-parent")).exec();
         return Err(error).with_context(|| format!("cannot run {}", executable.display()));
     }
+    crate::stderr::start_writer_thread()?;
     tracing::warn!(
         "{} is missing or is not {}, so the enclave runs from the node's executable",
         executable.display(),

@@ -112,7 +112,7 @@ fn create_node(arguments: NodeArguments) -> anyhow::Result<NodeIdentity> {
     let [host_file, enclave_file] = get_key_files(&location);
     let (host_key, enclave_key) = (create_key(&host_file)?, create_key(&enclave_file)?);
     // R2: only a key that has never signed gets a fresh counter.
-    nuvale_enclave::create_counter(&location.get_counter_directory())
+    nuvale_enclave::create_counter(&location.get_counter_directory(), enclave_key)
         .context("cannot create the counter")?;
     Ok(NodeIdentity { id: location.node_id, peer_address, client_address, enclave_key, host_key })
 }
@@ -158,9 +158,12 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         fs::rename(&next_enclave_file, &enclave_file)?;
         File::open(location.get_directory().get_node_directory(node_id))?.sync_all()
     };
-    nuvale_enclave::reset_counter(&location.get_counter_directory(), replace_keys).with_context(
-        || format!("cannot replace the keys of node {node_id}, which must be stopped"),
-    )?;
+    nuvale_enclave::reset_counter(
+        &location.get_counter_directory(),
+        next_key.public_key(),
+        replace_keys,
+    )
+    .with_context(|| format!("cannot replace the keys of node {node_id}, which must be stopped"))?;
     print_progress(format_args!("node {node_id} has its new keys and a fresh counter"));
     Ok(())
 }

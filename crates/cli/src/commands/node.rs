@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, read_key_file, read_toml_file};
-use nuvale_node::{EnclaveSource, NodeOptions, NodeSettings, run_node};
+use nuvale_node::{EnclaveSource, MismatchError, NodeOptions, NodeSettings, run_node};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
 
-use crate::exit::ClassifyError;
+use crate::exit::{ClassifyError, UsageError};
 use crate::options::ClusterDirectoryOption;
 use crate::runtime::listen_for_shutdown;
 
@@ -68,6 +68,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    crate::stderr::start_writer_thread()?;
     let options = load_options(arguments).or_usage_error()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.settings.get_worker_thread_count())
@@ -76,7 +77,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .build()?;
     let outcome = runtime.block_on(async { run_node(options, listen_for_shutdown()?).await });
     runtime.shutdown_background();
-    outcome
+    outcome.map_err(|error| match error.is::<MismatchError>() {
+        true => UsageError(error).into(),
+        false => error,
+    })
 }
 
 fn load_options(
@@ -105,7 +109,7 @@ fn load_options(
     };
     Ok(NodeOptions {
         known_epochs,
-        cluster_file: directory.get_cluster_file(),
+        directory,
         node_id,
         host_key,
         data_directory: location.get_data_directory(),

@@ -104,7 +104,7 @@ impl Proposer {
         {
             return None;
         }
-        let block = self.build_block(inputs, environment.now());
+        let block = self.build_block(inputs, environment);
         if let Some(ready_at) = self.selector.find_ready_time(environment.now()) {
             environment.timers.is_due(Timer::Proposal, ready_at);
         }
@@ -205,7 +205,8 @@ impl Proposer {
         is_needed.then_some(block)
     }
 
-    fn build_block(&mut self, inputs: ProposerInputs, now: Timestamp) -> Option<Block> {
+    fn build_block(&mut self, inputs: ProposerInputs, environment: &Environment) -> Option<Block> {
+        let now = environment.now();
         let ProposerInputs { chain, votes, .. } = inputs;
         let next_prepared = self.find_next_prepared(chain, votes);
         // S5: an empty block carries the certificate that uncommitted entries wait for.
@@ -254,7 +255,7 @@ impl Proposer {
             batch_list_digest: Header::hash_batch_list(&batch_digests),
             checkpoint: builder.finish().checkpoint,
             prepared: self.prepared,
-            timestamp_ms: now.as_millis() as u64,
+            timestamp_ms: environment.get_wall_time_ms(),
         };
         Some(Block { header, batch_digests, proposal_signature: Signature::ZERO, justification })
     }

@@ -34,6 +34,9 @@ impl Replica {
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
             Input::Archived(response) => self.witness.handle_archive_response(now, response),
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
+            Input::WallClockOffset { offset_ms } => {
+                self.environment.wall_clock_offset_ms = offset_ms
+            }
             Input::Shutdown => {
                 self.pacemaker.handle_shutdown();
                 self.witness.handle_shutdown();

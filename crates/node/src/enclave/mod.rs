@@ -10,7 +10,9 @@ use nuvale_consensus::{EnclaveLane, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response, read_frame, write_frame};
 use parking_lot::Mutex;
 
-pub use self::session::{EnclaveSession, EnclaveSource, OpenedSession, SessionOptions};
+pub use self::session::{
+    EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
+};
 
 pub enum EnclaveEvent {
     /// `response` is `None` when the session has ended.

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::tls::{build_client_config, get_server_name};
 use nuvale_flow::limits::{
     DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
@@ -11,7 +12,6 @@ use nuvale_flow::limits::{
 use nuvale_flow::peer::Urgency;
 use nuvale_types::{NodeIdentity, SigningKey};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsConnector, TlsStream};
@@ -83,9 +83,9 @@ impl Connector {
         let connect = async || -> io::Result<Connection> {
             let committee = self.inbound.membership.get_newest_committee();
             let peer = committee.find_node(link.peer_id).ok_or(io::ErrorKind::NotFound)?;
+            let addresses = resolve_address(&peer.peer_address).await?;
             let socket =
-                tokio::time::timeout(PEER_CONNECT_TIMEOUT, TcpStream::connect(&peer.peer_address))
-                    .await??;
+                tokio::time::timeout(PEER_CONNECT_TIMEOUT, connect_to_any(&addresses)).await??;
             let handshake =
                 connector.connect(get_server_name(), buffer_socket(socket, SOCKET_BUFFER_BYTES)?);
             let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{EXECUTABLE, Invocation, TIMEOUT};
+use super::{EXECUTABLE, Invocation, TIMEOUT, wait_until};
 
 /// Nodes run with their default timers, which a crowded machine would miss.
 const CORES_PER_PERMIT: usize = 4;
@@ -84,6 +84,12 @@ impl TestCluster {
     pub async fn find_followers(&self) -> Vec<NodeId> {
         let leader = self.find_leader().await.unwrap();
         self.list_running_nodes().into_iter().filter(|&node_id| node_id != leader).collect()
+    }
+
+    pub async fn wait_for_log(&self, node_id: NodeId, text: &str) {
+        let has_text =
+            async || fs::read_to_string(self.get_log_file(node_id)).unwrap().contains(text);
+        wait_until(&format!("node {node_id} logs {text:?}"), has_text).await;
     }
 
     pub fn get_monitor_address(&self, node_id: NodeId) -> SocketAddr {

@@ -1,0 +1,101 @@
+//! Faults of the machine around a node: its name server, its clock and the reader of its log.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::SystemTime;
+
+use nuvale_testkit::local_cluster::ClusterSpecification;
+use nuvale_types::NodeId;
+use tokio::process::Child;
+
+use crate::support::{Invocation, Outcome, TestCluster};
+
+const DAY_MS: u64 = 86_400_000;
+
+fn build_fault_library(cluster: &TestCluster) -> PathBuf {
+    let library = cluster.get_directory().path().join("system_faults.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "tests/processes/system_faults.c", "-ldl", "-o"]);
+    assert!(compiler.arg(&library).status().unwrap().success());
+    library
+}
+
+fn spawn_nodes(cluster: &TestCluster, add_fault: impl Fn(Invocation) -> Invocation) -> Vec<Child> {
+    let spawn =
+        |node_id| add_fault(cluster.invoke_in_directory(&format!("node --node {node_id}"))).spawn();
+    cluster.list_nodes().into_iter().map(spawn).collect()
+}
+
+#[tokio::test]
+async fn nodes_and_clients_connect_although_each_lookup_outlasts_their_connect_timeouts() {
+    let hosts = vec!["localhost".to_owned()];
+    let specification =
+        ClusterSpecification { node_count: 4, member_count: 1, hosts, ..Default::default() };
+    let cluster = TestCluster::create_from(specification).await;
+    let library = build_fault_library(&cluster);
+    let add_fault = |invocation: Invocation| {
+        invocation
+            .with_variable("LD_PRELOAD", &library)
+            .with_variable("TEST_LOOKUP_DELAY_MS", "5200")
+    };
+    let _nodes = spawn_nodes(&cluster, add_fault);
+    let append = add_fault(cluster.invoke_as_member(0, "append --timeout 60s --lines -"));
+    assert_eq!(append.with_input("entry").read_json().await[0]["position"], 0);
+    let status =
+        add_fault(cluster.invoke_as_member(0, "status --timeout 60s --json")).read_json().await;
+    assert!(status[0]["leader_id"].is_u64(), "{status:?}");
+}
+
+#[tokio::test]
+async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
+    let cluster = TestCluster::create(4).await;
+    let (library, clock_file) =
+        (build_fault_library(&cluster), cluster.get_directory().path().join("clock"));
+    fs::write(&clock_file, "").unwrap();
+    let _nodes = spawn_nodes(&cluster, |node| {
+        node.with_variable("LD_PRELOAD", &library).with_variable("TEST_CLOCK_FILE", &clock_file)
+    });
+    let get_days_ahead = async || {
+        let receipt = cluster.append_lines(0, "entry").await.remove(0);
+        let timestamp_ms = receipt["certificate"]["header"]["timestamp_ms"].as_u64().unwrap();
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        (timestamp_ms + DAY_MS / 2 - now_ms) / DAY_MS
+    };
+    assert_eq!(get_days_ahead().await, 30);
+    fs::remove_file(&clock_file).unwrap();
+    assert_eq!(get_days_ahead().await, 0);
+    fs::write(&clock_file, "").unwrap();
+    assert_eq!(get_days_ahead().await, 30);
+}
+
+/// Returns both ends of a pipe that has no room for another byte.
+fn create_full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    writer.write_all(&vec![b'\n'; capacity]).unwrap();
+    (reader, writer)
+}
+
+#[tokio::test]
+async fn a_node_votes_while_nobody_reads_its_stderr() {
+    let mut cluster = TestCluster::create(4).await;
+    let (reader, writer) = create_full_pipe();
+    let node = cluster.invoke_in_directory("node --node 0").with_variable("RUST_LOG", "debug");
+    let _node = node.with_stderr(writer).spawn();
+    // Node 3 stays down, so every commit needs the vote of node 0.
+    [1, 2].into_iter().for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    assert_eq!(cluster.append_lines(0, "entry").await[0]["position"], 0);
+    let mut lines = BufReader::new(reader).lines();
+    assert!(lines.any(|line| line.unwrap().contains("starting")));
+}
+
+#[tokio::test]
+async fn a_node_and_its_enclave_exit_while_nobody_reads_their_stderr() {
+    let cluster = TestCluster::create(4).await;
+    fs::write(cluster.get_directory().get_enclave_key_file(NodeId(0)), "not a key").unwrap();
+    let (_reader, writer) = create_full_pipe();
+    let node = cluster.invoke_in_directory("node --node 0").with_stderr(writer).spawn();
+    Outcome::collect(node).await.expect_exit_code(2);
+}

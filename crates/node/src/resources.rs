@@ -1,0 +1,172 @@
+//! Checks and opens what a node runs on: its data directory, its ports and its enclave.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use nuvale_api::epoch_file::extend_from_file;
+use nuvale_api::files::ClusterDirectory;
+use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
+use nuvale_enclave::Counter;
+use nuvale_storage::Storage;
+use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
+use tokio::net::TcpListener;
+
+use crate::descriptors::SocketLimits;
+use crate::enclave::{
+    EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
+};
+use crate::events::{Event, EventSender};
+use crate::identity::{IdentityCheck, MismatchError};
+use crate::listener::{bind_listener, derive_listen_address};
+use crate::recovery_files::get_received_epoch_file;
+use crate::settings::NodeSettings;
+
+const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
+/// The enclave's exit code for an unusable file.
+const UNUSABLE_FILE_EXIT_CODE: i32 = 2;
+
+/// Wraps the replica of a test ledger so that `nuvale fault` can make it misbehave.
+pub type FaultInjector = fn(Replica, TestSwitch) -> Box<dyn StateMachine>;
+
+pub struct NodeOptions {
+    /// The genesis, and any later epochs that the operator has saved. The ledger may have more.
+    pub known_epochs: EpochChain,
+    /// Holds the keys, `cluster.toml` and the blocks of installed recovery plans.
+    pub directory: ClusterDirectory,
+    pub node_id: NodeId,
+    pub host_key: SigningKey,
+    pub data_directory: PathBuf,
+    pub enclave: EnclaveSource,
+    /// R2: the operator declares that the node's disks were restored from a copy.
+    pub is_restored: bool,
+    pub settings: NodeSettings,
+    /// Ignored unless the ledger is a test ledger.
+    pub fault_injector: Option<FaultInjector>,
+}
+
+pub struct Listeners {
+    pub peers: TcpListener,
+    pub clients: TcpListener,
+    pub monitor: TcpListener,
+    pub limits: SocketLimits,
+}
+
+pub struct Resources {
+    pub storage: Storage,
+    /// The saved and the logged epochs together.
+    pub epochs: EpochChain,
+    pub listeners: Listeners,
+    pub enclave: EnclaveClient,
+    pub counter: Counter,
+}
+
+impl Resources {
+    /// Adds the epochs that the data directory has received to `options`. If files do not belong
+    /// together, this fails before it writes to the data directory or binds a port.
+    pub fn open(options: &mut NodeOptions, events: &EventSender) -> anyhow::Result<Self> {
+        options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
+        let received_epoch_file = get_received_epoch_file(&options.data_directory);
+        extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
+        options.check_keys()?;
+
+        let storage = options.open_storage(events.clone())?;
+        let mut epochs = storage.recovered.state.epochs().clone();
+        let mut saved_proofs = options.known_epochs.proofs().iter();
+        (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
+            .context("cluster.epochs.json conflicts with the epochs in the data directory")?;
+        // The log may show that the keys were replaced.
+        options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
+        let listeners = options.bind_listeners(epochs.current())?;
+
+        // The counter is read under the data directory's lock, so no other node moves it afterward.
+        let OpenedSession { session, identity, counter } =
+            options.open_session(&epochs, options.is_restored)?;
+        let events = events.clone();
+        let send_event = move |event| events.send_event(Event::Enclave(event));
+        let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);
+        enclave.attach_session(session)?;
+        Ok(Self { storage, epochs, listeners, enclave, counter })
+    }
+}
+
+impl NodeOptions {
+    fn build_check<'a>(&'a self, epochs: &'a EpochChain) -> IdentityCheck<'a> {
+        IdentityCheck { directory: &self.directory, node_id: self.node_id, epochs }
+    }
+
+    fn check_keys(&self) -> anyhow::Result<()> {
+        self.build_check(&self.known_epochs).check_host_key(self.host_key.public_key())?;
+        match self.open_session(&self.known_epochs, false) {
+            Ok(opened) => opened.session.close(),
+            // The usual cause is a node that is running already, which the data directory reports.
+            Err(error) if error.is::<EnclaveExit>() => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether the enclave of a production ledger gives no protection against this node's user.
+    pub(crate) fn check_enclave_key_exposure(&self) -> bool {
+        let file = self.directory.get_enclave_key_file(self.node_id);
+        let is_test_ledger = self.known_epochs.current().configuration().test_ledger;
+        let is_exposed = !is_test_ledger && File::open(&file).is_ok();
+        if is_exposed {
+            tracing::warn!(
+                "this node's user can read {}, so whoever breaks the node can sign as its enclave: \
+                 run nuvale-enclave as another user, as deploy/install-node does",
+                file.display()
+            );
+        }
+        is_exposed
+    }
+
+    fn open_session(
+        &self,
+        epochs: &EpochChain,
+        declare_lost_state: bool,
+    ) -> anyhow::Result<OpenedSession> {
+        let options = SessionOptions {
+            check_identity: &|identity| Ok(self.build_check(epochs).check_enclave(identity)?),
+            declare_lost_state,
+            timeout: Some(ENCLAVE_START_TIMEOUT),
+        };
+        EnclaveSession::open(&self.enclave, &options).map_err(|error| match error.downcast_ref() {
+            Some(EnclaveExit(status)) if status.code() == Some(UNUSABLE_FILE_EXIT_CODE) => {
+                MismatchError("the enclave refused its files, for the reason above".into()).into()
+            }
+            _ => error,
+        })
+    }
+
+    fn open_storage(&self, events: EventSender) -> anyhow::Result<Storage> {
+        let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
+        let options = self.settings.get_storage_options();
+        Ok(nuvale_storage::open(&self.data_directory, genesis, options, move |durable| {
+            let event =
+                durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
+            events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
+        })?)
+    }
+
+    fn bind_listeners(&self, committee: &Committee) -> anyhow::Result<Listeners> {
+        let node_count = committee.configuration().iter_all_nodes().count();
+        let (settings, limits) = (&self.settings, SocketLimits::from_process_limit(node_count)?);
+        let bind = |setting: Option<SocketAddr>, get_advertised: fn(&NodeIdentity) -> &String| {
+            let derive = || {
+                let identity = committee.find_node(self.node_id).context(
+                    "no known configuration lists this node: add it with `nuvale configuration propose`, then run `nuvale configuration fetch`",
+                )?;
+                derive_listen_address(get_advertised(identity))
+            };
+            bind_listener(setting.map_or_else(derive, Ok)?)
+        };
+        let peers = bind(settings.peer_listen_address, |node| &node.peer_address)?;
+        let clients = bind(settings.client_listen_address, |node| &node.client_address)?;
+        let default_address = (Ipv4Addr::LOCALHOST, clients.local_addr()?.port().wrapping_add(1));
+        let monitor =
+            bind_listener(settings.monitor_listen_address.unwrap_or(default_address.into()))?;
+        Ok(Listeners { peers, clients, monitor, limits })
+    }
+}
