@@ -93,7 +93,34 @@ which the exhaustive runs exceed.
 | A third broken enclave | 3 |
 | A fifth malicious host | 2 |
 
+## Old and empty disks
+
+A lost counter breaks the first reduction, because a node no longer signs in ascending order of view. `src/rejoin` therefore
+has two models of its own. The first checks that an honest node's statements never conflict, unless it resumed from an old
+counter. It then acts like an intact enclave, which is what the main model assumes.
+
+| Reduction | Why no execution is lost |
+|---|---|
+| No blocks: any second vote in a view whose vote was lost conflicts, and any entered view can be voted in | Both only add conflicts |
+| Only one or two nodes sign and lose state | The statements of the others only raise their replies |
+| A loss resets the whole counter, and may or may not be detected | A newer copy forbids more and replies higher |
+| A poll is one step, and takes the lowest replies | An intact node's reply only grows |
+
+No violation, for any number of restarts and losses:
+
+| n | f | Byzantine | Nodes that lose state | Views | States |
+|---|---|---|---|---|---|
+| 4 | 1 | 0 | 2 | 4 | 38,847,710 |
+| 7 | 2 | 1 | 1 | 5 | 1,191,952 |
+| 7 | 2 | 0 | 2 | 3 | 30,151,246 |
+| 7 | 2 | 1 | 2 | 3 | 8,692,994 |
+| 7 | 2 | 2 | 1, detected | 4 | 53,263 |
+| 10 | 3 | 2 | 1 | 5 | 3,124,173 |
+
+Each of the nine `SigningMutation`s gets a node named within 3 views. The second model has one node and a chain of up to 5
+commits (420,643 states), and each of its three `ServingMutation`s serves a stale ledger. Neither model has epochs.
+
 ## Not covered
 
-Liveness, recovery from lost state (R1 to R4), epoch changes, evidence and data availability. The
+Liveness, epoch changes, evidence and data availability. The
 reductions are argued, not machine-checked. Apart from `select_base`, the model does not run production code.
