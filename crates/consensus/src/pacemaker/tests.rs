@@ -211,3 +211,11 @@ fn the_last_two_failed_leaders_are_passed_over_for_a_while() {
         assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(expected_view)));
     }
 }
+
+#[test]
+fn a_node_does_not_pass_over_itself_after_its_view_has_failed() {
+    let mut follower = Follower::new();
+    [7, 13].into_iter().for_each(|view| follower.pacemaker.enter_view(View(view), START_TIME));
+    follower.pacemaker.end_view(&mut follower.environment);
+    assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(13)));
+}
