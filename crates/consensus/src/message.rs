@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_flow::peer::Channel;
 use nuvale_types::{
     Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, Signature,
     SignedStatement, Timeout, View,
@@ -108,6 +109,18 @@ pub enum Message {
 }
 
 impl Message {
+    /// An offer follows the batches that it names, and a page is in order with its batches.
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            Self::OfferBatches(_) => Channel::Payload,
+            Self::CommittedBlock(_)
+            | Self::PageEnd { .. }
+            | Self::RecoveryProof(_)
+            | Self::Statements(_) => Channel::CatchUp,
+            _ => Channel::Control,
+        }
+    }
+
     /// Whether the message proves itself, so that any node may deliver it.
     pub fn is_relayable(&self) -> bool {
         matches!(self, Self::Proposal(_) | Self::Certificate(_))

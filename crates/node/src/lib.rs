@@ -2,7 +2,11 @@
 //!
 //! | Thread | Job | Module |
 //! |---|---|---|
-//! | Tokio workers | TLS, hashing and verifying peers' batches, gRPC, receipts | `peer`, `api` |
+//! | `control` | The peer connections for proposals, votes and heartbeats | `peer` |
+//! | `network` | TLS, hashing and verifying peers' batches, appends, gRPC | `peer`, `api` |
+//! | `catch-up` | The peer connections for committed blocks and repairs | `peer` |
+//! | `handshake`, `peer-handshake` | TLS handshakes of new connections | `listener` |
+//! | `read`, `read-network` | Clients' reads, at a lower priority | `api` |
 //! | `batcher` | Verifies clients' submissions and forms this node's batches | `ingress` |
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |

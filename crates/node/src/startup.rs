@@ -11,6 +11,7 @@ use nuvale_consensus::{ArchiveRequest, Input, Replica, ReplicaOptions, StateMach
 use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
+use nuvale_flow::peer::count_control_threads;
 use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter, Storage};
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
@@ -233,10 +234,15 @@ impl Wiring {
             forwarded_frames: self.metrics.forwarded_frames.clone(),
             events: self.events.clone(),
         });
+        let node_count = self.membership.get_newest_committee().quorums().node_count;
+        let control_thread_count =
+            count_control_threads(node_count, self.settings.get_worker_thread_count());
         let connector = Connector {
             host_key: self.options.host_key.clone(),
             settings: self.settings.clone(),
             inbound,
+            control_runtime: DedicatedRuntime::start("control", control_thread_count)?,
+            catch_up_runtime: DedicatedRuntime::start("catch-up", 1)?,
             metrics: self.metrics.clone(),
         };
         let handshake_runtime = DedicatedRuntime::start("peer-handshake", 1)?;

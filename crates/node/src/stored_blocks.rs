@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, MAX_PAGE_BYTES, Message, Recipients};
 use nuvale_execution::FullBlock;
+use nuvale_flow::peer::Channel;
 use nuvale_storage::{BlockPage, Ledger};
 use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
 
@@ -53,7 +54,7 @@ impl StoredBlocks {
             for stored in page.blocks {
                 send(Message::CommittedBlock(stored.block));
                 for batch in stored.batches {
-                    reader.peers.send_frame(peer, Frame::Batch(batch));
+                    reader.peers.send_frame(peer, Channel::CatchUp, Frame::Batch(batch));
                 }
             }
             send(Message::PageEnd { certificate: page.certificate });
@@ -71,7 +72,11 @@ impl StoredBlocks {
             last_requested = damaged.last().copied();
             if !damaged.is_empty() {
                 tracing::warn!(peer = %peers[index], block_count = damaged.len(), "fetching damaged blocks");
-                self.peers.send_frame(peers[index], Frame::build_repair_request(&damaged));
+                self.peers.send_frame(
+                    peers[index],
+                    Channel::CatchUp,
+                    Frame::build_repair_request(&damaged),
+                );
             }
         }
     }
@@ -85,6 +90,7 @@ impl RepairHandler for StoredBlocks {
                     let batches = stored.batches.iter().map(|batch| batch.to_vec()).collect();
                     reader.peers.send_frame(
                         peer,
+                        Channel::CatchUp,
                         Frame::build_repair_reply(&RepairBlock { block: stored.block, batches }),
                     );
                 }

@@ -9,6 +9,7 @@ use nuvale_consensus::{SettingsOverrides, Status};
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
 use nuvale_flow::Timestamp;
+use nuvale_flow::peer::Channel;
 use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Committee, Height, NodeId, VerifiedEvidence, View};
 
@@ -80,7 +81,7 @@ impl Cluster {
 pub struct Host {
     pub node_id: NodeId,
     pub interface: Rc<Interface>,
-    pub peer_port: Listener<NodeId, Frame, Frame>,
+    pub peer_port: Listener<(NodeId, Channel), Frame, Frame>,
     pub client_port: Listener<Caller, ClientRequest, NodeResponse>,
     pub disk: RefCell<Disk>,
     /// After the replica's last step. `None` while the process is down.

@@ -1,4 +1,4 @@
-//! The connection to one peer: dials or accepts it, writes to it, and replaces it when it fails.
+//! One connection to a peer: dials or accepts it, writes to it, and replaces it when it fails.
 
 use std::convert::Infallible;
 use std::io;
@@ -9,42 +9,54 @@ use nuvale_api::tls::{build_client_config, get_server_name};
 use nuvale_flow::limits::{
     DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
 };
-use nuvale_flow::peer::Urgency;
+use nuvale_flow::peer::{Channel, Urgency};
 use nuvale_types::{NodeIdentity, SigningKey};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
-use super::frame::{ALPN_PROTOCOL, Frame};
+use super::frame::Frame;
+use super::hello::{ALPN_PROTOCOL, HandshakeError, read_hello, write_hello};
 use super::inbound::{Inbound, read_frames};
 use super::link::{Connection, Link, SOCKET_BUFFER_BYTES};
-use crate::listener::buffer_socket;
+use crate::listener::{buffer_socket, move_to_current_runtime};
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
+use crate::threads::DedicatedRuntime;
 
-/// What the connections to all peers share.
+const MAX_WRITE_BUFFER_BYTES: usize = 4 * SOCKET_BUFFER_BYTES;
+
+/// What the connections to all peers share. Payloads use the runtime that starts the links.
 pub struct Connector {
     pub host_key: SigningKey,
     pub settings: Arc<NodeSettings>,
     pub inbound: Arc<Inbound>,
     pub metrics: Arc<Metrics>,
+    pub control_runtime: DedicatedRuntime,
+    pub catch_up_runtime: DedicatedRuntime,
 }
 
 impl Connector {
     pub fn start_link(self: &Arc<Self>, identity: &NodeIdentity) -> Arc<Link> {
-        let (accepted_connections, accepted) = mpsc::channel(2);
         let (events, dropped_frames) =
             (self.inbound.events.clone(), self.metrics.dropped_frames.clone());
-        let link = Arc::new(Link::new(identity, accepted_connections, events, dropped_frames));
-        let (connector, running) = (self.clone(), link.clone());
-        tokio::spawn(async move {
-            running
-                .closed
-                .run_until_cancelled(connector.maintain_connection(&running, accepted))
-                .await;
-            running.set_connection(None);
-        });
+        let (link, accepted) = Link::new(identity, events, dropped_frames);
+        for (channel, accepted) in Channel::ALL.into_iter().zip(accepted) {
+            let runtime = match channel {
+                Channel::Control => self.control_runtime.get_handle(),
+                Channel::Payload => &Handle::current(),
+                Channel::CatchUp => self.catch_up_runtime.get_handle(),
+            };
+            let (connector, link) = (self.clone(), link.clone());
+            runtime.spawn(async move {
+                let maintain = connector.maintain_connection(&link, channel, accepted);
+                link.closed.run_until_cancelled(maintain).await;
+                link.set_connection(channel, None);
+            });
+        }
         link
     }
 
@@ -52,98 +64,102 @@ impl Connector {
     async fn maintain_connection(
         self: &Arc<Self>,
         link: &Arc<Link>,
+        channel: Channel,
         mut accepted: mpsc::Receiver<Connection>,
     ) {
         let mut replacement = None;
         loop {
             let connection = match replacement.take() {
                 Some(connection) => connection,
-                None if self.inbound.membership.node_id > link.peer_id => self.dial(link).await,
+                None if self.inbound.membership.node_id > link.peer_id => {
+                    self.dial_peer(link, channel).await
+                }
                 None => accepted.recv().await.expect("the link holds the sender"),
             };
             let committee = self.inbound.membership.get_committee();
             let settings = self.settings.derive_consensus_settings(&committee);
-            link.set_connection(Some(settings.batch_interval));
+            link.set_connection(channel, Some(settings.batch_interval));
             tokio::select! {
-                error = self.run_connection(link, connection) => {
-                    tracing::info!(peer = %link.peer_id, %error, "lost a peer connection");
+                Err(error) = self.run_connection(link, channel, connection) => {
+                    // The other two connections usually end for the same reason.
+                    if link.is_connected() {
+                        tracing::info!(peer = %link.peer_id, ?channel, %error, "lost a peer connection");
+                    }
                 }
                 connection = accepted.recv() => replacement = connection,
             }
-            link.set_connection(None);
+            link.set_connection(channel, None);
         }
     }
 
-    async fn dial(&self, link: &Link) -> Connection {
-        let connector = TlsConnector::from(build_client_config(
-            &self.host_key,
-            link.host_key,
-            &[ALPN_PROTOCOL],
-        ));
-        let connect = async || -> io::Result<Connection> {
-            let committee = self.inbound.membership.get_newest_committee();
-            let peer = committee.find_node(link.peer_id).ok_or(io::ErrorKind::NotFound)?;
-            let addresses = resolve_address(&peer.peer_address).await?;
-            let socket =
-                tokio::time::timeout(PEER_CONNECT_TIMEOUT, connect_to_any(&addresses)).await??;
-            let handshake =
-                connector.connect(get_server_name(), buffer_socket(socket, SOCKET_BUFFER_BYTES)?);
-            let mut connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-            // In TLS 1.3 the dialer learns only from the first data that its own key was accepted.
-            tokio::time::timeout(
-                HANDSHAKE_TIMEOUT,
-                tokio::io::AsyncBufReadExt::fill_buf(&mut connection),
-            )
-            .await??;
-            Ok(connection.into())
-        };
+    async fn dial_peer(&self, link: &Link, channel: Channel) -> Connection {
+        let tls = build_client_config(&self.host_key, link.host_key, &[ALPN_PROTOCOL]);
         let mut failure_count = 0u32;
         loop {
             tokio::time::sleep(DIAL_BACKOFF.get_delay(failure_count)).await;
-            match connect().await {
+            match self.open_connection(link, channel, tls.clone().into()).await {
                 Ok(connection) => return connection,
-                Err(error) => {
-                    tracing::debug!(peer = %link.peer_id, %error, "cannot connect to a peer")
-                }
+                Err(error) => link.handshake_log.log_error(link.peer_id, &error),
             }
             failure_count = failure_count.saturating_add(1);
         }
+    }
+
+    async fn open_connection(
+        &self,
+        link: &Link,
+        channel: Channel,
+        tls: TlsConnector,
+    ) -> Result<Connection, HandshakeError> {
+        let committee = self.inbound.membership.get_newest_committee();
+        let peer =
+            committee.find_node(link.peer_id).ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+        let addresses = resolve_address(&peer.peer_address).await?;
+        let socket = timeout(PEER_CONNECT_TIMEOUT, connect_to_any(&addresses)).await;
+        let socket = buffer_socket(socket.map_err(io::Error::from)??, SOCKET_BUFFER_BYTES)?;
+        let handshake = async {
+            let mut stream = tls.connect(get_server_name(), socket).await?;
+            write_hello(&mut stream, committee.ledger_id(), channel).await?;
+            // In TLS 1.3 the dialer learns only from the first data that its own key was accepted.
+            read_hello(&mut stream, committee.ledger_id()).await.map(|_| stream.into())
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
 
     /// Reading verifies signatures, so it is a task of its own and never delays a write.
     async fn run_connection(
         self: &Arc<Self>,
         link: &Arc<Link>,
+        channel: Channel,
         mut connection: Connection,
-    ) -> anyhow::Error {
+    ) -> anyhow::Result<Infallible> {
+        move_to_current_runtime(connection.get_mut().0)?;
         match &mut connection {
             TlsStream::Client(stream) => {
-                stream.get_mut().1.set_buffer_limit(Some(4 * SOCKET_BUFFER_BYTES))
+                stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BUFFER_BYTES))
             }
             TlsStream::Server(stream) => {
-                stream.get_mut().1.set_buffer_limit(Some(4 * SOCKET_BUFFER_BYTES))
+                stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BUFFER_BYTES))
             }
         }
         let (reader, writer) = tokio::io::split(connection);
-        link.record_activity();
+        link.record_activity(channel);
         let mut tasks = JoinSet::new();
-        tasks.spawn(read_frames(self.inbound.clone(), link.clone(), reader));
-        tasks.spawn(self.clone().write_frames(link.clone(), writer));
-        tasks.spawn(send_pings(link.clone()));
-        match tasks.join_next().await.expect("the set has tasks") {
-            Ok(Err(error)) => error,
-            Err(panic) => panic.into(),
-        }
+        tasks.spawn(read_frames(self.inbound.clone(), link.clone(), channel, reader));
+        tasks.spawn(self.clone().write_frames(link.clone(), channel, writer));
+        tasks.spawn(send_pings(link.clone(), channel));
+        tasks.join_next().await.expect("the set has tasks")?
     }
 
     async fn write_frames(
         self: Arc<Self>,
         link: Arc<Link>,
+        channel: Channel,
         mut writer: impl AsyncWrite + Unpin,
     ) -> anyhow::Result<Infallible> {
         let (mut frames, mut buffer) = (Vec::new(), Vec::new());
         loop {
-            link.outbox.take_frames(&mut frames).await;
+            link.get_outbox(channel).take_frames(&mut frames).await;
             self.metrics.sent_frames.inc_by(frames.len() as u64);
             frames.drain(..).for_each(|frame| frame.encode_into(&mut buffer));
             self.metrics.sent_bytes.inc_by(buffer.len() as u64);
@@ -151,15 +167,16 @@ impl Connector {
             writer.write_all(&buffer).await?;
             writer.flush().await?;
             buffer.clear();
-            buffer.shrink_to(4 * SOCKET_BUFFER_BYTES);
+            // Catch-up is rare, and every peer would keep a buffer for it.
+            buffer.shrink_to(if channel == Channel::CatchUp { 0 } else { MAX_WRITE_BUFFER_BYTES });
         }
     }
 }
 
 /// Fails when the peer has been idle for too long.
-async fn send_pings(link: Arc<Link>) -> anyhow::Result<Infallible> {
-    while link.count_idle_interval() < MAX_IDLE_INTERVALS {
-        link.push_frame(Frame::Ping, Urgency::Immediate);
+async fn send_pings(link: Arc<Link>, channel: Channel) -> anyhow::Result<Infallible> {
+    while link.count_idle_interval(channel) < MAX_IDLE_INTERVALS {
+        link.push_frame(channel, Frame::Ping, Urgency::Immediate);
         tokio::time::sleep(PING_INTERVAL).await;
     }
     anyhow::bail!("the peer sent nothing for {:?}", MAX_IDLE_INTERVALS * PING_INTERVAL)

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::encode;
 use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
 use nuvale_types::{Block, Epoch, Height, VerifyError};
 use tokio_util::codec::LengthDelimitedCodec;
 
-/// Names the version of the peer protocol.
-pub const ALPN_PROTOCOL: &[u8] = b"nuvale-peer/1";
 /// The longest frame is a repair reply.
 const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 const RELAY_BATCH_KIND: u8 = 3;
@@ -49,6 +48,21 @@ impl Frame {
 
     pub fn build_repair_reply(block: &RepairBlock) -> Self {
         Self::RepairReply(encode(block).into())
+    }
+
+    /// Keeps a faulty peer's batches and repairs off the threads of more urgent channels.
+    pub fn is_allowed_on(&self, channel: Channel) -> bool {
+        match self {
+            Self::Ping | Self::Message(_) | Self::RelayMessage(_) => true,
+            Self::Batch(_) | Self::RelayBatch(_) | Self::SpreadBatch(_) => {
+                channel != Channel::Control
+            }
+            Self::RepairRequest(_) | Self::RepairReply(_) => channel == Channel::CatchUp,
+        }
+    }
+
+    pub fn get_kind(&self) -> u8 {
+        self.get_parts().0
     }
 
     fn get_parts(&self) -> (u8, &[u8]) {

@@ -10,7 +10,7 @@ use nuvale_consensus::{Envelope, Input};
 use nuvale_flow::limits::{
     CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
 };
-use nuvale_flow::peer::Hop;
+use nuvale_flow::peer::{Channel, Hop};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Batch, Committee, Epoch, Height, NodeId, VerifiedBatch, VerifyError};
 use prometheus_client::metrics::counter::Counter;
@@ -51,12 +51,18 @@ struct Chunk {
 pub async fn read_frames(
     inbound: Arc<Inbound>,
     link: Arc<Link>,
+    channel: Channel,
     reader: impl AsyncRead + Unpin,
 ) -> anyhow::Result<Infallible> {
     let process = async |chunk: Chunk| {
-        link.record_activity();
+        link.record_activity(channel);
+        if let Some(frame) = chunk.frames.iter().find(|frame| !frame.is_allowed_on(channel)) {
+            bail!("a frame of kind {} is not allowed on channel {channel:?}", frame.get_kind());
+        }
+        // One thread serves the catch-up of all peers, so it leaves verifying and repairing to others.
         let must_block = chunk.cost_bytes >= CHUNK_BYTES
-            || chunk.frames.iter().any(|frame| matches!(frame, Frame::RepairReply(_)));
+            || channel == Channel::CatchUp
+                && chunk.frames.iter().any(|frame| !matches!(frame, Frame::Ping));
         let inputs = if must_block {
             let (inbound, link) = (inbound.clone(), link.clone());
             tokio::task::spawn_blocking(move || process_frames(&inbound, &link, chunk.frames))

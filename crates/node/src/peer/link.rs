@@ -1,12 +1,12 @@
 //! The state that this node keeps for one peer. It outlasts the connections to that peer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use nuvale_consensus::Input;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
-use nuvale_flow::peer::Urgency;
+use nuvale_flow::peer::{Channel, Urgency};
 use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::early_batches::EarlyBatches;
 use super::frame::Frame;
+use super::hello::HandshakeLog;
 use super::outbox::Outbox;
 use crate::events::EventSender;
 use crate::listener::BufferedSocket;
@@ -26,15 +27,22 @@ const DRAIN_TIME: Duration = Duration::from_secs(1);
 
 pub type Connection = TlsStream<BufferedSocket>;
 
+/// The state of one of a link's connections.
+struct ChannelState {
+    outbox: Outbox,
+    accepted_connections: mpsc::Sender<Connection>,
+    idle_interval_count: AtomicU32,
+}
+
 pub struct Link {
     pub peer_id: NodeId,
     pub host_key: PublicKey,
     pub early_batches: Mutex<EarlyBatches>,
     /// Held while the replica is told about the connection, so that no input follows that of `retire`.
     is_retired: Mutex<bool>,
-    pub outbox: Outbox,
-    accepted_connections: mpsc::Sender<Connection>,
-    idle_interval_count: AtomicU32,
+    is_connected: AtomicBool,
+    pub handshake_log: HandshakeLog,
+    channels: [ChannelState; Channel::ALL.len()],
     read_permits: Arc<Semaphore>,
     dropped_frames: Counter,
     events: EventSender,
@@ -43,25 +51,36 @@ pub struct Link {
 }
 
 impl Link {
+    /// Also returns, for each channel, the receiver of the connections that the peer opens.
     pub fn new(
         identity: &NodeIdentity,
-        accepted_connections: mpsc::Sender<Connection>,
         events: EventSender,
         dropped_frames: Counter,
-    ) -> Self {
-        Self {
+    ) -> (Arc<Self>, Vec<mpsc::Receiver<Connection>>) {
+        let mut receivers = Vec::new();
+        let channels = Channel::ALL.map(|_| {
+            let (accepted_connections, receiver) = mpsc::channel(2);
+            receivers.push(receiver);
+            ChannelState {
+                outbox: Outbox::new(),
+                accepted_connections,
+                idle_interval_count: AtomicU32::new(0),
+            }
+        });
+        let link = Self {
             peer_id: identity.id,
             host_key: identity.host_key,
             early_batches: Mutex::default(),
             is_retired: Mutex::new(false),
-            outbox: Outbox::new(),
-            accepted_connections,
-            idle_interval_count: AtomicU32::new(0),
+            is_connected: AtomicBool::new(false),
+            handshake_log: HandshakeLog::default(),
+            channels,
             read_permits: Arc::new(Semaphore::new(MAX_READS_PER_PEER)),
             dropped_frames,
             events,
             closed: CancellationToken::new(),
-        }
+        };
+        (Arc::new(link), receivers)
     }
 
     /// Ignores the peer from now on. The frames that are queued for it are still sent, because they
@@ -80,42 +99,45 @@ impl Link {
         *self.is_retired.lock()
     }
 
+    /// Whether every channel has a connection.
     pub fn is_connected(&self) -> bool {
-        self.outbox.is_open()
+        self.is_connected.load(Ordering::Relaxed)
     }
 
-    pub fn push_frame(&self, frame: Frame, urgency: Urgency) {
-        if self.outbox.push_frame(frame, urgency).is_err() {
+    pub fn get_outbox(&self, channel: Channel) -> &Outbox {
+        &self.channels[channel as usize].outbox
+    }
+
+    pub fn push_frame(&self, channel: Channel, frame: Frame, urgency: Urgency) {
+        if self.get_outbox(channel).push_frame(frame, urgency).is_err() {
             self.dropped_frames.inc();
         }
     }
 
-    pub fn adopt_connection(&self, connection: Connection) {
-        let _ = self.accepted_connections.try_send(connection);
+    pub fn adopt_connection(&self, channel: Channel, connection: Connection) {
+        let _ = self.channels[channel as usize].accepted_connections.try_send(connection);
     }
 
     pub fn try_start_read(&self) -> Option<OwnedSemaphorePermit> {
         self.read_permits.clone().try_acquire_owned().ok()
     }
 
-    pub fn record_activity(&self) {
-        self.idle_interval_count.store(0, Ordering::Relaxed);
+    pub fn record_activity(&self, channel: Channel) {
+        self.channels[channel as usize].idle_interval_count.store(0, Ordering::Relaxed);
     }
 
     /// Starts another ping interval. Returns how many have passed since the peer's last frame.
-    pub fn count_idle_interval(&self) -> u32 {
-        self.idle_interval_count.fetch_add(1, Ordering::Relaxed)
+    pub fn count_idle_interval(&self, channel: Channel) -> u32 {
+        self.channels[channel as usize].idle_interval_count.fetch_add(1, Ordering::Relaxed)
     }
 
     /// `batch_interval` is set while there is a connection.
-    pub fn set_connection(&self, batch_interval: Option<Duration>) {
-        let is_connected = batch_interval.is_some();
+    pub fn set_connection(&self, channel: Channel, batch_interval: Option<Duration>) {
         let is_retired = self.is_retired.lock();
-        if is_connected != self.is_connected() {
-            self.outbox.reset_queue(batch_interval);
-            if !*is_retired {
-                self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });
-            }
+        self.get_outbox(channel).reset_queue(batch_interval);
+        let is_connected = self.channels.iter().all(|state| state.outbox.is_open());
+        if self.is_connected.swap(is_connected, Ordering::Relaxed) != is_connected && !*is_retired {
+            self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });
         }
     }
 }

@@ -1,8 +1,10 @@
-//! One mutually authenticated TLS connection to each other node of the current epoch.
+//! The mutually authenticated TLS connections to each other node of the current epoch: one for each
+//! `nuvale_flow::peer::Channel`.
 
 mod connection;
 mod early_batches;
 mod frame;
+mod hello;
 mod inbound;
 mod link;
 mod outbox;
@@ -11,14 +13,16 @@ mod topology;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use nuvale_api::tls::build_server_config;
-use nuvale_types::PublicKey;
-use tokio::net::TcpListener;
+use nuvale_flow::peer::Channel;
+use nuvale_types::{LedgerId, PublicKey};
+use rustls::ServerConfig;
+use tokio::net::{TcpListener, TcpStream};
 
 pub use self::connection::Connector;
-use self::frame::ALPN_PROTOCOL;
 pub use self::frame::{Frame, RepairBlock};
+use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
 pub use self::inbound::{Inbound, RepairHandler};
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::topology::Peers;
@@ -38,29 +42,54 @@ pub async fn run_peers(
         let peers = peers.clone();
         Arc::new(move |key: &PublicKey| peers.find_link(key).is_some())
     };
-    let tls = build_server_config(&connector.host_key, is_allowed, &[ALPN_PROTOCOL]);
-    let mut connections =
-        pin!(accept_connections(listener, max_handshakes, handshake_runtime, move |socket| {
-            accept_tls(tls.clone(), socket, SOCKET_BUFFER_BYTES).map(Result::ok)
-        }));
+    let acceptor = Arc::new(Acceptor {
+        tls: build_server_config(&connector.host_key, is_allowed, &[ALPN_PROTOCOL]),
+        ledger_id: membership.get_committee().ledger_id(),
+        peers: peers.clone(),
+        log: HandshakeLog::default(),
+    });
+    let handshake = move |socket| acceptor.clone().accept_connection(socket);
+    let connections = accept_connections(listener, max_handshakes, handshake_runtime, handshake);
+    let mut accept = pin!(connections.collect::<()>());
     loop {
-        peers.apply_committee(
-            &membership.get_newest_committee(),
-            membership.node_id,
-            connector.settings.tuning.relay_batches,
-            |identity| connector.start_link(identity),
-        );
-        let accept = async {
-            while let Some((host_key, stream)) = connections.next().await {
-                if let Some(link) = peers.find_link(&host_key) {
-                    link.adopt_connection(stream.into());
-                }
-            }
-        };
+        let (committee, node_id) = (membership.get_newest_committee(), membership.node_id);
+        if committee
+            .find_node(node_id)
+            .is_none_or(|node| node.host_key != connector.host_key.public_key())
+        {
+            tracing::warn!(epoch = %committee.epoch(), "the newest epoch does not list this node's keys");
+        }
+        let relay_batches = connector.settings.tuning.relay_batches;
+        peers.apply_committee(&committee, node_id, relay_batches, |identity| {
+            connector.start_link(identity)
+        });
         tokio::select! {
             biased;
             () = membership.wait_for_epoch_change() => {}
-            () = accept => unreachable!("the listener never ends"),
+            () = &mut accept => unreachable!("the listener never ends"),
         }
+    }
+}
+
+struct Acceptor {
+    tls: Arc<ServerConfig>,
+    ledger_id: LedgerId,
+    peers: Arc<Peers>,
+    /// For connections that prove no listed key.
+    log: HandshakeLog,
+}
+
+impl Acceptor {
+    async fn accept_connection(self: Arc<Self>, socket: TcpStream) -> Option<()> {
+        let address = socket.peer_addr().ok()?;
+        let accepted = accept_tls(self.tls.clone(), socket, SOCKET_BUFFER_BYTES).await;
+        let (key, mut stream) =
+            accepted.map_err(|error| self.log.log_error(address, &error.into())).ok()?;
+        let link = self.peers.find_link(&key)?;
+        let hello = read_hello(&mut stream, self.ledger_id).await;
+        let channel = *hello.as_ref().unwrap_or(&Channel::Control);
+        let answer = write_hello(&mut stream, self.ledger_id, channel).await;
+        hello.map_err(|error| link.handshake_log.log_error(link.peer_id, &error)).ok()?;
+        answer.ok().map(|()| link.adopt_connection(channel, stream.into()))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nuvale_consensus::{Envelope, Recipients};
-use nuvale_flow::peer::{Hop, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Hop, Route, Routes, Urgency};
 use nuvale_types::encoding::encode;
 use nuvale_types::{Batch, Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::RwLock;
@@ -28,42 +28,47 @@ pub struct Peers {
 
 impl Peers {
     pub fn send_message(&self, recipients: Recipients, envelope: &Envelope) {
-        let encoded = Bytes::from(encode(envelope));
+        let (channel, encoded) = (envelope.message.get_channel(), Bytes::from(encode(envelope)));
         if let Recipients::One(node_id) = recipients {
-            return self.send_frame(node_id, Frame::Message(encoded));
+            return self.send_frame(node_id, channel, Frame::Message(encoded));
         }
         let (topology, is_relayable) = (self.topology.read(), envelope.message.is_relayable());
         let routes = topology
             .routes
             .route_message(encoded.len(), is_relayable, |id| topology.is_connected(id));
-        topology.push_frames(routes, |hop| build_message_frame(hop, &encoded));
+        topology.push_frames(routes, channel, |hop| build_message_frame(hop, &encoded));
     }
 
-    pub fn send_frame(&self, recipient: NodeId, frame: Frame) {
+    pub fn send_frame(&self, recipient: NodeId, channel: Channel, frame: Frame) {
         if let Some(link) = self.topology.read().links.get(&recipient) {
-            link.push_frame(frame, Urgency::Immediate);
+            link.push_frame(channel, frame, Urgency::Immediate);
         }
     }
 
     pub fn send_batch(&self, recipients: Recipients, batch: &Batch) {
         if let Recipients::One(node_id) = recipients {
-            return self.send_frame(node_id, Frame::Batch(batch.encoded().clone()));
+            return self.send_frame(
+                node_id,
+                Channel::Payload,
+                Frame::Batch(batch.encoded().clone()),
+            );
         }
         let topology = self.topology.read();
         let routes = topology.routes.route_batch(batch, |id| topology.is_connected(id));
-        topology.push_frames(routes, |hop| build_batch_frame(hop, batch.encoded()));
+        topology
+            .push_frames(routes, Channel::Payload, |hop| build_batch_frame(hop, batch.encoded()));
     }
 
     pub(super) fn forward_batch(&self, received_hop: Hop, encoded: &Bytes) {
         let topology = self.topology.read();
         let routes = topology.routes.forward_batch(received_hop, |id| topology.is_connected(id));
-        topology.push_frames(routes, |hop| build_batch_frame(hop, encoded));
+        topology.push_frames(routes, Channel::Payload, |hop| build_batch_frame(hop, encoded));
     }
 
     pub(super) fn forward_message(&self, encoded: &Bytes) {
         let topology = self.topology.read();
         let routes = topology.routes.forward_message();
-        topology.push_frames(routes, |hop| build_message_frame(hop, encoded));
+        topology.push_frames(routes, Channel::Control, |hop| build_message_frame(hop, encoded));
     }
 
     pub fn list_connected(&self) -> Vec<NodeId> {
@@ -115,9 +120,14 @@ impl Topology {
         self.links.get(node_id).is_some_and(|link| link.is_connected())
     }
 
-    fn push_frames(&self, routes: Vec<Route>, build_frame: impl Fn(Hop) -> Frame) {
+    fn push_frames(
+        &self,
+        routes: Vec<Route>,
+        channel: Channel,
+        build_frame: impl Fn(Hop) -> Frame,
+    ) {
         for Route { node_id, hop, urgency } in routes {
-            self.links[&node_id].push_frame(build_frame(hop), urgency);
+            self.links[&node_id].push_frame(channel, build_frame(hop), urgency);
         }
     }
 }

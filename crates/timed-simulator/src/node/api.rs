@@ -49,11 +49,11 @@ impl Api {
     }
 
     pub async fn serve_clients(self: Rc<Self>) {
-        let (api, Resources { host, workers, .. }) = (self.clone(), &*self.resources);
+        let (api, Resources { host, handshakes, .. }) = (self.clone(), &*self.resources);
         let serve = move |caller, connection| {
             spawn_task(api.clone().serve_connection(caller, Rc::new(connection))).detach();
         };
-        host.client_port.accept_connections(workers.clone(), serve).await;
+        host.client_port.accept_connections(handshakes.clone(), serve).await;
     }
 
     async fn serve_connection(self: Rc<Self>, caller: Caller, connection: Rc<Connection>) {

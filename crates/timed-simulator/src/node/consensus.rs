@@ -7,6 +7,7 @@ use nuvale_consensus::{
 };
 use nuvale_execution::LogRecord;
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
+use nuvale_flow::peer::Channel;
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Epoch, Height, NodeId};
@@ -84,7 +85,9 @@ impl Driver {
     async fn perform_output(&mut self, output: Output) {
         match output {
             Output::Send(recipients, envelope) => self.peers.send_message(recipients, envelope),
-            Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
+            Output::SendBatch(recipients, batch) => {
+                self.peers.send_batch(recipients, Channel::Payload, &batch)
+            }
             Output::Append(record) => {
                 if let LogRecord::Block(block) = &record {
                     self.resources.record_own_batches(Milestone::Validated, block);
@@ -115,7 +118,10 @@ impl Driver {
             for block in blocks {
                 let message = Message::CommittedBlock(block.block.clone());
                 peers.send_message(recipient, Envelope { epoch, message });
-                block.batches.iter().for_each(|batch| peers.send_batch(recipient, batch));
+                block
+                    .batches
+                    .iter()
+                    .for_each(|batch| peers.send_batch(recipient, Channel::CatchUp, batch));
             }
             let message = Message::PageEnd { certificate };
             peers.send_message(recipient, Envelope { epoch, message });

@@ -8,6 +8,7 @@ use nuvale_consensus::{Envelope, Input};
 use nuvale_flow::limits::{
     CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
 };
+use nuvale_flow::peer::Channel;
 use nuvale_types::NodeId;
 use nuvale_types::meter::Work;
 use tokio::sync::{Semaphore, oneshot};
@@ -75,6 +76,7 @@ pub async fn read_frames(
     resources: &Rc<Resources>,
     peers: &Peers,
     sender: NodeId,
+    channel: Channel,
     connection: &Socket<Frame, Frame>,
 ) {
     let queue_space = Arc::new(Semaphore::new(MAX_QUEUED_PEER_BYTES));
@@ -94,8 +96,8 @@ pub async fn read_frames(
                 }
             }
             () = connection.wait_for_input(), if may_read => {
-                let Some(chunk) = receive_chunk(resources, peers, connection).await else { return };
-                peers.get_link(sender).idle_interval_count.set(0);
+                let Some(chunk) = receive_chunk(resources, peers, channel, connection).await else { return };
+                peers.get_link(sender, channel).idle_interval_count.set(0);
                 chunks.push_back(chunk);
             }
         }
@@ -109,20 +111,22 @@ async fn wait_for_verification(chunk: Option<&mut Chunk>) -> Option<()> {
     }
 }
 
-/// A full chunk is verified on a blocking thread, and any other on the worker that has read it.
+/// Catch-up and a full chunk are verified on a blocking thread, and any other on the worker that has read it.
 async fn receive_chunk(
     resources: &Rc<Resources>,
     peers: &Peers,
+    channel: Channel,
     connection: &Socket<Frame, Frame>,
 ) -> Option<Chunk> {
-    let (mut thread, costs) = (resources.workers.acquire_thread().await, resources.get_costs());
+    let (mut thread, costs) =
+        (resources.get_threads(channel).acquire_thread().await, resources.get_costs());
     let mut chunk = Chunk::read_frames(connection);
     chunk.frames.first()?;
     let bytes = chunk.encoded_bytes;
     thread.spend_time(costs.get_read_ns(bytes) + costs.copy_byte_ns * bytes as f64).await;
-    chunk.frames.iter().for_each(|frame| peers.forward_frame(frame));
+    chunk.frames.iter().for_each(|frame| peers.forward_frame(channel, frame));
     let verification_ns = chunk.get_verification_ns(costs);
-    if chunk.cost_bytes < CHUNK_BYTES {
+    if chunk.cost_bytes < CHUNK_BYTES && (channel != Channel::CatchUp || verification_ns == 0.0) {
         thread.spend_time(verification_ns).await;
         return Some(chunk);
     }

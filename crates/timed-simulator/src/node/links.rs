@@ -6,7 +6,7 @@ use nuvale_consensus::Input;
 use nuvale_flow::limits::{
     DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
 };
-use nuvale_flow::peer::Outbox;
+use nuvale_flow::peer::{Channel, Outbox};
 use nuvale_types::NodeId;
 
 use super::inbound::read_frames;
@@ -24,70 +24,79 @@ pub struct Links {
     resources: Rc<Resources>,
     peers: Rc<Peers>,
     /// By node ID.
-    accepted_connections: Vec<Queue<Connection>>,
+    accepted_connections: Vec<[Queue<Connection>; Channel::ALL.len()]>,
 }
 
 impl Links {
     pub fn new(resources: Rc<Resources>, peers: Rc<Peers>) -> Rc<Self> {
-        let accepted_connections = resources.cluster.hosts.iter().map(|_| Queue::default());
+        let accepted_connections = resources.cluster.hosts.iter().map(|_| Default::default());
         Rc::new(Self { accepted_connections: accepted_connections.collect(), resources, peers })
     }
 
     pub async fn maintain_connections(self: Rc<Self>) {
-        let Resources { cluster, host, workers, .. } = &*self.resources;
+        let Resources { cluster, host, .. } = &*self.resources;
         for peer in cluster.hosts.iter().filter(|peer| peer.node_id != host.node_id) {
-            spawn_task(self.clone().maintain_connection(peer.node_id)).detach();
+            for channel in Channel::ALL {
+                spawn_task(self.clone().maintain_connection(peer.node_id, channel)).detach();
+            }
         }
         let links = self.clone();
-        let adopt_connection = move |peer: NodeId, connection| {
-            links.accepted_connections[usize::from(peer.0)].push_item(connection);
+        let adopt_connection = move |(peer, channel): (NodeId, Channel), connection| {
+            links.accepted_connections[usize::from(peer.0)][channel as usize].push_item(connection);
         };
-        host.peer_port.accept_connections(workers.clone(), adopt_connection).await;
+        let threads = Rc::new(self.resources.create_thread("handshake"));
+        host.peer_port.accept_connections(threads, adopt_connection).await;
     }
 
     /// The node with the higher ID dials.
-    async fn maintain_connection(self: Rc<Self>, peer: NodeId) {
-        let accepted = &self.accepted_connections[usize::from(peer.0)];
+    async fn maintain_connection(self: Rc<Self>, peer: NodeId, channel: Channel) {
+        let accepted = &self.accepted_connections[usize::from(peer.0)][channel as usize];
         loop {
             let connection = Rc::new(match self.resources.host.node_id > peer {
-                true => self.dial_peer(peer).await,
+                true => self.dial_peer(peer, channel).await,
                 false => accepted.receive_item().await,
             });
-            self.set_connected(peer, true);
-            let writer = spawn_task(self.clone().write_frames(peer, connection.clone()));
+            self.set_connected(peer, channel, true);
+            let writer = spawn_task(self.clone().write_frames(peer, channel, connection.clone()));
             let has_ended = Rc::new(Signal::default());
             let (links, signal) = (self.clone(), has_ended.clone());
             let reader = spawn_task(async move {
-                read_frames(&links.resources, &links.peers, peer, &connection).await;
+                read_frames(&links.resources, &links.peers, peer, channel, &connection).await;
                 signal.notify();
             });
             tokio::select! {
                 biased;
                 () = has_ended.wait_until(None) => {}
                 () = accepted.wait_until(None) => {}
-                () = self.send_pings(peer) => {}
+                () = self.send_pings(peer, channel) => {}
             }
             drop((reader, writer));
-            self.set_connected(peer, false);
+            self.set_connected(peer, channel, false);
         }
     }
 
-    fn set_connected(&self, peer: NodeId, is_connected: bool) {
+    fn set_connected(&self, peer: NodeId, channel: Channel, is_connected: bool) {
         let (link, batch_interval) =
-            (self.peers.get_link(peer), self.resources.settings.batch_interval);
+            (self.peers.get_link(peer, channel), self.resources.settings.batch_interval);
+        let was_connected = self.peers.is_connected(&peer);
         link.outbox.replace(is_connected.then(|| Outbox::new(batch_interval)));
         link.writer_signal.take();
         link.idle_interval_count.set(0);
-        self.resources.send_input(Input::Connection { peer, is_connected });
+        if self.peers.is_connected(&peer) != was_connected {
+            self.resources.send_input(Input::Connection { peer, is_connected });
+        }
     }
 
-    async fn dial_peer(&self, peer: NodeId) -> Connection {
-        let Resources { cluster, host, workers, .. } = &*self.resources;
+    async fn dial_peer(&self, peer: NodeId, channel: Channel) -> Connection {
+        let Resources { cluster, host, .. } = &*self.resources;
+        let threads = self.resources.get_threads(channel);
         let connect = async || {
-            let connecting =
-                cluster.get_host(peer).peer_port.connect_tcp(&host.interface, host.node_id);
+            let connecting = cluster
+                .get_host(peer)
+                .peer_port
+                .connect_tcp(&host.interface, (host.node_id, channel));
             let socket = run_with_timeout(PEER_CONNECT_TIMEOUT, connecting).await??;
-            run_with_timeout(HANDSHAKE_TIMEOUT, connect_tls(socket, workers)).await?
+            run_with_timeout(HANDSHAKE_TIMEOUT, connect_tls(socket, threads)).await?
         };
         let mut failure_count = 0;
         loop {
@@ -100,16 +109,21 @@ impl Links {
     }
 
     /// Returns when the peer has been idle for too long.
-    async fn send_pings(&self, peer: NodeId) {
-        let idle_count = &self.peers.get_link(peer).idle_interval_count;
+    async fn send_pings(&self, peer: NodeId, channel: Channel) {
+        let idle_count = &self.peers.get_link(peer, channel).idle_interval_count;
         while idle_count.replace(idle_count.get() + 1) < MAX_IDLE_INTERVALS {
-            self.peers.send_ping(peer);
+            self.peers.send_ping(peer, channel);
             sleep_for(PING_INTERVAL).await;
         }
     }
 
-    async fn write_frames(self: Rc<Self>, peer: NodeId, connection: Rc<Connection>) {
-        let (link, costs) = (self.peers.get_link(peer), self.resources.get_costs());
+    async fn write_frames(
+        self: Rc<Self>,
+        peer: NodeId,
+        channel: Channel,
+        connection: Rc<Connection>,
+    ) {
+        let (link, costs) = (self.peers.get_link(peer, channel), self.resources.get_costs());
         let (signal, mut frames) = (link.writer_signal.borrow().clone(), Vec::new());
         loop {
             let wake_time = link.outbox.borrow().as_ref().and_then(Outbox::get_wake_time);
@@ -117,7 +131,7 @@ impl Links {
                 signal.wait_until(wake_time.map(round_to_tick)).await;
                 continue;
             }
-            let mut thread = self.resources.workers.acquire_thread().await;
+            let mut thread = self.resources.get_threads(channel).acquire_thread().await;
             if let Some(outbox) = &mut *link.outbox.borrow_mut() {
                 outbox.poll_frames(read_time(), &mut frames);
             }

@@ -16,6 +16,7 @@ use std::rc::Rc;
 
 use nuvale_consensus::{Replica, ReplicaOptions, Settings, StateMachine};
 use nuvale_flow::limits::MAX_DEFAULT_WORKER_THREADS;
+use nuvale_flow::peer::count_control_threads;
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::Digest;
 use nuvale_types::fixtures::{derive_enclave_key, derive_host_key};
@@ -44,6 +45,13 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
     let resources = Rc::new(Resources {
         settings: Settings::derive(cluster.hosts.len(), &cluster.overrides),
         workers: Rc::new(Threads::new(machine, "workers", worker_count)),
+        handshakes: Rc::new(Threads::new(machine, "handshake", worker_count.div_ceil(2))),
+        control: Threads::new(
+            machine,
+            "control",
+            count_control_threads(cluster.hosts.len(), worker_count),
+        ),
+        catch_up: Threads::new(machine, "catch-up", 1),
         blocking: Threads::new(machine, "blocking", MAX_BLOCKING_THREADS),
         cluster: cluster.clone(),
         host: host.clone(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nuvale_consensus::{Envelope, Recipients};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
-use nuvale_flow::peer::{Hop, Outbox, OutboxFull, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Hop, Outbox, OutboxFull, Route, Routes, Urgency};
 use nuvale_types::{Batch, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -14,19 +14,21 @@ use super::resources::Resources;
 use crate::executor::Signal;
 use crate::protocol::{Frame, get_encoded_length};
 
+/// One channel to one peer.
+#[derive(Default)]
 pub struct Link {
     /// `None` without a connection.
     pub outbox: RefCell<Option<Outbox<Frame>>>,
     /// Replaced with each connection, because a signal serves one task.
     pub writer_signal: RefCell<Rc<Signal>>,
     pub idle_interval_count: Cell<u32>,
-    read_permits: Arc<Semaphore>,
 }
 
 pub struct Peers {
     resources: Rc<Resources>,
     /// By node ID.
-    links: Vec<Link>,
+    links: Vec<[Link; Channel::ALL.len()]>,
+    read_permits: Vec<Arc<Semaphore>>,
     routes: Routes,
 }
 
@@ -37,33 +39,31 @@ fn route_directly(node_id: NodeId) -> Vec<Route> {
 impl Peers {
     pub fn new(resources: Rc<Resources>) -> Self {
         let node_ids: Vec<_> = resources.cluster.hosts.iter().map(|host| host.node_id).collect();
-        let build_link = |_| Link {
-            outbox: RefCell::new(None),
-            writer_signal: RefCell::default(),
-            idle_interval_count: Cell::new(0),
-            read_permits: Arc::new(Semaphore::new(MAX_READS_PER_PEER)),
-        };
         Self {
-            links: node_ids.iter().map(build_link).collect(),
+            links: node_ids.iter().map(|_| Default::default()).collect(),
+            read_permits: node_ids
+                .iter()
+                .map(|_| Arc::new(Semaphore::new(MAX_READS_PER_PEER)))
+                .collect(),
             routes: Routes::new(&node_ids, resources.host.node_id, None),
             resources,
         }
     }
 
-    pub fn get_link(&self, peer: NodeId) -> &Link {
-        &self.links[usize::from(peer.0)]
+    pub fn get_link(&self, peer: NodeId, channel: Channel) -> &Link {
+        &self.links[usize::from(peer.0)][channel as usize]
     }
 
-    fn is_connected(&self, peer: &NodeId) -> bool {
-        self.get_link(*peer).outbox.borrow().is_some()
+    pub fn is_connected(&self, peer: &NodeId) -> bool {
+        self.links[usize::from(peer.0)].iter().all(|link| link.outbox.borrow().is_some())
     }
 
     pub fn try_start_read(&self, peer: NodeId) -> Option<OwnedSemaphorePermit> {
-        self.get_link(peer).read_permits.clone().try_acquire_owned().ok()
+        self.read_permits[usize::from(peer.0)].clone().try_acquire_owned().ok()
     }
 
-    pub fn send_ping(&self, peer: NodeId) {
-        self.push_frames(route_directly(peer), &Frame::Ping);
+    pub fn send_ping(&self, peer: NodeId, channel: Channel) {
+        self.push_frames(route_directly(peer), channel, &Frame::Ping);
     }
 
     pub fn send_message(&self, recipients: Recipients, envelope: Envelope) {
@@ -75,33 +75,34 @@ impl Peers {
                 self.routes.route_message(encoded_bytes, is_relayable, |id| self.is_connected(id))
             }
         };
+        let channel = envelope.message.get_channel();
         let frame = Frame::Message { hop: Hop::Last, envelope: Rc::new(envelope), encoded_bytes };
-        self.push_frames(routes, &frame);
+        self.push_frames(routes, channel, &frame);
     }
 
-    pub fn send_batch(&self, recipients: Recipients, batch: &Arc<Batch>) {
+    pub fn send_batch(&self, recipients: Recipients, channel: Channel, batch: &Arc<Batch>) {
         let routes = match recipients {
             Recipients::One(node_id) => route_directly(node_id),
             Recipients::All => self.routes.route_batch(batch, |id| self.is_connected(id)),
         };
         let (cluster, costs) = (&self.resources.cluster, self.resources.get_costs());
         let batch = cluster.history.borrow_mut().check_batch(batch, &cluster.committee, costs);
-        self.push_frames(routes, &Frame::Batch { hop: Hop::Last, batch });
+        self.push_frames(routes, channel, &Frame::Batch { hop: Hop::Last, batch });
     }
 
     /// Passes on a received frame, if it asks for that.
-    pub fn forward_frame(&self, frame: &Frame) {
+    pub fn forward_frame(&self, channel: Channel, frame: &Frame) {
         let routes = match frame {
             Frame::Message { hop: Hop::Relay, .. } => self.routes.forward_message(),
             Frame::Batch { hop, .. } => self.routes.forward_batch(*hop, |id| self.is_connected(id)),
             Frame::Message { .. } | Frame::Ping => return,
         };
-        self.push_frames(routes, frame);
+        self.push_frames(routes, channel, frame);
     }
 
-    fn push_frames(&self, routes: Vec<Route>, frame: &Frame) {
+    fn push_frames(&self, routes: Vec<Route>, channel: Channel, frame: &Frame) {
         for route in routes {
-            let link = self.get_link(route.node_id);
+            let link = self.get_link(route.node_id, channel);
             let Some(outbox) = &mut *link.outbox.borrow_mut() else { continue };
             let mut copy = frame.clone();
             if let Frame::Message { hop, .. } | Frame::Batch { hop, .. } = &mut copy {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use nuvale_consensus::{Input, Settings, Status};
 use nuvale_execution::FullBlock;
+use nuvale_flow::peer::Channel;
 
 use super::events::{Event, Events};
 use crate::cluster::{Cluster, Host};
@@ -15,8 +16,12 @@ pub struct Resources {
     pub cluster: Rc<Cluster>,
     pub host: Rc<Host>,
     pub settings: Settings,
-    /// Tokio's workers, which serve all sockets.
+    /// The network threads, which serve clients and payloads.
     pub workers: Rc<Threads>,
+    /// For the handshakes of clients.
+    pub handshakes: Rc<Threads>,
+    pub control: Threads,
+    pub catch_up: Threads,
     pub blocking: Threads,
     pub events: Events,
 }
@@ -24,6 +29,14 @@ pub struct Resources {
 impl Resources {
     pub fn get_costs(&self) -> &Costs {
         &self.cluster.profile.costs
+    }
+
+    pub fn get_threads(&self, channel: Channel) -> &Threads {
+        match channel {
+            Channel::Control => &self.control,
+            Channel::Payload => &self.workers,
+            Channel::CatchUp => &self.catch_up,
+        }
     }
 
     pub fn get_status(&self) -> Status {
