@@ -22,6 +22,7 @@ Options:
       --node I         The node's ID
       --state-dir S    Keep the counter in S/I/enclave/ [default: the S of `init`, else D/nodes/I/]
       --socket PATH    The socket to listen on. Its owner and group may connect
+      --no-direct-io   Write the counter through the page cache
   -h, --help           Print help
   -V, --version        Print version";
 
@@ -57,7 +58,7 @@ pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
 
 fn parse_arguments(mut parser: lexopt::Parser) -> Result<Command, lexopt::Error> {
     let (mut directory, mut node_id, mut state_directory, mut socket) = (None, None, None, None);
-    let mut exit_with_parent = false;
+    let (mut exit_with_parent, mut no_direct_io) = (false, false);
     while let Some(argument) = parser.next()? {
         match argument {
             Long("cluster-dir") => directory = Some(ClusterDirectory::new(parser.value()?)),
@@ -65,6 +66,7 @@ fn parse_arguments(mut parser: lexopt::Parser) -> Result<Command, lexopt::Error>
             Long("state-dir") => state_directory = Some(parser.value()?.into()),
             Long("socket") => socket = Some(parser.value()?.into()),
             Long("exit-with-parent") => exit_with_parent = true,
+            Long("no-direct-io") => no_direct_io = true,
             Short('h') | Long("help") => return Ok(Command::Print(HELP.to_owned())),
             Short('V') | Long("version") => return Ok(Command::Print(format_version())),
             _ => return Err(argument.unexpected()),
@@ -76,5 +78,6 @@ fn parse_arguments(mut parser: lexopt::Parser) -> Result<Command, lexopt::Error>
         state_directory,
         socket: socket.ok_or("--socket is missing")?,
         exit_with_parent,
+        no_direct_io,
     }))
 }

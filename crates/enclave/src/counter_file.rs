@@ -12,7 +12,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::{Digest, LedgerId, PublicKey};
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
 
 use crate::Counter;
 
@@ -96,7 +97,8 @@ pub fn reset_counter(
 pub(crate) struct CounterFile {
     writer: File,
     write_count: u64,
-    _lock: File,
+    /// Of the counter, and of an unreadable predecessor that another process may be waiting for.
+    locks: Vec<File>,
 }
 
 impl CounterFile {
@@ -113,7 +115,9 @@ impl CounterFile {
             .open(&path)?;
         acquire_lock(&lock, &path)?;
         let mut bytes = Vec::new();
-        lock.read_to_end(&mut bytes)?;
+        if let Err(error) = lock.read_to_end(&mut bytes).or_else(|_| lock.read_to_end(&mut bytes)) {
+            return Self::replace_unreadable(directory, lock, error);
+        }
         // A killed predecessor may have left its last write in the page cache.
         lock.sync_all()?;
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
@@ -132,16 +136,49 @@ impl CounterFile {
         let file = Self {
             writer,
             write_count: newest.map_or(0, |(write_count, _)| write_count),
-            _lock: lock,
+            locks: vec![lock],
         };
         Ok((file, newest.map(|(_, stored)| stored)))
+    }
+
+    /// R2: the unreadable slot may be the newer one, so the counter is lost as a whole.
+    fn replace_unreadable(
+        directory: &Path,
+        lock: File,
+        error: io::Error,
+    ) -> io::Result<(Self, Option<(Counter, Owner)>)> {
+        if !matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) {
+            return Err(error);
+        }
+        let path = directory.join(FILE_NAME);
+        fs::rename(&path, path.with_extension("damaged"))?;
+        // The new file is empty, and opening it makes the renaming durable.
+        let (mut file, stored) = Self::open(directory)?;
+        file.locks.push(lock);
+        Ok((file, stored))
+    }
+
+    /// Later writes go through the page cache, and stay synchronous.
+    pub(crate) fn disable_direct_io(&self) -> io::Result<()> {
+        Ok(fcntl_setfl(&self.writer, fcntl_getfl(&self.writer)? - OFlags::DIRECT)?)
+    }
+
+    /// A file system that needs more alignment than a slot has fails a direct write with `EINVAL`.
+    fn write_slot(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        match self.writer.write_all_at(bytes, offset) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                self.disable_direct_io()?;
+                self.writer.write_all_at(bytes, offset)
+            }
+            result => result,
+        }
     }
 
     /// Returns once `counter` is durable.
     pub(crate) fn write(&mut self, counter: &Counter, owner: &Owner) -> io::Result<()> {
         let offset = self.write_count % 2 * SLOT_BYTES as u64;
         self.write_count += 1;
-        self.writer.write_all_at(&Slot::encode(self.write_count, counter, owner).0, offset)
+        self.write_slot(&Slot::encode(self.write_count, counter, owner).0, offset)
     }
 }
 
@@ -154,4 +191,28 @@ fn acquire_lock(file: &File, path: &Path) -> io::Result<()> {
         }
     }
     Err(io::Error::other(format!("another enclave process is using {}", path.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_direct_io_refuses_goes_through_the_page_cache_and_stays_synchronous() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, _) = CounterFile::open(directory.path()).unwrap();
+        file.write_slot(b"shorter than a sector", 0).unwrap();
+        assert_eq!(fs::read(directory.path().join(FILE_NAME)).unwrap(), b"shorter than a sector");
+        assert!(fcntl_getfl(&file.writer).unwrap().contains(OFlags::DSYNC));
+    }
+
+    /// Address 0 of a process is not mapped, so a read of that file fails with a real `EIO`.
+    #[test]
+    fn an_unreadable_counter_is_set_aside_and_counts_as_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        assert!(CounterFile::open(directory.path()).unwrap().1.is_none());
+        assert!(path.with_extension("damaged").is_symlink() && !path.is_symlink());
+    }
 }

@@ -30,6 +30,9 @@ pub struct ProcessOptions {
     pub socket: PathBuf,
     /// Exit when standard input closes.
     pub exit_with_parent: bool,
+    /// Write the counter through the page cache. That is slower, and is for comparisons: see
+    /// `journal/storage.md`.
+    pub no_direct_io: bool,
 }
 
 /// Only `Io` may end with a restart.
@@ -62,6 +65,11 @@ pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
         }
         _ => describe_failure("open the counter in", &counter_directory)(error),
     })?;
+    if options.no_direct_io {
+        enclave
+            .disable_direct_io()
+            .map_err(describe_failure("open the counter in", &counter_directory))?;
+    }
     let listener = bind_socket(socket).map_err(describe_failure("listen on", socket))?;
 
     // The first thread that reports an outcome ends the process.

@@ -42,6 +42,10 @@ impl Enclave {
         })
     }
 
+    pub fn disable_direct_io(&self) -> io::Result<()> {
+        self.storage.lock().0.disable_direct_io()
+    }
+
     /// Answers requests until the host disconnects or sends a malformed frame. An error is a failed
     /// write of the counter, after which the process must exit (R5).
     pub fn serve_connection(&self, stream: &UnixStream) -> io::Result<()> {

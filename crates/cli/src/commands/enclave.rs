@@ -25,13 +25,18 @@ pub struct Arguments {
     /// Exit when standard input closes
     #[arg(long, hide = true)]
     exit_with_parent: bool,
+    /// Write the counter through the page cache
+    #[arg(long)]
+    no_direct_io: bool,
 }
 
-pub fn run(Arguments { location, socket, exit_with_parent }: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { location, socket, exit_with_parent, no_direct_io } = arguments;
     let executable = std::env::current_exe()?.with_file_name("nuvale-enclave");
     if has_same_version(&executable) {
         let mut command = Command::new(&executable);
         command.args(location.build_arguments()).arg("--socket").arg(socket);
+        command.args(no_direct_io.then_some("--no-direct-io"));
         let error = command.args(exit_with_parent.then_some("--exit-with-parent")).exec();
         return Err(error).with_context(|| format!("cannot run {}", executable.display()));
     }
@@ -43,7 +48,14 @@ pub fn run(Arguments { location, socket, exit_with_parent }: Arguments) -> anyho
     );
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let state_directory = location.state_directory;
-    let options = ProcessOptions { directory, node_id, state_directory, socket, exit_with_parent };
+    let options = ProcessOptions {
+        directory,
+        node_id,
+        state_directory,
+        socket,
+        exit_with_parent,
+        no_direct_io,
+    };
     match run_process(&options) {
         Err(error @ ProcessError::Io { .. }) => Err(error.into()),
         outcome => outcome.or_usage_error(),

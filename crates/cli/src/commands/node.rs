@@ -91,7 +91,7 @@ fn load_options(
     let host_key = read_key_file(directory.get_host_key_file(node_id))
         .with_context(|| format!("cannot load the host key of node {node_id}"))?;
     let settings_file = directory.get_settings_file(node_id);
-    let settings = if settings_file.exists() {
+    let settings: NodeSettings = if settings_file.exists() {
         read_toml_file(settings_file)?
     } else {
         NodeSettings::default()
@@ -103,6 +103,9 @@ fn load_options(
             arguments: [
                 vec!["enclave".into(), "--exit-with-parent".into()],
                 location.build_arguments(),
+                Vec::from_iter(
+                    (settings.tuning.direct_io == Some(false)).then(|| "--no-direct-io".into()),
+                ),
             ]
             .concat(),
         },

@@ -7,6 +7,7 @@ use std::process::Stdio;
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
+use rustix::fs::OFlags;
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -170,4 +171,23 @@ async fn a_full_disk_stops_the_node_and_loses_nothing() {
 
     cluster.start_node(NODE).unwrap();
     load.finish_and_check(&cluster).await;
+}
+
+#[tokio::test]
+async fn direct_io_false_covers_the_log_and_the_counter() {
+    let mut cluster = TestCluster::create(4).await;
+    write_settings(&cluster, "[tuning]\ndirect_io = false");
+    cluster.start_and_wait().await;
+    let node_pid = cluster.get_pid(NODE).unwrap().to_string();
+    let enclave_pid = cluster.find_enclave_pid(NODE).unwrap().to_string();
+    for pid in [node_pid, enclave_pid] {
+        let parse_flags = |entry: fs::DirEntry| {
+            let text = fs::read_to_string(entry.path()).ok()?;
+            let flags = text.lines().find_map(|line| line.strip_prefix("flags:"))?;
+            Some(OFlags::from_bits_retain(u32::from_str_radix(flags.trim(), 8).unwrap()))
+        };
+        let entries = fs::read_dir(format!("/proc/{pid}/fdinfo")).unwrap().flatten();
+        let all_flags: OFlags = entries.filter_map(parse_flags).collect();
+        assert!(all_flags.contains(OFlags::DSYNC) && !all_flags.contains(OFlags::DIRECT));
+    }
 }
