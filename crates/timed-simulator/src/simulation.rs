@@ -109,10 +109,11 @@ impl Simulation {
             self.overrides,
         ));
         let nodes = Nodes::start(cluster.clone());
-        let is_serving = |host: &Rc<Host>| {
-            host.status.get().is_some_and(|status| status.state != NodeState::CatchingUp)
+        // A node that serves may still need one more view to rejoin.
+        let is_active = |host: &Rc<Host>| {
+            host.status.get().is_some_and(|status| status.state == NodeState::Active)
         };
-        wait_until("every node serves", SETUP_TIMEOUT, || cluster.hosts.iter().all(is_serving))
+        wait_until("every node is active", SETUP_TIMEOUT, || cluster.hosts.iter().all(is_active))
             .await?;
         let recorder = Rc::new(Recorder {
             measurements: Measurements::new(&workload, self.timeout.as_nanos() as u64, 0, 1).into(),
