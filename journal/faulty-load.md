@@ -44,7 +44,9 @@ of a source's oldest batch on the committed state can only shrink, so a follower
 unchanged since its offer.
 
 Wrong guess: that this covers batches of control records. The state does not show that one is committed, and 7 of 1,500 seeds
-never became idle, because one node kept offering a rejoin record that the leader had in its cache. Such batches now expire.
+never became idle, because one node kept offering a rejoin record that the leader had in its cache. Letting such batches expire
+hid most of it: in 2 of 2,000 seeds at 7 nodes, two nodes fetched the batch back from each other forever. The leader now commits
+an offered one again, which the pacing of rejoin records bounds.
 
 The leader has one queue per source, sorted by nonce. That replaced the reorder buffer with its table of up to a million
 streams, and the list of deferred batches. A batch is queued under every node that delivers or offers it, because a faulty node

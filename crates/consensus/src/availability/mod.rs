@@ -93,9 +93,32 @@ impl Availability {
         batch: Arc<Batch>,
         environment: &mut Environment,
     ) {
+        if self.pool.find_batch(&batch.digest()).is_none() {
+            self.pool_batch(sender, batch, environment);
+        }
+    }
+
+    fn pool_batch(&mut self, sender: NodeId, batch: Arc<Batch>, environment: &mut Environment) {
         let source = Source::new(sender, &batch, &self.config.committee);
         for evicted in self.pool.insert(source, batch, environment.now()) {
             self.report_discard(evicted, &mut environment.outbox);
+        }
+    }
+
+    /// The state does not show that a batch of control records is committed, so a node that has
+    /// restarted may keep offering one. The leader calls this to commit it again.
+    pub fn reopen_control_batches(
+        &mut self,
+        peer: NodeId,
+        digests: &[Digest],
+        environment: &mut Environment,
+    ) {
+        for digest in digests.iter().take(MAX_LISTED_DIGESTS) {
+            if let Some(batch) =
+                self.pool.find_batch(digest).filter(|batch| batch.submissions().is_empty())
+            {
+                self.pool_batch(peer, batch.clone(), environment);
+            }
         }
     }
 
@@ -164,10 +187,7 @@ impl Availability {
             let (effect, digest) =
                 (chain.state().measure_batch(&oldest.batch), oldest.batch.digest());
             let age = environment.now() - oldest.arrived_at;
-            // The state does not show that control records are committed. Their senders repeat them.
-            let is_expired = oldest.batch.submissions().is_empty()
-                && age >= 2 * self.config.settings.max_view_timeout;
-            if effect.is_useful() && !is_expired {
+            if effect.is_useful() {
                 return Some((oldest.clone(), effect));
             }
             if !is_own && (effect.has_gap && age < gap_timeout || chain.is_batch_awaited(&digest)) {

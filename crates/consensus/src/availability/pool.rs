@@ -104,7 +104,7 @@ impl Pool {
         batch: Arc<Batch>,
         now: Timestamp,
     ) -> Vec<PooledBatch> {
-        if self.find_batch(&batch.digest()).is_some() {
+        if self.uncommitted.contains_key(&batch.digest()) {
             return Vec::new();
         }
         let (bytes, arrival_index) = (get_memory_bytes(&batch), self.arrival_count);

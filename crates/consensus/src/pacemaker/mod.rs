@@ -326,9 +326,9 @@ impl Pacemaker {
             let leader_id = self.config.committee.get_leader(*view);
             // A timeout for this node's own view hands that view over. If each node had suspended only
             // itself, views would pass at network speed.
-            let is_unsuitable = self.baseline.placement.is_remote(leader_id)
-                || leader_id != self.config.node_id
-                    && self.suspensions.is_suspended(leader_id, environment.now());
+            let is_unsuitable = leader_id != self.config.node_id
+                && (self.baseline.placement.is_remote(leader_id)
+                    || self.suspensions.is_suspended(leader_id, environment.now()));
             skips_usable && is_unsuitable || self.is_leader_unusable(*view, &environment.peers)
         };
         let following = std::iter::successors(Some(view.next()), |view| Some(view.next()));

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_execution::Commit;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Batch, Block, BlockId, BlockRef, CommitPath, Digest, FORMAT_VERSION, Header, Height,
@@ -142,6 +143,12 @@ impl Proposer {
     /// `sender` has delivered or offered `batch`, which the pool holds.
     pub fn enqueue_batch(&mut self, sender: NodeId, batch: &Batch, now: Timestamp) {
         self.selector.enqueue_batch(sender, batch, now);
+    }
+
+    pub fn record_commit(&mut self, commit: &Commit) {
+        for block in &commit.blocks {
+            self.selector.record_commit(&block.full_block.block.batch_digests);
+        }
     }
 
     /// The batches that no block may have (S2), which the pool need not keep.

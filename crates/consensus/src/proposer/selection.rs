@@ -128,6 +128,12 @@ impl BatchSelector {
         }
     }
 
+    pub fn record_commit(&mut self, digests: &[Digest]) {
+        for digest in digests {
+            self.taken.remove(digest);
+        }
+    }
+
     /// When [`Self::take_batches`] can next take or drop a batch, if no other arrives.
     pub fn find_ready_time(&self, now: Timestamp) -> Option<Timestamp> {
         let quorum = self.config.quorums().quorum;
@@ -145,7 +151,6 @@ impl BatchSelector {
         gap_timeout: Duration,
         now: Timestamp,
     ) -> Selection {
-        self.taken.retain(|digest, _| pool.find_uncommitted(digest).is_some());
         self.queues.retain(|_, queue| !queue.batches.is_empty() || !queue.late_times.is_empty());
         let mut sources: Vec<_> = self.queues.keys().copied().collect();
         let turn_index = sources.partition_point(|source| Some(*source) <= self.last_source);

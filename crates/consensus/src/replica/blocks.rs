@@ -246,6 +246,9 @@ impl Replica {
             return self.enter_epoch();
         }
         self.measure_commit(&commit);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.record_commit(&commit);
+        }
         let has_uncommitted_block = self.core.chain().iter_validated().next().is_some();
         if self.certificate_records.poll_burst_end(
             has_uncommitted_block,

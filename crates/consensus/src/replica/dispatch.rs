@@ -150,6 +150,9 @@ impl Replica {
     }
 
     fn handle_offer(&mut self, peer: NodeId, digests: Vec<Digest>) {
+        if self.proposer.is_some() {
+            self.availability.reopen_control_batches(peer, &digests, &mut self.environment);
+        }
         let held = self.availability.handle_offer(
             peer,
             digests,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nuvale_execution::LogRecord;
-use nuvale_simulator::{Fault, HostIndex, Scenario, Simulation, Violation};
+use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_testkit::faults::iter_behavior_names;
 use rayon::prelude::*;
 
@@ -143,5 +143,29 @@ fn a_second_silent_leader_stalls_appends_no_longer_than_the_first() -> Result<()
         simulation.run_for(Duration::from_millis(150))?;
         assert_eq!(simulation.get_status(observer).committed_size, acknowledged_count);
     }
+    Ok(())
+}
+
+#[test]
+fn a_committed_rejoin_record_that_restarted_nodes_receive_again_leaves_their_pools()
+-> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
+    simulation.wait_until_settled()?;
+    let find_batch = |record: &LogRecord| match record {
+        LogRecord::Block(block) => block.batches.first().cloned(),
+        _ => None,
+    };
+    let batch =
+        simulation.get_log_records(0).iter().find_map(find_batch).expect("a record has committed");
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let restarted = [5, 6].map(|offset| (leader + offset) % NODE_COUNT);
+    restarted.iter().for_each(|&host| simulation.restart_host(host));
+    simulation.run_for(Duration::from_secs(2))?;
+
+    let view = simulation.get_status(leader).view;
+    simulation.deliver_packet(leader, restarted[0], Packet::Batch(batch));
+    simulation.run_for(Duration::from_secs(1))?;
+    let statuses = restarted.map(|host| simulation.get_status(host));
+    assert_eq!(statuses.map(|status| (status.pool_bytes, status.view)), [(0, view); 2]);
     Ok(())
 }
