@@ -1,4 +1,4 @@
-//! The CPU time of each operation, in nanoseconds. The example `measure_costs` writes the file.
+//! The CPU time of each operation, in nanoseconds.
 
 use nuvale_types::Submission;
 use nuvale_types::meter::Work;
