@@ -28,3 +28,10 @@ These were rejected on paper, without a run.
   alone, so it now records evidence and keeps its leader.
 - **Counting entries that wait in clients as "in flight".** The leader change test combines `slow-leader`
   with `equivocate`, so that both branches hold the entries, and asserts the count of validated ones.
+
+## Default timers
+
+The process tests once raised the view timer to between 400 ms and 4 s. At the default, the fork tests open their calls before
+the fault, so that both submissions arrive within the leader's wait. The burst test failed at first: a light load started
+the leader's delay of 60 ms before the burst arrived. On an idle ledger, 8,000 entries of 200 bytes still missed it in 1 of 4
+runs on two busy cores. Short entries from four members passed 10 of 10.

@@ -6,9 +6,9 @@ use nuvale_types::limits::MAX_NODES;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub const MAX_MONITOR_CONNECTIONS: usize = 16;
-const STORAGE_DESCRIPTORS: usize = 64;
+const STORAGE_DESCRIPTORS: usize = 48;
 /// Listeners, runtimes, the enclave's connections and name lookups.
-const PROCESS_DESCRIPTORS: usize = 48;
+const PROCESS_DESCRIPTORS: usize = 64;
 /// Three connections, their replacements, and two reads of the disk.
 const DESCRIPTORS_PER_NODE: usize = 8;
 /// What is left for handshakes and clients at the lowest limit that a node accepts.
