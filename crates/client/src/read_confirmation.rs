@@ -12,9 +12,10 @@ use futures::stream::FuturesUnordered;
 use nuvale_types::NodeId;
 
 use crate::client::Node;
+use crate::clock::read_time;
 use crate::{Client, Error, Leaf, NodeError, Page};
 
-/// How long the nodes that were asked may be silent before `max_faulty` further ones are asked.
+/// How long the nodes that were asked may take before further ones are probed, within the retry budget.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many acknowledged submissions a pinned client remembers, at 16 bytes each.
 const MAX_ACKNOWLEDGED_RANGES: usize = 65_536;
@@ -70,12 +71,17 @@ impl Client {
         // `max_faulty` bounds the faults of the voting nodes alone.
         let required_count =
             committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err());
-        let mut candidates = self.list_confirming_nodes(origin).into_iter().map(request_page);
-        let mut requests: FuturesUnordered<_> = candidates.by_ref().take(required_count).collect();
+        let mut candidates = self.list_confirming_nodes(origin).into_iter().peekable();
+        let mut requests: FuturesUnordered<_> =
+            candidates.by_ref().take(required_count).map(request_page).collect();
         let mut confirming_nodes = Vec::new();
         while confirming_nodes.len() < required_count {
             let Ok(next) = tokio::time::timeout(CONFIRMATION_TIMEOUT, requests.next()).await else {
-                requests.extend(candidates.by_ref().take(required_count));
+                let has_budget =
+                    |id: &NodeId| self.cluster().health().try_take_retry(*id, read_time());
+                let probes = std::iter::from_fn(|| candidates.next_if(has_budget));
+                requests
+                    .extend(probes.take(required_count - confirming_nodes.len()).map(request_page));
                 continue;
             };
             match next.expect("each missing confirmation has a request") {
@@ -84,7 +90,7 @@ impl Client {
                     page = merge_pages(page, other);
                 }
                 (_, Err(error)) => {
-                    requests.extend(candidates.next());
+                    requests.extend(candidates.next().map(request_page));
                     let is_hopeless = confirming_nodes.len() + requests.len() < required_count;
                     if is_hopeless || matches!(error, Error::Fork(_)) {
                         return Err(error);

@@ -107,7 +107,9 @@ impl Client {
             match timeout_at(wake_time, complete_attempt(&mut attempts)).await {
                 Err(_) => {}
                 Ok((node_id, Ok(value))) => {
-                    request.handle_success(node_id, read_time());
+                    for unresponsive in request.handle_success(node_id, read_time()) {
+                        self.0.connections.discard_connection(unresponsive);
+                    }
                     return Ok(value);
                 }
                 Ok((_, Err(NodeError::Fork(fork)))) => return Err(fork.into()),

@@ -1,4 +1,4 @@
-//! Which nodes the clients of one process avoid.
+//! Which nodes the clients of one process avoid, and how often they may retry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,10 +7,9 @@ use std::time::Duration;
 use nuvale_types::{Committee, Digest, NodeId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use crate::{MovingAverage, Timestamp};
+use crate::timeouts::SLOW_LATENCY;
+use crate::{LatencyEstimator, Timestamp};
 
-/// Receipts within this latency never make a node slow.
-pub(crate) const SLOW_LATENCY: Duration = Duration::from_millis(25);
 /// A slow node's latency is at least this multiple of the median of the other nodes.
 const SLOW_FACTOR: u32 = 3;
 /// How long, and over how many receipts, the latency must stay high.
@@ -18,12 +17,12 @@ const SLOW_DURATION: Duration = Duration::from_millis(400);
 const SLOW_RECEIPT_COUNT: u32 = 3;
 /// How long a node's latency serves as a reference for other nodes.
 const LATENCY_LIFETIME: Duration = Duration::from_secs(30);
-/// After a gap of this length, a node's average latency starts afresh.
-const AVERAGE_LIFETIME: Duration = Duration::from_secs(1);
 /// How long after a fault no writer tries to return to the node.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
-/// How long a fault is remembered if nothing disproves it.
-const FAULT_LIFETIME: Duration = Duration::from_secs(60);
+/// The retry budget: the clients of one process start one probe, return or retry of a failing node
+/// per node and interval, and may save up for `RETRY_BURST_COUNT`.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_BURST_COUNT: u32 = 8;
 
 /// Why one attempt on one node failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +66,74 @@ impl ClusterHealth {
         self.lock_nodes().record_fault(node_id, fault, now);
     }
 
+    /// Returns whether the retry budget allows a probe of the node that no [`crate::Writer`] or
+    /// [`crate::Request`] starts.
+    pub fn try_take_retry(&self, node_id: NodeId, now: Timestamp) -> bool {
+        self.lock_nodes().try_take_retry(node_id, now)
+    }
+
+    /// Records a receipt, with its latency unless the writer's own backlog has inflated that.
+    /// Returns true if the writer should try another node: this one is persistently slow, and the
+    /// others are faster or unmeasured.
+    pub(crate) fn record_receipt(
+        &self,
+        node_id: NodeId,
+        latency: Option<Duration>,
+        now: Timestamp,
+    ) -> bool {
+        let mut health = self.lock_nodes();
+        let node = health.nodes.entry(node_id).or_default();
+        node.receipt_at = Some(now);
+        let Some(average) = latency.and_then(|latency| node.record_latency(latency, now)) else {
+            return false;
+        };
+        let is_slower = |max_age| {
+            Some(
+                average
+                    > SLOW_FACTOR * health.get_median_latency_of_others(node_id, max_age, now)?,
+            )
+        };
+        // Only a comparison with the same time shows that the node is at fault, and not the cluster.
+        let (is_faulty, is_suspect) = (is_slower(SLOW_DURATION), is_slower(LATENCY_LIFETIME));
+        match is_faulty {
+            Some(true) => return self.record_slow_node(&mut health, node_id, now),
+            Some(false) => health.nodes.entry(node_id).or_default().clear_fault(Fault::Slow),
+            None => return is_suspect != Some(false),
+        }
+        false
+    }
+
+    /// One writer has waited for `timeout` although another node does better. The other writers
+    /// follow it if the node has served none of them either.
+    pub(crate) fn record_failed_trial(&self, node_id: NodeId, timeout: Duration, now: Timestamp) {
+        let mut health = self.lock_nodes();
+        let receipt_at = health.nodes.get(&node_id).and_then(|node| node.receipt_at);
+        if receipt_at.is_none_or(|time| time + timeout <= now) || health.is_avoided(node_id, now) {
+            self.record_slow_node(&mut health, node_id, now);
+        }
+    }
+
+    /// Returns false if `max_faulty` other nodes are slow already. The cause is then common to all,
+    /// and their writers would overload the rest.
+    fn record_slow_node(&self, health: &mut Health, node_id: NodeId, now: Timestamp) -> bool {
+        let others =
+            health.nodes.keys().filter(|id| **id != node_id && health.is_avoided(**id, now));
+        let is_recorded = others.count() < self.get_committee().quorums().max_faulty;
+        if is_recorded {
+            health.record_fault(node_id, Fault::Slow, now);
+        }
+        is_recorded
+    }
+
+    /// Whether the node was found slow or lying after `since`, and a healthy one remains.
+    pub(crate) fn has_new_fault(&self, node_id: NodeId, since: Timestamp, now: Timestamp) -> bool {
+        let health = self.lock_nodes();
+        let fault = health.get_fault(node_id, now);
+        fault.is_some_and(|(fault, time)| fault >= Fault::Slow && time > since)
+            && (self.get_committee().configuration().nodes.iter())
+                .any(|node| health.get_fault(node.id, now).is_none())
+    }
+
     pub(crate) fn get_committee(&self) -> Arc<Committee> {
         self.0.0.read().clone()
     }
@@ -79,32 +146,66 @@ impl ClusterHealth {
 /// In ascending order of severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fault {
-    /// Any verified response disproves it.
+    /// An attempt has failed quickly. Any verified response disproves it.
     Unreachable,
+    /// Another node has answered much sooner. Any verified response disproves it.
+    Unresponsive,
     /// A timely receipt disproves it.
     Slow,
     /// The node sent a response that failed verification.
     Invalid,
 }
 
-pub(crate) type LatencyAverage = MovingAverage<4>;
+impl Fault {
+    /// How long the fault is remembered if nothing disproves it. It follows the cost of trying the
+    /// node again: after an outage, lasting faults would send all clients to the first node back.
+    fn get_lifetime(self) -> Duration {
+        match self {
+            Self::Unreachable => Duration::from_millis(100),
+            Self::Unresponsive => Duration::from_secs(10),
+            Self::Slow | Self::Invalid => Duration::from_secs(60),
+        }
+    }
+}
 
 #[derive(Default)]
 struct NodeHealth {
     fault: Option<(Fault, Timestamp)>,
-    /// The moving average of the time to a receipt, and when it was last updated.
-    latency: Option<(LatencyAverage, Timestamp)>,
+    receipt_at: Option<Timestamp>,
+    /// The time to a receipt, and when it was last sampled.
+    latency: Option<(LatencyEstimator, Timestamp)>,
     /// Since when, and over how many receipts, the average has been above [`SLOW_LATENCY`].
     slow_period: Option<(Timestamp, u32)>,
+    /// When the retry budget is whole again.
+    budget_refill_time: Timestamp,
 }
 
 impl NodeHealth {
-    fn get_latency(&self, max_age: Duration, now: Timestamp) -> Option<LatencyAverage> {
+    fn find_latency(&self, max_age: Duration, now: Timestamp) -> Option<LatencyEstimator> {
         self.latency.filter(|(_, time)| now <= *time + max_age).map(|(latency, _)| latency)
     }
 
     fn clear_fault(&mut self, max_severity: Fault) {
         self.fault.take_if(|(fault, _)| *fault <= max_severity);
+    }
+
+    /// Returns the average latency each time that it has been high for `SLOW_DURATION`.
+    fn record_latency(&mut self, sample: Duration, now: Timestamp) -> Option<Duration> {
+        let mut latency = self.find_latency(LATENCY_LIFETIME, now).unwrap_or_default();
+        latency.record_sample(sample, now);
+        // A gap between receipts is no evidence of their latency.
+        self.slow_period
+            .take_if(|_| self.latency.is_none_or(|(_, time)| now > time + 2 * SLOW_DURATION));
+        self.latency = Some((latency, now));
+        if latency.get_average() <= SLOW_LATENCY {
+            self.slow_period = None;
+            self.clear_fault(Fault::Slow);
+            return None;
+        }
+        self.slow_period.get_or_insert((now, 0)).1 += 1;
+        self.slow_period
+            .take_if(|(start, count)| now >= *start + SLOW_DURATION && *count >= SLOW_RECEIPT_COUNT)
+            .map(|_| latency.get_average())
     }
 }
 
@@ -115,77 +216,57 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn get_fault(&self, node_id: NodeId, now: Timestamp) -> Option<(Fault, Timestamp)> {
-        self.nodes.get(&node_id)?.fault.filter(|(_, time)| now < *time + FAULT_LIFETIME)
+        self.nodes.get(&node_id)?.fault.filter(|(fault, time)| now < *time + fault.get_lifetime())
+    }
+
+    fn is_avoided(&self, node_id: NodeId, now: Timestamp) -> bool {
+        self.get_fault(node_id, now).is_some_and(|(fault, _)| fault >= Fault::Slow)
     }
 
     pub fn record_fault(&mut self, node_id: NodeId, fault: Fault, now: Timestamp) {
-        let severity = self.get_fault(node_id, now).map_or(fault, |(known, _)| known.max(fault));
-        self.nodes.entry(node_id).or_default().fault = Some((severity, now));
-    }
-
-    /// Postpones returns to a node whose fault nothing has disproved.
-    pub fn renew_fault(&mut self, node_id: NodeId, now: Timestamp) {
-        if self.get_fault(node_id, now).is_some() {
-            self.record_fault(node_id, Fault::Slow, now);
+        if self.get_fault(node_id, now).is_none_or(|(known, _)| known <= fault) {
+            self.nodes.entry(node_id).or_default().fault = Some((fault, now));
         }
     }
 
     pub fn record_response(&mut self, node_id: NodeId) {
-        self.nodes.entry(node_id).or_default().clear_fault(Fault::Unreachable);
+        self.nodes.entry(node_id).or_default().clear_fault(Fault::Unresponsive);
     }
 
-    /// Records that a node sent one writer no receipt for `stall`. That is the node's fault only
-    /// if it served nobody while other nodes did: during a leader change every node is silent.
-    pub fn record_stall(&mut self, node_id: NodeId, stall: Duration, now: Timestamp) {
-        let is_serving = |node: &NodeHealth| node.get_latency(stall / 2, now).is_some();
-        if !self.nodes.get(&node_id).is_some_and(is_serving) && self.nodes.values().any(is_serving)
-        {
-            self.record_fault(node_id, Fault::Slow, now);
-        }
+    /// Forgets the latency that the node had when it was slow.
+    pub fn reset_latency(&mut self, node_id: NodeId) {
+        self.nodes.entry(node_id).or_default().latency = None;
     }
 
-    /// Records the time to a receipt. Returns true if the writer should try another node: this one
-    /// is persistently slow, and the others are faster or unmeasured.
-    pub fn record_latency(&mut self, node_id: NodeId, sample: Duration, now: Timestamp) -> bool {
-        let node = self.nodes.entry(node_id).or_default();
-        let mut average = node.get_latency(AVERAGE_LIFETIME, now).unwrap_or_default();
-        average.record_duration(sample);
-        node.latency = Some((average, now));
-        let latency = average.get_duration();
-        if latency <= SLOW_LATENCY {
-            node.slow_period = None;
-            node.clear_fault(Fault::Slow);
-            return false;
-        }
-        let (start, receipt_count) = node.slow_period.get_or_insert((now, 0));
-        *receipt_count += 1;
-        if now < *start + SLOW_DURATION || *receipt_count < SLOW_RECEIPT_COUNT {
-            return false;
-        }
-        node.slow_period = None;
-        let Some(reference) = self.get_median_latency_of_others(node_id, now) else { return true };
-        let is_slow = latency > SLOW_FACTOR * reference;
-        if is_slow {
-            self.record_fault(node_id, Fault::Slow, now);
-        } else {
-            self.nodes.entry(node_id).or_default().clear_fault(Fault::Slow);
-        }
-        is_slow
-    }
-
-    fn get_median_latency_of_others(&self, node_id: NodeId, now: Timestamp) -> Option<Duration> {
+    fn get_median_latency_of_others(
+        &self,
+        node_id: NodeId,
+        max_age: Duration,
+        now: Timestamp,
+    ) -> Option<Duration> {
         let others = self.nodes.iter().filter(|(id, _)| **id != node_id);
         let mut latencies: Vec<_> = others
-            .filter_map(|(_, node)| Some(node.get_latency(LATENCY_LIFETIME, now)?.get_duration()))
+            .filter_map(|(_, node)| Some(node.find_latency(max_age, now)?.get_average()))
             .collect();
         latencies.sort_unstable();
         latencies.get(latencies.len().saturating_sub(1) / 2).copied()
     }
 
-    /// Whether a writer may test the node with real submissions.
-    pub fn allows_return(&self, node_id: NodeId, now: Timestamp) -> bool {
+    /// Returns whether the node's retry budget had one retry left.
+    pub fn try_take_retry(&mut self, node_id: NodeId, now: Timestamp) -> bool {
+        let refill_time = &mut self.nodes.entry(node_id).or_default().budget_refill_time;
+        let has_budget = *refill_time < now + RETRY_BURST_COUNT * RETRY_INTERVAL;
+        if has_budget {
+            *refill_time = now.max(*refill_time) + RETRY_INTERVAL;
+        }
+        has_budget
+    }
+
+    /// Returns whether a writer may test the node with real submissions.
+    pub fn try_take_return(&mut self, node_id: NodeId, now: Timestamp) -> bool {
         self.get_fault(node_id, now)
             .is_none_or(|(fault, time)| fault < Fault::Invalid && now >= time + RETURN_DELAY)
+            && self.try_take_retry(node_id, now)
     }
 
     /// Chooses the candidate with the least severe and then the oldest fault. Among those without a
@@ -209,53 +290,67 @@ impl Health {
 mod tests {
     use std::collections::BTreeSet;
 
+    use nuvale_types::fixtures::build_committee;
+
     use super::*;
 
-    /// Records a receipt from each node every 100 ms for a second, and returns the end time.
-    fn record_latencies(health: &mut Health, latencies_ms: &[u64], start: Timestamp) -> Timestamp {
+    fn build_health() -> ClusterHealth {
+        ClusterHealth::new(Arc::new(build_committee(7, 1)))
+    }
+
+    /// Records a receipt from each node every 50 ms for two seconds, and returns the end time.
+    fn record_latencies(
+        health: &ClusterHealth,
+        latencies_ms: &[u64],
+        start: Timestamp,
+    ) -> Timestamp {
         let mut now = start;
-        for _ in 0..10 {
-            now += Duration::from_millis(100);
+        for _ in 0..40 {
+            now += Duration::from_millis(50);
             for (node_id, latency_ms) in (0..).map(NodeId).zip(latencies_ms) {
-                health.record_latency(node_id, Duration::from_millis(*latency_ms), now);
+                health.record_receipt(node_id, Some(Duration::from_millis(*latency_ms)), now);
             }
         }
         now
     }
 
-    fn find_faulty_nodes(health: &Health, now: Timestamp) -> Vec<u16> {
-        (0..7).filter(|id| health.get_fault(NodeId(*id), now).is_some()).collect()
+    fn find_faulty_nodes(health: &ClusterHealth, now: Timestamp) -> Vec<u16> {
+        (0..7).filter(|id| health.lock_nodes().get_fault(NodeId(*id), now).is_some()).collect()
     }
 
     #[test]
     fn node_is_slow_only_relative_to_the_others() {
-        let mut health = Health::default();
-        let now = record_latencies(&mut health, &[3, 60, 3, 20], Timestamp::ZERO);
+        let health = build_health();
+        let now = record_latencies(&health, &[3, 60, 3, 20], Timestamp::ZERO);
         assert_eq!(find_faulty_nodes(&health, now), [1]);
-        assert!(!health.allows_return(NodeId(1), now));
-        assert!(health.allows_return(NodeId(1), now + RETURN_DELAY));
+        assert!(!health.lock_nodes().try_take_return(NodeId(1), now));
+        assert!(health.lock_nodes().try_take_return(NodeId(1), now + RETURN_DELAY));
 
-        let now = record_latencies(&mut health, &[80, 60, 70, 90], now);
+        let now = record_latencies(&health, &[80, 60, 70, 90], now);
         assert!(find_faulty_nodes(&health, now).is_empty());
     }
 
     #[test]
-    fn stall_of_all_nodes_blames_none() {
-        let (mut health, stall) = (Health::default(), Duration::from_millis(250));
-        let now = record_latencies(&mut health, &[3, 3, 3], Timestamp::ZERO) + stall;
-        health.record_stall(NodeId(0), stall, now);
-        assert!(find_faulty_nodes(&health, now).is_empty());
+    fn at_most_max_faulty_nodes_are_avoided_as_slow() {
+        let health = build_health();
+        let now = record_latencies(&health, &[60, 60, 60, 3, 3, 3, 3], Timestamp::ZERO);
+        assert_eq!(find_faulty_nodes(&health, now), [0, 1]);
+    }
 
-        health.record_latency(NodeId(1), Duration::from_millis(3), now);
-        health.record_stall(NodeId(0), stall, now);
-        assert_eq!(find_faulty_nodes(&health, now), [0]);
+    #[test]
+    fn node_that_serves_other_writers_is_not_blamed_for_a_failed_trial() {
+        let health = build_health();
+        let now = record_latencies(&health, &[3], Timestamp::ZERO);
+        health.record_failed_trial(NodeId(0), SLOW_LATENCY, now);
+        health.record_failed_trial(NodeId(1), SLOW_LATENCY, now);
+        assert_eq!(find_faulty_nodes(&health, now), [1]);
     }
 
     #[test]
     fn clients_of_a_lying_node_spread_over_the_others() {
         let (mut health, now) = (Health::default(), Timestamp::ZERO);
         health.record_fault(NodeId(0), Fault::Invalid, now);
-        health.record_latency(NodeId(0), Duration::ZERO, now);
+        health.record_response(NodeId(0));
         let choose = |seed: u64| health.choose_node((0..7).map(NodeId), NodeId(0), 7 * seed, now);
         let chosen: BTreeSet<_> = (0..57).filter_map(choose).collect();
         assert_eq!(chosen, (1..7).map(NodeId).collect());

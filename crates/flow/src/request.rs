@@ -1,4 +1,7 @@
-//! Retries one request until it has a verified result.
+//! Retries one request until it has a verified result, under the policy of [`crate::timeouts`].
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -6,11 +9,10 @@ use std::time::Duration;
 use nuvale_types::{NodeId, StreamId};
 use rand::SeedableRng;
 
+use crate::health::Fault;
 use crate::router::Rotation;
+use crate::timeouts::{MAX_PROBES, draw_probe_timeout, get_trial_timeout};
 use crate::{Failure, Random, Router, Timestamp};
-
-/// The timeout of a request's first attempt. It doubles with each attempt that exceeds it.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Which nodes a request tries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,10 +63,11 @@ pub struct Request {
     random: Random,
     wait: Duration,
     deadline: Timestamp,
-    attempt_timeout: Duration,
-    attempt_node: Option<NodeId>,
-    /// When the attempt times out, or else when the next one starts.
-    wake_time: Timestamp,
+    /// The attempts in progress, oldest first, each with its start.
+    attempts: Vec<(NodeId, Timestamp)>,
+    first_node: Option<NodeId>,
+    probe_count: u32,
+    next_attempt_time: Timestamp,
     refusing_nodes: BTreeSet<NodeId>,
     last_failed_node: Option<NodeId>,
     actions: VecDeque<RequestAction>,
@@ -86,9 +89,10 @@ impl Request {
             random: Random::seed_from_u64(options.random_seed),
             wait: options.wait,
             deadline: now + options.timeout,
-            attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
-            attempt_node: None,
-            wake_time: now,
+            attempts: Vec::new(),
+            first_node: None,
+            probe_count: 0,
+            next_attempt_time: now,
             refusing_nodes: BTreeSet::new(),
             last_failed_node: None,
             actions: VecDeque::new(),
@@ -97,43 +101,89 @@ impl Request {
 
     /// When [`Request::poll_action`] next has an action, if no input arrives.
     pub fn get_wake_time(&self) -> Timestamp {
-        self.wake_time
+        self.next_attempt_time.min(self.deadline)
     }
 
     pub fn poll_action(&mut self, now: Timestamp) -> Option<RequestAction> {
-        if self.actions.is_empty() && now >= self.wake_time {
-            self.handle_timeout(now);
+        if self.actions.is_empty() {
+            if now >= self.deadline && self.first_node.is_some() {
+                self.handle_deadline();
+            } else if now >= self.next_attempt_time {
+                self.start_attempt(now);
+            }
         }
         self.actions.pop_front()
     }
 
-    fn handle_timeout(&mut self, now: Timestamp) {
-        match self.attempt_node {
-            None => {
-                let node_id = self.rotation.choose_node(now);
-                self.attempt_node = Some(node_id);
-                self.wake_time = self.deadline.min(now + self.wait + self.attempt_timeout);
-                self.actions.push_back(RequestAction::Start(node_id));
-            }
-            // The request's deadline cut the attempt short, which shows nothing about the node.
-            Some(node_id) if self.wake_time == self.deadline => {
-                let error = RequestError::Timeout(self.last_failed_node.unwrap_or(node_id));
-                self.actions.push_back(RequestAction::Fail(error));
-            }
-            Some(node_id) => {
-                self.actions.push_back(RequestAction::Cancel(node_id));
-                self.attempt_timeout *= 2;
-                self.handle_failure(node_id, Failure::Timeout, now);
-            }
-        }
+    fn handle_deadline(&mut self) {
+        let drop_connection = |(node_id, _)| RequestAction::DropConnection(node_id);
+        self.actions.extend(self.attempts.drain(..).map(drop_connection));
+        let node_id = self.last_failed_node.or(self.first_node).expect("an attempt has started");
+        self.actions.push_back(RequestAction::Fail(RequestError::Timeout(node_id)));
     }
 
-    /// Ends the request. The driver cancels its other attempts.
-    pub fn handle_success(self, node_id: NodeId, now: Timestamp) {
-        self.rotation.router.health.lock_nodes().record_response(node_id);
-        if self.rotation.has_failures() && !self.rotation.is_pinned() {
-            self.rotation.router.set_fallback_node(node_id, now);
+    fn start_attempt(&mut self, now: Timestamp) {
+        let node_id = match self.attempts.is_empty() {
+            true => match self.rotation.try_choose_node(now, &mut self.random) {
+                Ok(node_id) => Some(node_id),
+                Err(delay) => return self.next_attempt_time = now + delay,
+            },
+            false => self.choose_probe_node(now),
+        };
+        if let Some(node_id) = node_id {
+            self.rotation.record_attempt(node_id);
+            self.first_node.get_or_insert(node_id);
+            self.attempts.push((node_id, now));
+            self.actions.push_back(RequestAction::Start(node_id));
         }
+        let node_count = self.rotation.router.health.get_committee().quorums().node_count;
+        let timeout =
+            draw_probe_timeout(node_count, Duration::ZERO, self.probe_count, &mut self.random);
+        self.next_attempt_time = now + self.wait + timeout;
+    }
+
+    /// Returns `None` if no other node is left, or if its retry budget is spent.
+    fn choose_probe_node(&mut self, now: Timestamp) -> Option<NodeId> {
+        let node_id = self.rotation.choose_node(now);
+        if self.attempts.iter().any(|(id, _)| *id == node_id) {
+            self.rotation.record_attempt(node_id);
+            return None;
+        }
+        let mut health = self.rotation.router.health.lock_nodes();
+        // Another request has shown that this node does better.
+        let is_better = health.get_fault(node_id, now).is_none()
+            && self.attempts.iter().all(|(id, _)| health.get_fault(*id, now).is_some());
+        if !is_better && !health.try_take_retry(node_id, now) {
+            return None;
+        }
+        self.probe_count += 1;
+        if self.attempts.len() > MAX_PROBES {
+            self.actions.push_back(RequestAction::Cancel(self.attempts.remove(1).0));
+        }
+        Some(node_id)
+    }
+
+    /// Ends the request. The driver cancels its other attempts. Returns the nodes to which the
+    /// client's next request must connect again.
+    pub fn handle_success(self, node_id: NodeId, now: Timestamp) -> Vec<NodeId> {
+        let get_latency = |started_at| now.saturating_sub(started_at + self.wait);
+        let own =
+            self.attempts.iter().find(|(id, _)| *id == node_id).expect("the attempt has started");
+        let timeout = get_trial_timeout(get_latency(own.1));
+        let slower = self
+            .attempts
+            .iter()
+            .filter(|(_, start)| *start < own.1 && get_latency(*start) > timeout);
+        let unresponsive: Vec<_> = slower.map(|(id, _)| *id).collect();
+
+        let router = &self.rotation.router;
+        let mut health = router.health.lock_nodes();
+        health.record_response(node_id);
+        unresponsive.iter().for_each(|id| health.record_fault(*id, Fault::Unresponsive, now));
+        if self.last_failed_node.is_some() && !self.rotation.is_pinned() {
+            router.set_fallback_node(node_id, now);
+        }
+        unresponsive
     }
 
     pub fn handle_failure(&mut self, node_id: NodeId, failure: Failure, now: Timestamp) {
@@ -143,12 +193,11 @@ impl Request {
         if failure == Failure::Refused {
             self.refusing_nodes.insert(node_id);
         }
-        (self.attempt_node, self.last_failed_node) = (None, Some(node_id));
-        self.wake_time = now + self.rotation.record_failure(node_id, &mut self.random);
+        self.attempts.retain(|(id, _)| *id != node_id);
+        self.last_failed_node = Some(node_id);
+        self.next_attempt_time = now + self.rotation.record_failure(node_id, &mut self.random);
         if self.refusing_nodes.len() > self.rotation.get_tolerated_count() {
             self.actions.push_back(RequestAction::Fail(RequestError::Refused(node_id)));
-        } else if self.wake_time >= self.deadline {
-            self.actions.push_back(RequestAction::Fail(RequestError::Timeout(node_id)));
         }
     }
 }

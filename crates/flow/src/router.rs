@@ -6,9 +6,10 @@ use std::time::Duration;
 use nuvale_types::NodeId;
 use parking_lot::Mutex;
 
-use crate::{Backoff, ClusterHealth, Random, Timestamp};
+use crate::health::RETRY_INTERVAL;
+use crate::timeouts::draw_retry_delay;
+use crate::{ClusterHealth, Random, Timestamp};
 
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(100));
 /// How long requests start at the node that last stood in for the preferred one.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 
@@ -46,23 +47,19 @@ impl Router {
 pub(crate) struct Rotation {
     pub router: Router,
     seed: u64,
-    /// The nodes that have failed since every node last had its turn.
-    failed_nodes: Vec<NodeId>,
-    failure_count: usize,
+    /// The nodes that were tried since every node last had its turn.
+    tried_nodes: Vec<NodeId>,
+    failure_count: u32,
 }
 
 impl Rotation {
     /// `seed` is the sum of the client's ID and the stream ID.
     pub fn new(router: Router, seed: u64) -> Self {
-        Self { router, seed, failed_nodes: Vec::new(), failure_count: 0 }
+        Self { router, seed, tried_nodes: Vec::new(), failure_count: 0 }
     }
 
     pub fn is_pinned(&self) -> bool {
         self.router.pinned_node.is_some()
-    }
-
-    pub fn has_failures(&self) -> bool {
-        self.failure_count > 0
     }
 
     /// Consecutive members, and consecutive streams of a member, prefer consecutive voting nodes.
@@ -76,10 +73,10 @@ impl Rotation {
 
     pub fn choose_node(&mut self, now: Timestamp) -> NodeId {
         let committee = self.router.health.get_committee();
-        if committee.configuration().nodes.iter().all(|node| self.failed_nodes.contains(&node.id)) {
-            self.failed_nodes.clear();
+        if committee.configuration().nodes.iter().all(|node| self.tried_nodes.contains(&node.id)) {
+            self.tried_nodes.clear();
         }
-        self.choose_node_except(&self.failed_nodes, now)
+        self.choose_node_except(&self.tried_nodes, now)
     }
 
     pub fn choose_node_except(&self, excluded: &[NodeId], now: Timestamp) -> NodeId {
@@ -94,22 +91,46 @@ impl Rotation {
         health.choose_node(candidates, preferred, self.seed, now).unwrap_or(preferred)
     }
 
-    /// Returns the delay before the next attempt: none while the failures may be of faulty nodes.
-    pub fn record_failure(&mut self, node_id: NodeId, random: &mut Random) -> Duration {
-        if !self.failed_nodes.contains(&node_id) {
-            self.failed_nodes.push(node_id);
+    /// Like [`Rotation::choose_node`]. Fails with a delay if this is a retry, every candidate has a
+    /// fault, and the chosen node's retry budget is spent.
+    pub fn try_choose_node(
+        &mut self,
+        now: Timestamp,
+        random: &mut Random,
+    ) -> Result<NodeId, Duration> {
+        let node_id = self.choose_node(now);
+        let mut health = self.router.health.lock_nodes();
+        let is_allowed = self.failure_count == 0
+            || health.get_fault(node_id, now).is_none()
+            || health.try_take_retry(node_id, now);
+        drop(health);
+        if is_allowed {
+            Ok(node_id)
+        } else {
+            Err(self.record_failure(node_id, random).max(RETRY_INTERVAL))
         }
+    }
+
+    /// Gives the other nodes their turn before this one.
+    pub fn record_attempt(&mut self, node_id: NodeId) {
+        if !self.tried_nodes.contains(&node_id) {
+            self.tried_nodes.push(node_id);
+        }
+    }
+
+    /// Returns the delay before the next attempt.
+    pub fn record_failure(&mut self, node_id: NodeId, random: &mut Random) -> Duration {
+        self.record_attempt(node_id);
         self.failure_count += 1;
-        let excess = self.failure_count.checked_sub(self.get_tolerated_count() + 1);
-        excess.map_or(Duration::ZERO, |excess| RETRY_BACKOFF.draw_delay(excess as u32, random))
+        draw_retry_delay(self.failure_count, self.is_pinned(), random)
     }
 
     pub fn record_success(&mut self) {
-        self.failed_nodes.clear();
+        self.tried_nodes.clear();
         self.failure_count = 0;
     }
 
-    /// How many nodes may fail or refuse without that being the cluster's answer.
+    /// How many nodes may refuse without that being the cluster's answer.
     pub fn get_tolerated_count(&self) -> usize {
         match self.router.pinned_node {
             Some(_) => 0,

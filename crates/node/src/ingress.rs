@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use nuvale_consensus::{Input, Timestamp, stretch_interval};
+use nuvale_consensus::{Input, Timestamp};
 use nuvale_execution::{Commit, CommittedState};
-use nuvale_flow::{Answers, BatchTiming, CallId, get_batch_time};
+use nuvale_flow::{Answers, CallId, get_batch_time};
 use nuvale_types::{Batch, Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
@@ -14,7 +14,6 @@ use crate::clock::Clock;
 use crate::events::EventSender;
 use crate::membership::Membership;
 use crate::metrics::{Metrics, Stage};
-use crate::progress::SharedStatus;
 use crate::settings::NodeSettings;
 
 struct State {
@@ -144,7 +143,6 @@ impl Ingress {
 pub struct Batcher {
     pub ingress: Arc<Ingress>,
     pub membership: Membership,
-    pub status: SharedStatus,
     pub settings: Arc<NodeSettings>,
     pub events: EventSender,
 }
@@ -169,12 +167,10 @@ pub fn run_batcher(batcher: &Batcher) -> ! {
 fn send_batch(batcher: &Batcher, submissions: Vec<Submission>) {
     let (ingress, committee) = (&batcher.ingress, batcher.membership.get_committee());
     let results = Submission::verify_each(submissions, &committee);
-    let commit_latency = batcher.status.get_status().commit_latency;
     let interval = batcher.settings.derive_consensus_settings(&committee).batch_interval;
-    let batch_interval = stretch_interval(interval, commit_latency);
 
     let mut state = ingress.state.lock();
-    state.flow.set_timing(BatchTiming { batch_interval, commit_latency });
+    state.flow.set_batch_interval(interval);
     let content = state.flow.handle_verified(results, ingress.clock.read_time());
     ingress.flush_outputs(state);
     if let Some((nonce, verified)) = content {

@@ -219,7 +219,6 @@ impl Wiring {
         let batcher = Batcher {
             ingress: self.ingress.clone(),
             membership: self.membership.clone(),
-            status: self.status.clone(),
             settings: self.settings.clone(),
             events: self.events.clone(),
         };

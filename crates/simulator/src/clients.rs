@@ -110,7 +110,9 @@ impl Client {
                 ClientReply::Response(response) => {
                     self.writer.handle_response(call_id, response, now)
                 }
-                ClientReply::Page(query, page) => self.writer.handle_page(call_id, query, page),
+                ClientReply::Page(query, page) => {
+                    self.writer.handle_page(call_id, query, page, now)
+                }
                 ClientReply::Failure(failure) => self.writer.handle_failure(call_id, failure, now),
             }
         }

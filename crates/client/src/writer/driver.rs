@@ -150,7 +150,9 @@ impl Driver {
     ) -> Result<(), NodeError> {
         match event? {
             CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
-            CallEvent::Page(query, page) => self.writer.handle_page(call_id, query, page),
+            CallEvent::Page(query, page) => {
+                self.writer.handle_page(call_id, query, page, read_time())
+            }
             CallEvent::Response(response) => {
                 // Verification waits for the node if it needs epoch proofs.
                 let verification = self.calls.get_call(call_id).verify(response);

@@ -56,7 +56,7 @@ impl Default for StreamOptions {
     fn default() -> Self {
         Self {
             first_sequence: None,
-            max_queued_bytes: 64 << 20,
+            max_queued_bytes: 256 << 20,
             min_group_interval: Duration::from_millis(1),
             duplicate_fraction: 0.0,
             on_completion: None,

@@ -1,58 +1,206 @@
-//! Decides when admitted submissions form a batch.
+//! Decides when admitted submissions form a batch, and follows each batch to its end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Deref;
 use std::time::Duration;
 
+use nuvale_execution::ExecutedBlock;
 use nuvale_types::limits::MAX_BATCH_BYTES;
-use nuvale_types::{Digest, StreamKey, Submission};
+use nuvale_types::{Batch, Submission, VerifyError};
 
-use crate::Timestamp;
+use super::Ingress;
+use super::credit::get_cost;
+use super::pending::Admission;
+use crate::{Refusal, RefusalReason, Timestamp};
 
 /// Leaves room for the batch's header.
 const MAX_SUBMISSION_BYTES_PER_BATCH: usize = MAX_BATCH_BYTES - 1024;
+/// The batch interval stretches to half of the queueing delay, up to this. Fewer, larger batches
+/// relieve the processors, the network and the disks: see `journal/latency.md`.
+const MAX_STRETCHED_INTERVAL: Duration = Duration::from_millis(4);
+/// A batch counts as lost once other batches have kept committing for this long. Consensus reports
+/// the end of every batch, and this keeps one missed report from holding credit forever.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer gap between commits counts only this much toward `LOSS_TIMEOUT`.
+const MAX_COMMIT_GAP: Duration = Duration::from_millis(100);
+
+/// When its origin formed `batch`, which its nonce records.
+pub fn get_batch_time(batch: &Batch) -> Timestamp {
+    Timestamp::from_micros(batch.header().nonce)
+}
+
+#[derive(Clone)]
+struct UncommittedBatch {
+    admissions: Vec<Admission>,
+    cost_bytes: usize,
+    /// In `Batcher::commit_duration`.
+    loss_deadline: Duration,
+}
 
 #[derive(Clone, Default)]
 pub struct Batcher {
-    /// Each with the time of its admission.
-    queued: VecDeque<(Submission, Timestamp)>,
-    queued_bytes: usize,
-    /// The submissions that the driver is verifying.
-    unverified: Vec<(StreamKey, Digest)>,
-    started_at: Timestamp,
+    pub min_interval: Duration,
+    /// In the order of their admission, each with the time of its arrival.
+    queued: VecDeque<(Submission, Admission, Timestamp)>,
+    /// The submissions that the driver is verifying, with their costs.
+    unverified: Vec<(Admission, usize)>,
     next_batch_time: Timestamp,
+    last_nonce: u64,
+    /// By nonce.
+    uncommitted: BTreeMap<u64, UncommittedBatch>,
+    /// For how long the cluster has been committing, and when it last did.
+    commit_duration: Duration,
+    committed_at: Timestamp,
 }
 
 impl Batcher {
-    pub fn push_submission(&mut self, submission: Submission, now: Timestamp) {
-        self.queued_bytes += submission.encoded().len();
-        self.queued.push_back((submission, now));
+    pub fn push_submission(
+        &mut self,
+        submission: Submission,
+        admission: Admission,
+        arrived_at: Timestamp,
+    ) {
+        self.queued.push_back((submission, admission, arrived_at));
     }
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
         (self.unverified.is_empty() && !self.queued.is_empty()).then_some(self.next_batch_time)
     }
+}
 
+impl Ingress {
+    /// Returns the submissions of the next batch, and when the first of them arrived. The driver
+    /// verifies them and calls [`Ingress::handle_verified`]. No other batch starts before that.
     pub fn poll_batch(&mut self, now: Timestamp) -> Option<(Vec<Submission>, Timestamp)> {
-        self.get_wake_time().filter(|time| *time <= now)?;
-        let (_, oldest_at) = *self.queued.front()?;
-        let (mut submissions, mut bytes) = (Vec::with_capacity(self.queued.len()), 0);
-        while let Some((submission, _)) = self.queued.pop_front_if(|(next, _)| {
+        let batcher = &mut self.batcher;
+        batcher.get_wake_time().filter(|time| *time <= now)?;
+        let (.., arrived_at) = *batcher.queued.front()?;
+        let (mut submissions, mut bytes) = (Vec::with_capacity(batcher.queued.len()), 0);
+        while let Some((submission, admission, _)) = (batcher.queued).pop_front_if(|(next, ..)| {
             bytes + next.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
         }) {
             bytes += submission.encoded().len();
-            self.unverified.push((submission.stream(), submission.digest()));
+            batcher.unverified.push((admission, get_cost(&submission)));
             submissions.push(submission);
         }
-        self.queued_bytes -= bytes;
-        self.started_at = now;
-        Some((submissions, oldest_at))
+        // Waiting would not make a large batch any cheaper.
+        if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 {
+            let stretched =
+                (self.credit.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
+            batcher.next_batch_time = now + batcher.min_interval.max(stretched);
+        }
+        Some((submissions, arrived_at))
     }
 
-    /// Returns the streams and digests of the last batch.
-    pub fn finish_batch(&mut self, interval: Duration) -> Vec<(StreamKey, Digest)> {
-        if self.queued_bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 {
-            self.next_batch_time = self.started_at + interval;
+    /// `results` has one item for each submission of [`Ingress::poll_batch`], in order. Returns the
+    /// nonce and the submissions of a batch that the driver must hand to consensus.
+    pub fn handle_verified<Verified: Deref<Target = Submission>>(
+        &mut self,
+        results: Vec<Result<Verified, VerifyError>>,
+        now: Timestamp,
+    ) -> Option<(u64, Vec<Verified>)> {
+        let unverified = std::mem::take(&mut self.batcher.unverified);
+        assert_eq!(results.len(), unverified.len(), "each submission needs one result");
+        let loss_deadline = self.batcher.commit_duration + LOSS_TIMEOUT;
+        let mut batch = UncommittedBatch { admissions: Vec::new(), cost_bytes: 0, loss_deadline };
+        let mut submissions = Vec::with_capacity(results.len());
+        for ((admission, cost_bytes), result) in unverified.into_iter().zip(results) {
+            match result {
+                Ok(submission) if self.pending.is_pending(admission) => {
+                    submissions.push(submission);
+                    batch.admissions.push(admission);
+                    batch.cost_bytes += cost_bytes;
+                    continue;
+                }
+                // It has committed through another node, or its predecessor was refused.
+                Ok(_) => {}
+                Err(error) => self.pending.refuse_submission(admission, Refusal::from_error(error)),
+            }
+            self.skips.record_skipped(admission.stream.member_id, cost_bytes, now);
+            self.credit.return_bytes(cost_bytes);
         }
-        std::mem::take(&mut self.unverified)
+        self.admit_submissions(now);
+        submissions.first()?;
+        let nonce = (now.as_micros() as u64).max(self.batcher.last_nonce + 1);
+        self.batcher.last_nonce = nonce;
+        self.batcher.uncommitted.insert(nonce, batch);
+        Some((nonce, submissions))
+    }
+
+    /// Anyone can name this node as an origin, so the content must match too.
+    fn take_own_batch(&mut self, batch: &Batch) -> Option<UncommittedBatch> {
+        let header = Some(batch.header()).filter(|header| header.origin == self.node_id)?;
+        let digests =
+            self.batcher.uncommitted.get(&header.nonce)?.admissions.iter().map(|own| own.digest);
+        digests.eq(batch.submissions().iter().map(Submission::digest)).then_some(())?;
+        self.batcher.uncommitted.remove(&header.nonce)
+    }
+
+    /// Ends this node's batches in `block`, which `pending` has applied.
+    pub(super) fn commit_batches(&mut self, block: &ExecutedBlock, now: Timestamp) {
+        for (batch_index, batch) in block.full_block.batches.iter().enumerate() {
+            let Some(own) = self.take_own_batch(batch) else { continue };
+            self.credit.record_commit(
+                own.cost_bytes,
+                get_batch_time(batch),
+                !self.queue.is_empty(),
+                now,
+            );
+            for (index, (submission, admission)) in
+                batch.submissions().iter().zip(own.admissions).enumerate()
+            {
+                let search = (block.execution.appended)
+                    .binary_search_by_key(&(batch_index, index), |appended| {
+                        (appended.batch_index, appended.submission_index)
+                    });
+                if search.is_err() {
+                    self.retry_submission(submission, admission, now);
+                }
+            }
+        }
+    }
+
+    /// Consensus no longer offers `batch` for a proposal.
+    pub fn handle_discard(&mut self, batch: &Batch, now: Timestamp) {
+        let Some(own) = self.take_own_batch(batch) else { return };
+        self.credit.return_bytes(own.cost_bytes);
+        for (submission, admission) in batch.submissions().iter().zip(own.admissions) {
+            self.retry_submission(submission, admission, now);
+        }
+        self.admit_submissions(now);
+    }
+
+    /// Charges the member for a submission that its batch did not append, and batches it again if it
+    /// can still be appended.
+    fn retry_submission(&mut self, submission: &Submission, admission: Admission, now: Timestamp) {
+        let member_id = admission.stream.member_id;
+        self.skips.record_skipped(member_id, get_cost(submission), now);
+        if self.skips.is_over_limit(member_id, now)
+            || self.pending.exceeds_stream_limit(admission.stream, self.get_max_streams())
+        {
+            self.pending.refuse_submission(admission, RefusalReason::Retry.into());
+        } else if self.pending.is_pending(admission) {
+            self.credit.take_bytes(get_cost(submission));
+            let queued = &mut self.batcher.queued;
+            let index = queued.partition_point(|(_, other, _)| other.index < admission.index);
+            queued.insert(index, (submission.clone(), admission, now));
+        }
+    }
+
+    /// Ends the lost batches, and all at the end of an epoch.
+    pub(super) fn discard_batches(&mut self, is_epoch_end: bool, now: Timestamp) {
+        let batcher = &mut self.batcher;
+        let gap = now.saturating_sub(std::mem::replace(&mut batcher.committed_at, now));
+        batcher.commit_duration += gap.min(MAX_COMMIT_GAP);
+        batcher.uncommitted.retain(|_, batch| {
+            let is_discarded = is_epoch_end || batcher.commit_duration >= batch.loss_deadline;
+            if is_discarded {
+                self.credit.return_bytes(batch.cost_bytes);
+                for admission in &batch.admissions {
+                    self.pending.refuse_submission(*admission, RefusalReason::Retry.into());
+                }
+            }
+            !is_discarded
+        });
     }
 }

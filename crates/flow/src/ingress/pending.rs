@@ -1,19 +1,19 @@
-//! The submissions that this node has accepted and whose outcome is not known yet.
+//! The submissions that this node has admitted and whose outcome is not known yet.
+//!
+//! Those of one stream form one chain from its committed head. So this node batches no submission
+//! twice, none that competes with another of its own, and none whose predecessor it lacks.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use nuvale_execution::{ExecutedBlock, StreamTable};
-use nuvale_types::{Digest, NodeId, Position, StreamHead, StreamKey, Submission};
+use nuvale_types::{Digest, Position, StreamHead, StreamKey, Submission};
 
 use super::Outcome;
-use super::admission::Admission;
-use crate::{CallId, Refusal, RefusalReason, Timestamp};
+use crate::{CallId, Refusal, RefusalReason};
 
 /// How many copies of one submission wait for its outcome. A further copy replaces the oldest.
 const MAX_WAITERS: usize = 4;
-/// What a submission counts for besides its length, because its signature costs every node time.
-const SUBMISSION_COST_BYTES: usize = 1024;
 
 /// One submission of one call.
 #[derive(Clone, Copy)]
@@ -22,149 +22,150 @@ pub struct Waiter {
     pub submission_index: u64,
 }
 
-#[derive(Clone)]
-struct Pending {
-    digest: Digest,
+/// Names one admission of a submission, which may be refused and then admitted again.
+#[derive(Clone, Copy)]
+pub struct Admission {
+    pub stream: StreamKey,
+    pub digest: Digest,
     first_sequence: u64,
-    next_head: StreamHead,
-    cost_bytes: usize,
-    accepted_at: Timestamp,
-    waiters: Vec<Waiter>,
+    /// Rises with each admission.
+    pub index: u64,
 }
 
-/// Outcomes that are ready to be delivered.
-pub type Resolved = Vec<(Waiter, Outcome)>;
+#[derive(Clone)]
+struct Pending {
+    admission: Admission,
+    next_head: StreamHead,
+    waiters: Vec<Waiter>,
+}
 
 #[derive(Clone)]
 pub struct PendingSubmissions {
     committed: StreamTable,
-    by_stream: HashMap<StreamKey, VecDeque<Pending>>,
-    pub admission: Admission,
+    /// No chain is empty.
+    chains: HashMap<StreamKey, VecDeque<Pending>>,
+    admission_count: u64,
+    /// For the caller to drain.
+    pub resolved: Vec<(Waiter, Outcome)>,
+}
+
+fn find_index(chain: &VecDeque<Pending>, first_sequence: u64) -> Option<usize> {
+    chain.binary_search_by_key(&first_sequence, |pending| pending.admission.first_sequence).ok()
 }
 
 impl PendingSubmissions {
     pub fn new(committed: StreamTable) -> Self {
-        Self { committed, by_stream: HashMap::default(), admission: Admission::new() }
+        Self { committed, chains: HashMap::default(), admission_count: 0, resolved: Vec::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_stream.is_empty()
-    }
-
-    /// Returns whether the submission is new and must be batched.
-    pub fn accept(
+    /// Returns `None` if the submission is a copy of a pending one.
+    pub fn admit_submission(
         &mut self,
         submission: &Submission,
         waiter: Waiter,
         max_streams: usize,
-        now: Timestamp,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Option<Admission>, RefusalReason> {
         let (stream, previous) = (submission.stream(), submission.header().previous);
-        let head = self.committed.get_head(stream);
+        let mut head = self.committed.get_head(stream);
         if previous.next_sequence < head.next_sequence {
-            return Err(RefusalReason::SequenceUsed.into());
+            return Err(RefusalReason::SequenceUsed);
         }
-        if head == StreamHead::EMPTY
-            && self.committed.get_stream_count(stream.member_id) >= max_streams
-        {
-            return Err(RefusalReason::TooManyStreams.into());
+        if self.exceeds_stream_limit(stream, max_streams) {
+            return Err(RefusalReason::TooManyStreams);
         }
-        let mut pending = self
-            .by_stream
-            .get_mut(&stream)
-            .into_iter()
-            .flat_map(|pending| pending.iter_mut().rev());
-        match pending
-            .find(|other| other.digest == submission.digest() || other.next_head == previous)
-        {
-            Some(copy) if copy.digest == submission.digest() => {
-                if copy.waiters.len() == MAX_WAITERS {
-                    copy.waiters.remove(0);
+        if let Some(chain) = self.chains.get_mut(&stream) {
+            head = chain.back().expect("no chain is empty").next_head;
+            if let Some(index) = find_index(chain, previous.next_sequence)
+                && let Pending { admission, waiters, .. } = &mut chain[index]
+                && admission.digest == submission.digest()
+            {
+                if waiters.len() == MAX_WAITERS {
+                    let retry = Outcome::Refused(RefusalReason::Retry.into());
+                    self.resolved.push((waiters.remove(0), retry));
                 }
-                copy.waiters.push(waiter);
-                return Ok(false);
+                waiters.push(waiter);
+                return Ok(None);
             }
-            None if previous != head => return Err(RefusalReason::OutOfOrder.into()),
-            Some(_) | None => {}
         }
-        let cost_bytes = submission.encoded().len() + SUBMISSION_COST_BYTES;
-        self.admission.add_bytes(stream.member_id, cost_bytes);
-        self.by_stream.entry(stream).or_default().push_back(Pending {
+        if previous != head {
+            return Err(RefusalReason::OutOfOrder);
+        }
+        self.admission_count += 1;
+        let admission = Admission {
+            stream,
             digest: submission.digest(),
             first_sequence: previous.next_sequence,
+            index: self.admission_count,
+        };
+        self.chains.entry(stream).or_default().push_back(Pending {
+            admission,
             next_head: submission.get_next_head(),
-            cost_bytes,
-            accepted_at: now,
             waiters: vec![waiter],
         });
-        Ok(true)
+        Ok(Some(admission))
     }
 
-    /// Resolves what `block` appends or makes obsolete, and what it skips from `node_id`'s batches.
-    pub fn apply_block(&mut self, block: &ExecutedBlock, node_id: NodeId, resolved: &mut Resolved) {
+    pub fn exceeds_stream_limit(&self, stream: StreamKey, max_streams: usize) -> bool {
+        self.committed.get_head(stream) == StreamHead::EMPTY
+            && self.committed.get_stream_count(stream.member_id) >= max_streams
+    }
+
+    fn find_admission(&self, admission: Admission) -> Option<usize> {
+        let chain = self.chains.get(&admission.stream)?;
+        find_index(chain, admission.first_sequence)
+            .filter(|index| chain[*index].admission.index == admission.index)
+    }
+
+    pub fn is_pending(&self, admission: Admission) -> bool {
+        self.find_admission(admission).is_some()
+    }
+
+    /// Resolves what `block` appends, and what competes with that.
+    pub fn apply_block(&mut self, block: &ExecutedBlock) {
         self.committed.apply_block(block);
         for (Position(first_position), submission) in block.iter_appended() {
-            let next_sequence = submission.first_sequence() + submission.entry_count();
-            self.resolve_matching(submission.stream(), resolved, |pending| {
-                if pending.digest == submission.digest() {
-                    return Some(Outcome::Appended(
-                        first_position..first_position + submission.entry_count(),
-                    ));
-                }
-                (pending.first_sequence < next_sequence)
-                    .then(|| Outcome::Refused(RefusalReason::SequenceUsed.into()))
-            });
-        }
-        let own_batches =
-            block.full_block.batches.iter().filter(|batch| batch.header().origin == node_id);
-        for submission in own_batches.flat_map(|batch| batch.submissions()) {
-            self.refuse(
-                submission.stream(),
-                submission.digest(),
-                &RefusalReason::Retry.into(),
-                resolved,
-            );
+            let Some(chain) = self.chains.get_mut(&submission.stream()) else { continue };
+            let Some(own) =
+                chain.pop_front_if(|first| first.admission.digest == submission.digest())
+            else {
+                self.refuse_chain(submission.stream(), 0, RefusalReason::SequenceUsed.into());
+                continue;
+            };
+            let appended =
+                Outcome::Appended(first_position..first_position + submission.entry_count());
+            self.resolved.extend(own.waiters.into_iter().map(|waiter| (waiter, appended.clone())));
+            if chain.is_empty() {
+                self.chains.remove(&submission.stream());
+            }
         }
     }
 
-    pub fn refuse(
-        &mut self,
-        stream: StreamKey,
-        digest: Digest,
-        refusal: &Refusal,
-        resolved: &mut Resolved,
-    ) {
-        self.resolve_matching(stream, resolved, |pending| {
-            (pending.digest == digest).then(|| Outcome::Refused(refusal.clone()))
-        });
+    /// Refuses the submission if it is still pending, and its successors with it.
+    pub fn refuse_submission(&mut self, admission: Admission, refusal: Refusal) {
+        if let Some(index) = self.find_admission(admission) {
+            self.refuse_chain(admission.stream, index, refusal);
+        }
     }
 
-    /// Asks for a retry of everything that was accepted before `time`.
-    pub fn expire_before(&mut self, time: Timestamp, resolved: &mut Resolved) {
-        let mut streams: Vec<_> = self.by_stream.keys().copied().collect();
+    fn refuse_chain(&mut self, stream: StreamKey, first_index: usize, mut refusal: Refusal) {
+        let chain = self.chains.get_mut(&stream).expect("the stream has a chain");
+        for pending in chain.drain(first_index..) {
+            let outcome =
+                Outcome::Refused(std::mem::replace(&mut refusal, RefusalReason::OutOfOrder.into()));
+            self.resolved
+                .extend(pending.waiters.into_iter().map(|waiter| (waiter, outcome.clone())));
+        }
+        if first_index == 0 {
+            self.chains.remove(&stream);
+        }
+    }
+
+    /// Asks for a retry of every submission.
+    pub fn refuse_all(&mut self) {
+        let mut streams: Vec<_> = self.chains.keys().copied().collect();
         streams.sort_unstable();
         for stream in streams {
-            self.resolve_matching(stream, resolved, |pending| {
-                (pending.accepted_at < time).then(|| Outcome::Refused(RefusalReason::Retry.into()))
-            });
-        }
-    }
-
-    fn resolve_matching(
-        &mut self,
-        stream: StreamKey,
-        resolved: &mut Resolved,
-        get_outcome: impl Fn(&Pending) -> Option<Outcome>,
-    ) {
-        let Some(queue) = self.by_stream.get_mut(&stream) else { return };
-        queue.retain_mut(|pending| {
-            let Some(outcome) = get_outcome(pending) else { return true };
-            self.admission.remove_bytes(stream.member_id, pending.cost_bytes);
-            resolved.extend(pending.waiters.drain(..).map(|waiter| (waiter, outcome.clone())));
-            false
-        });
-        if queue.is_empty() {
-            self.by_stream.remove(&stream);
+            self.refuse_chain(stream, 0, RefusalReason::Retry.into());
         }
     }
 }

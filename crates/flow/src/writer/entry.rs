@@ -85,7 +85,7 @@ pub enum StreamQuery {
 pub struct Backlog {
     /// The cost of the entries that have no outcome.
     pub queued_bytes: usize,
-    /// A lower limit that applies while the node reports overload.
+    /// A lower limit that applies during lasting overload.
     pub overload_limit: Option<usize>,
     /// From when a new entry needs [`crate::Writer::advance`] at once. `None` if it could not be
     /// sent anyway.

@@ -23,12 +23,16 @@ use crate::{RefusalReason, Timestamp};
 /// A submission ends before this length, unless it has one entry.
 const MAX_GROUP_BYTES: usize = 256 << 10;
 const MAX_IN_FLIGHT_SUBMISSIONS: usize = 64;
+const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// With more than this in flight, a submission may wait for the writer's own earlier ones.
+const BACKLOG_BYTES: usize = 128 << 10;
 /// The most entries that one stream query asks for.
 const MAX_QUERY_ENTRIES: u64 = 16_384;
 
 struct InFlight<Proof> {
     submission: Arc<Submission>,
     last_transmission_id: u64,
+    sent_at: Timestamp,
     /// The first position. It is kept until every earlier entry has its outcome.
     inclusion: Option<(Position, Proof)>,
 }
@@ -48,6 +52,8 @@ pub(super) struct Machine<Recipient, Proof> {
     /// How many of the first `in_flight` the current node is presumed to hold.
     sent_count: usize,
     transmission_count: u64,
+    /// The time of the last [`Machine::handle_timeout`].
+    now: Timestamp,
     /// Committed entries from `head` on that are not yet compared with `entries`.
     unmatched: VecDeque<ProvedEntry<Proof>>,
     /// What must be read before anything more is sent.
@@ -76,6 +82,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             in_flight: VecDeque::new(),
             sent_count: 0,
             transmission_count: 0,
+            now: Timestamp::ZERO,
             unmatched: VecDeque::new(),
             lookup: has_fixed_sequences.then_some(Lookup::EntriesFromHead),
             rejection: None,
@@ -145,10 +152,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             return;
         };
         self.pacing.record_refusal(retry_after, now);
-        match reason {
-            RefusalReason::SequenceUsed => self.lookup = Some(Lookup::EntriesFromHead),
-            RefusalReason::Overloaded => self.pacing.record_overload(self.get_sent_bytes(), now),
-            _ => {}
+        if reason == RefusalReason::SequenceUsed {
+            self.lookup = Some(Lookup::EntriesFromHead);
         }
         self.sent_count = if reason == RefusalReason::Overloaded { index } else { 0 };
     }
@@ -172,6 +177,11 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     /// Ends the entries whose deadline has passed.
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.now = now;
+        self.expire_entries(now);
+    }
+
+    fn expire_entries(&mut self, now: Timestamp) {
         while self.get_deadline().is_some_and(|deadline| deadline <= now) {
             if self.expired_count < self.get_signed_count() {
                 let recipient = self.entries[self.expired_count].recipient.take();
@@ -188,7 +198,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// Ends every entry, present and future.
     pub fn handle_permanent_error(&mut self) {
         if let Some(last) = self.entries.back() {
-            self.handle_timeout(last.deadline);
+            self.expire_entries(last.deadline);
         }
         self.rejection = Some(EntryError::NotSent);
     }
@@ -197,12 +207,29 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     pub fn get_query(&self, now: Timestamp) -> Option<StreamQuery> {
         let lookup = self.lookup.filter(|_| self.is_ready(now))?;
         Some(match lookup {
-            Lookup::EntriesFromHead => StreamQuery::Range {
-                from_sequence: self.head.next_sequence,
-                max_count: MAX_QUERY_ENTRIES,
-            },
+            Lookup::EntriesFromHead => self.get_range_query(),
             Lookup::NewestHead => StreamQuery::LastEntry,
         })
+    }
+
+    pub fn get_range_query(&self) -> StreamQuery {
+        StreamQuery::Range { from_sequence: self.head.next_sequence, max_count: MAX_QUERY_ENTRIES }
+    }
+
+    /// A copy for a probe. Its refusal must not reach [`Machine::handle_refusal`].
+    pub fn get_oldest_transmission(&self, now: Timestamp) -> Option<Transmission> {
+        let submission = self.in_flight.front()?.submission.clone();
+        Some(Transmission {
+            submission,
+            is_resend: true,
+            is_backlogged: false,
+            id: 0,
+            sent_at: now,
+        })
+    }
+
+    pub fn has_lookup(&self) -> bool {
+        self.lookup.is_some()
     }
 
     /// The next submission to send. The caller must have a call open, since from now on the
@@ -228,10 +255,17 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         }
         self.transmission_count += 1;
         let own = &mut self.in_flight[self.sent_count];
-        own.last_transmission_id = self.transmission_count;
+        (own.last_transmission_id, own.sent_at) = (self.transmission_count, now);
         self.sent_count += 1;
         let submission = own.submission.clone();
-        Some(Transmission { submission, is_resend, id: self.transmission_count, sent_at: now })
+        let is_backlogged = self.get_sent_bytes() > BACKLOG_BYTES;
+        Some(Transmission {
+            submission,
+            is_resend,
+            is_backlogged,
+            id: self.transmission_count,
+            sent_at: now,
+        })
     }
 
     /// When the machine next has a query or a submission, if no input arrives.
@@ -252,7 +286,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     fn get_send_time(&self) -> Option<Timestamp> {
         self.get_deadline()?;
-        if self.lookup.is_some() || self.get_sent_bytes() >= self.pacing.window_bytes() {
+        if self.lookup.is_some() || self.get_sent_bytes() >= MAX_IN_FLIGHT_BYTES {
             return None;
         }
         let resume_time = self.pacing.resume_time();
@@ -263,6 +297,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         let is_blocked = self.expired_count > 0 && !self.has_fixed_sequences;
         if is_blocked
             || !self.has_unsigned_entries()
+            || self
+                .in_flight
+                .front()
+                .is_some_and(|own| self.pacing.is_overdue(own.sent_at, self.now))
             || self.in_flight.len() == MAX_IN_FLIGHT_SUBMISSIONS
         {
             return None;
@@ -284,7 +322,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     }
 
     fn sign_group(&mut self, sealer: &mut impl Sealer) {
-        let limit = MAX_GROUP_BYTES.min(self.pacing.window_bytes());
         let mut length = 0;
         let payloads: Vec<_> = (self.entries.range(self.get_signed_count()..))
             .map(|entry| &entry.payload)
@@ -292,10 +329,15 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             .take_while(|payload| {
                 let is_first = length == 0;
                 length += Submission::ENTRY_OVERHEAD_BYTES + payload.len();
-                is_first || length <= limit
+                is_first || length <= MAX_GROUP_BYTES
             })
             .collect();
         let submission = Arc::new(sealer.seal_submission(self.get_signed_head(), &payloads));
-        self.in_flight.push_back(InFlight { submission, last_transmission_id: 0, inclusion: None });
+        self.in_flight.push_back(InFlight {
+            submission,
+            last_transmission_id: 0,
+            sent_at: self.now,
+            inclusion: None,
+        });
     }
 }

@@ -1,13 +1,15 @@
 //! Appends to one stream: exactly once, in order, and grouped into submissions as load rises.
 //!
-//! [`machine`] holds the append protocol, [`pacing`] decides when to sign, and [`routing`] and
-//! [`failover`] decide which node gets the submissions.
+//! [`machine`] holds the append protocol, [`pacing`] decides when to sign, and [`routing`]
+//! which node gets the submissions, and [`overload`] when to reject entries early.
 
 mod entry;
-mod failover;
 mod machine;
+mod overload;
 mod pacing;
 mod routing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,12 +24,12 @@ pub use self::entry::{
     Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, SaltSource, StreamQuery,
     get_queue_cost,
 };
-use self::failover::FailoverTimers;
 use self::machine::Machine;
+use self::overload::OverloadDetector;
 use self::pacing::Pacing;
-use self::routing::Call;
+use self::routing::Routing;
 use crate::router::Rotation;
-use crate::{CallId, Failure, Random, Refusal, Router, Timestamp};
+use crate::{CallId, Failure, Random, Refusal, RefusalReason, Router, Timestamp};
 
 /// Salts, hashes and signs the submissions of one stream.
 pub trait Sealer {
@@ -51,6 +53,7 @@ pub struct WriterOptions {
 pub struct Transmission {
     pub submission: Arc<Submission>,
     is_resend: bool,
+    is_backlogged: bool,
     id: u64,
     sent_at: Timestamp,
 }
@@ -85,20 +88,13 @@ pub enum WriterAction {
 pub struct Writer<Recipient, Proof> {
     machine: Machine<Recipient, Proof>,
     rotation: Rotation,
-    timers: FailoverTimers,
+    routing: Routing,
+    overload: OverloadDetector,
     duplicate_fraction: f64,
     random: Random,
-    /// The node of `call`, and since when. Without one, the node that was last used.
+    node_count: usize,
+    /// The node of the current call. Without one, the node that was last used.
     node_id: NodeId,
-    node_start: Timestamp,
-    call: Option<Call>,
-    /// A call to the preferred node that opens while `call` still carries the submissions, and its
-    /// deadline.
-    returning: Option<(Call, Timestamp)>,
-    call_count: u64,
-    /// When the next call may open.
-    reconnect_time: Timestamp,
-    health_check_time: Timestamp,
     actions: VecDeque<WriterAction>,
 }
 
@@ -111,7 +107,6 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         options: WriterOptions,
         now: Timestamp,
     ) -> Self {
-        let mut random = Random::seed_from_u64(options.random_seed);
         let node_count = router.health.get_committee().quorums().node_count;
         let seed = u64::from(stream.member_id.0) + u64::from(stream.stream_id.0);
         let rotation = Rotation::new(router, seed);
@@ -120,15 +115,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             machine: Machine::new(head, options.has_fixed_sequences, pacing),
             node_id: rotation.get_preferred_node(),
             rotation,
-            timers: FailoverTimers::new(node_count, Random::from_rng(&mut random), now),
+            routing: Routing::default(),
+            overload: OverloadDetector::default(),
             duplicate_fraction: options.duplicate_fraction,
-            random,
-            node_start: now,
-            call: None,
-            returning: None,
-            call_count: 0,
-            reconnect_time: now,
-            health_check_time: now,
+            random: Random::seed_from_u64(options.random_seed),
+            node_count,
             actions: VecDeque::new(),
         };
         writer.open_call(now);
@@ -150,31 +141,46 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         entries: impl IntoIterator<Item = QueuedEntry<Recipient>>,
         now: Timestamp,
     ) {
+        let entries = entries.into_iter();
+        let entries =
+            entries.inspect(|entry| self.overload.timeout = entry.deadline.saturating_sub(now));
         self.machine.push_entries(entries, now);
     }
 
     pub fn handle_response(&mut self, call_id: CallId, response: Response<Proof>, now: Timestamp) {
-        if !self.is_current(call_id) {
+        let is_current = self.routing.find_current_call(call_id).is_some();
+        if !is_current && self.routing.find_standby_call(call_id).is_none() {
             return;
         }
-        // The longest wait among the submissions that no other call had carried.
-        let mut latency = None;
-        let outcome_count = self.machine.outcomes.len();
-        for (Transmission { submission, is_resend, sent_at, .. }, position, proof) in
-            response.appended
-        {
-            latency = latency.max((!is_resend).then(|| now.saturating_sub(sent_at)));
-            self.machine.handle_appended(&submission, position, proof);
-        }
-        self.record_commits(outcome_count);
-        for (transmission, refusal) in response.refused {
-            if refusal.reason.is_permanent() {
-                return self.handle_failure(call_id, Failure::Refused, now);
+        let Response { appended, refused } = response;
+        let has_receipt = !appended.is_empty();
+        // The longest wait among the submissions that no other call has carried.
+        let own_transmission =
+            appended.iter().map(|(transmission, ..)| transmission).find(|sent| {
+                !sent.is_resend
+                    && sent.submission.first_sequence() >= self.routing.first_unprobed_sequence
+            });
+        let own_transmission = own_transmission.filter(|_| is_current).cloned();
+        self.resolve_entries(now, |machine| {
+            for (transmission, position, proof) in appended {
+                machine.handle_appended(&transmission.submission, position, proof);
             }
-            self.machine.handle_refusal(&transmission, refusal.reason, refusal.retry_after, now);
+        });
+        if has_receipt && !is_current {
+            self.record_probe_success(call_id, now);
         }
-        if let Some(latency) = latency {
-            self.handle_latency(latency, now);
+        for (transmission, Refusal { reason, retry_after, .. }) in refused {
+            match (is_current, reason) {
+                _ if reason.is_permanent() => {
+                    return self.handle_failure(call_id, Failure::Refused, now);
+                }
+                (true, _) => self.machine.handle_refusal(&transmission, reason, retry_after, now),
+                (false, RefusalReason::SequenceUsed) => self.send_standby_query(call_id),
+                (false, _) => {}
+            }
+        }
+        if let Some(transmission) = own_transmission {
+            self.record_receipt(&transmission, now);
         }
     }
 
@@ -184,13 +190,19 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         call_id: CallId,
         query: StreamQuery,
         page: Vec<ProvedEntry<Proof>>,
+        now: Timestamp,
     ) {
-        if let Some(call) = self.call.as_mut().filter(|call| call.id == call_id) {
+        if let Some(call) = self.routing.find_current_call(call_id) {
             call.has_query = false;
-            let outcome_count = self.machine.outcomes.len();
-            self.machine.handle_page(query, page);
-            self.record_commits(outcome_count);
+        } else if let Some(call) = self.routing.find_standby_call(call_id) {
+            call.has_query = false;
+            if !page.is_empty() || self.machine.has_lookup() {
+                self.record_probe_success(call_id, now);
+            }
+        } else {
+            return;
         }
+        self.resolve_entries(now, |machine| machine.handle_page(query, page));
     }
 
     /// Ends every entry, present and future.
@@ -198,17 +210,29 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.handle_permanent_error();
     }
 
-    /// Looks for a commit among the outcomes from `first_index` on.
-    fn record_commits(&mut self, first_index: usize) {
-        if self.machine.outcomes[first_index..].iter().any(|(_, result)| result.is_ok()) {
-            self.timers.record_commit();
-            self.rotation.record_success();
+    /// Runs `apply_proofs`, and records the commits that result.
+    fn resolve_entries(
+        &mut self,
+        now: Timestamp,
+        apply_proofs: impl FnOnce(&mut Machine<Recipient, Proof>),
+    ) {
+        let queued_bytes = self.machine.queued_bytes();
+        let Some(deadline) = self.machine.get_deadline() else {
+            return apply_proofs(&mut self.machine);
+        };
+        apply_proofs(&mut self.machine);
+        if self.machine.queued_bytes() < queued_bytes {
+            self.overload.record_commit(queued_bytes - self.machine.queued_bytes(), deadline, now);
+            self.record_commit();
         }
     }
 
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
         self.machine.handle_timeout(now);
+        if !self.is_waiting() {
+            self.overload = OverloadDetector::default();
+        }
         self.advance_routing(now);
     }
 
@@ -220,7 +244,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }
-        let call = self.call.as_mut().filter(|call| call.is_open)?;
+        let call = self.routing.call.as_mut().filter(|call| call.is_open)?;
         if !call.has_query
             && let Some(query) = self.machine.get_query(now)
         {
@@ -253,7 +277,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub fn get_backlog(&self, now: Timestamp) -> Backlog {
         Backlog {
             queued_bytes: self.machine.queued_bytes(),
-            overload_limit: self.machine.pacing.get_overload_limit(now),
+            overload_limit: self.overload.get_limit(),
             // Arrivals clock a busy writer, because timers tick only once per millisecond.
             wake_time: match self.machine.has_unsigned_entries() {
                 true => self.get_send_time(),
@@ -263,7 +287,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     fn get_send_time(&self) -> Option<Timestamp> {
-        self.call.as_ref().filter(|call| call.is_open && !call.has_query)?;
-        self.machine.get_wake_time()
+        let call = self.routing.call.filter(|call| call.is_open)?;
+        self.machine.get_wake_time().filter(|_| !(call.has_query && self.machine.has_lookup()))
     }
 }

@@ -1,24 +1,76 @@
-//! Moves a writer between nodes.
+//! Decides which node gets a writer's submissions.
+//!
+//! A writer without a commit for the probe timeout keeps its call, and sends its oldest submission
+//! alone on a standby call to another node. If that node proves it committed, the current node is
+//! on trial: the writer moves unless it soon commits a submission that only it has. A return to the
+//! preferred node is a trial too, with the previous call as the standby.
 
 use std::time::Duration;
 
 use nuvale_types::NodeId;
 
-use super::{Writer, WriterAction};
+use super::{Transmission, Writer, WriterAction};
 use crate::health::Fault;
+use crate::timeouts::{MAX_PROBES, RETURN_BACKOFF, draw_probe_timeout, get_trial_timeout};
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
 /// How often a busy writer looks at what other clients have learned about the nodes.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// The limit for opening a call to the preferred node.
-const RETURN_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a return, this many receipts must each arrive within the trial timeout.
+const RETURN_RECEIPT_COUNT: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
     pub id: CallId,
     pub node_id: NodeId,
+    started_at: Timestamp,
     pub is_open: bool,
     pub has_query: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Trial {
+    AfterProbe,
+    AfterReturn { remaining_receipt_count: u32 },
+}
+
+#[derive(Default)]
+pub(super) struct Routing {
+    /// Carries the submissions.
+    pub call: Option<Call>,
+    /// The probes, oldest first. During a trial, the one call to which the writer would move.
+    standby_calls: Vec<Call>,
+    /// A call to the preferred node that is still opening.
+    returning_call: Option<Call>,
+    call_count: u64,
+    /// With the timeout that replaces the probe timeout.
+    trial: Option<(Trial, Duration)>,
+    /// Only the receipts from this sequence number on are the current node's own work.
+    pub first_unprobed_sequence: u64,
+    /// When the probe or trial timeout expires. `None` while no entry waits.
+    stall_deadline: Option<Timestamp>,
+    /// The probes since the last commit.
+    probe_count: u32,
+    /// The returns since the last one that passed its trial.
+    return_count: u32,
+    return_time: Timestamp,
+    reconnect_time: Timestamp,
+    health_check_time: Timestamp,
+}
+
+impl Routing {
+    pub fn find_current_call(&mut self, call_id: CallId) -> Option<&mut Call> {
+        self.call.as_mut().filter(|call| call.id == call_id)
+    }
+
+    pub fn find_standby_call(&mut self, call_id: CallId) -> Option<&mut Call> {
+        self.standby_calls.iter_mut().find(|call| call.id == call_id)
+    }
+
+    fn take_other_call(&mut self, call_id: CallId) -> Option<Call> {
+        let standby = self.standby_calls.extract_if(.., |call| call.id == call_id).next();
+        standby.or_else(|| self.returning_call.take_if(|call| call.id == call_id))
+    }
 }
 
 impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
@@ -26,145 +78,263 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         &self.rotation.router.health
     }
 
-    pub(super) fn is_current(&self, call_id: CallId) -> bool {
-        self.call.is_some_and(|call| call.id == call_id)
+    fn start_call(&mut self, node_id: NodeId, now: Timestamp) -> Call {
+        self.routing.call_count += 1;
+        let call_id = CallId(self.routing.call_count);
+        self.actions.push_back(WriterAction::Open { call_id, node_id });
+        Call { id: call_id, node_id, started_at: now, is_open: false, has_query: false }
+    }
+
+    fn close_calls(&mut self, calls: impl IntoIterator<Item = Call>) {
+        self.actions.extend(calls.into_iter().map(|call| WriterAction::Close { call_id: call.id }));
+    }
+
+    fn close_standby_calls(&mut self) {
+        let calls = std::mem::take(&mut self.routing.standby_calls);
+        self.close_calls(calls);
+    }
+
+    /// Makes `call` carry the submissions, and returns the one that did.
+    fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
+        let routing = &mut self.routing;
+        (routing.trial, routing.stall_deadline, routing.first_unprobed_sequence) = (None, None, 0);
+        routing.return_time =
+            now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
+        self.node_id = call.map_or(self.node_id, |call| call.node_id);
+        self.machine.handle_new_call(now);
+        std::mem::replace(&mut routing.call, call.map(|call| Call { started_at: now, ..call }))
+    }
+
+    /// Continues on a standby call, or else on a new one.
+    fn leave_node(&mut self, now: Timestamp) {
+        self.routing.reconnect_time =
+            now + self.rotation.record_failure(self.node_id, &mut self.random);
+        let next = self.routing.standby_calls.pop();
+        let previous = self.switch_call(next, now);
+        self.close_calls(previous);
+    }
+
+    pub(super) fn open_call(&mut self, now: Timestamp) {
+        match self.rotation.try_choose_node(now, &mut self.random) {
+            Ok(node_id) => {
+                let call = self.start_call(node_id, now);
+                self.switch_call(Some(call), now);
+            }
+            Err(delay) => self.routing.reconnect_time = now + delay,
+        }
     }
 
     /// An idle writer that has lost its call opens the next one when it has an entry.
     fn needs_call(&self) -> bool {
-        self.is_waiting() && self.call.is_none()
+        self.is_waiting() && self.routing.call.is_none()
     }
 
     pub(super) fn advance_routing(&mut self, now: Timestamp) {
-        if let Some((call, _)) = self.returning.filter(|(_, deadline)| now >= *deadline) {
-            self.handle_failure(call.id, Failure::Timeout, now);
+        if !self.is_waiting() {
+            (self.routing.stall_deadline, self.routing.probe_count) = (None, 0);
+            return;
         }
-        if self.is_waiting() && now >= self.health_check_time {
+        if now >= self.routing.health_check_time {
             self.check_health(now);
         }
-        self.timers.set_waiting(self.is_waiting(), now);
-        if self.get_stall_deadline().is_some_and(|deadline| deadline <= now) {
-            self.handle_stall(now);
+        if self.routing.stall_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            match self.routing.trial {
+                Some((_, timeout)) => self.fail_trial(timeout, now),
+                None => self.start_probe(now),
+            }
         }
-        if self.needs_call() && now >= self.reconnect_time {
+        if self.needs_call() && now >= self.routing.reconnect_time {
             self.open_call(now);
         }
-        self.timers.set_waiting(self.is_waiting(), now);
+        if self.routing.call.is_some() && self.routing.stall_deadline.is_none() {
+            let (latency, probe_count) =
+                (self.machine.pacing.get_latency(), self.routing.probe_count);
+            let timeout = match self.routing.trial {
+                Some((_, timeout)) => timeout,
+                None => draw_probe_timeout(self.node_count, latency, probe_count, &mut self.random),
+            };
+            self.routing.stall_deadline = Some(now + timeout);
+        }
     }
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
-        let reconnect_time = self.needs_call().then_some(self.reconnect_time);
-        let return_deadline = self.returning.map(|(_, deadline)| deadline);
-        [reconnect_time, return_deadline, self.get_stall_deadline()].into_iter().flatten().min()
+        self.needs_call().then_some(self.routing.reconnect_time).or(self.routing.stall_deadline)
     }
 
-    fn start_call(&mut self, node_id: NodeId) -> Call {
-        self.call_count += 1;
-        let call_id = CallId(self.call_count);
-        self.actions.push_back(WriterAction::Open { call_id, node_id });
-        Call { id: call_id, node_id, is_open: false, has_query: false }
-    }
-
-    fn close_call(&mut self, call: Option<Call>) {
-        self.actions.extend(call.map(|call| WriterAction::Close { call_id: call.id }));
-    }
-
-    fn take_returning_call(&mut self, call_id: CallId) -> Option<Call> {
-        self.returning.take_if(|(call, _)| call.id == call_id).map(|(call, _)| call)
-    }
-
-    pub(super) fn open_call(&mut self, now: Timestamp) {
-        (self.node_id, self.node_start) = (self.rotation.choose_node(now), now);
-        self.call = Some(self.start_call(self.node_id));
+    fn start_probe(&mut self, now: Timestamp) {
+        self.rotation.record_attempt(self.node_id);
+        let node_id = self.rotation.choose_node(now);
+        if !self.get_health().lock_nodes().try_take_retry(node_id, now) {
+            return;
+        }
+        self.rotation.record_attempt(node_id);
+        self.routing.probe_count += 1;
+        if self.routing.standby_calls.len() == MAX_PROBES {
+            let oldest = self.routing.standby_calls.remove(0);
+            self.close_calls([oldest]);
+        }
+        let call = self.start_call(node_id, now);
+        self.routing.standby_calls.push(call);
     }
 
     pub fn handle_opened(&mut self, call_id: CallId, now: Timestamp) {
-        if let Some(call) = self.take_returning_call(call_id) {
-            self.timers.start_trial(self.machine.pacing.latency(), now);
-            let previous = self.call.replace(call);
-            self.close_call(previous);
-        }
-        let Some(call) = self.call.as_mut().filter(|call| call.id == call_id) else { return };
-        call.is_open = true;
-        (self.node_id, self.node_start) = (call.node_id, now);
-        self.get_health().lock_nodes().record_response(self.node_id);
-        self.machine.handle_new_call(now);
-    }
-
-    fn leave_node(&mut self, now: Timestamp) {
-        for call in [self.call.take(), self.returning.take().map(|(call, _)| call)] {
-            self.close_call(call);
-        }
-        self.timers.record_departure(now);
-        self.reconnect_time = now + self.rotation.record_failure(self.node_id, &mut self.random);
-    }
-
-    /// The call or its query has failed.
-    pub fn handle_failure(&mut self, call_id: CallId, failure: Failure, now: Timestamp) {
-        let node_id = if self.is_current(call_id) {
-            self.leave_node(now);
-            self.node_id
-        } else if let Some(call) = self.take_returning_call(call_id) {
-            self.close_call(Some(call));
+        let has_open_call = self.routing.call.is_some_and(|call| call.is_open);
+        let node_id = if let Some(call) = self.routing.find_current_call(call_id) {
+            call.is_open = true;
+            call.node_id
+        } else if let Some(call) = self.routing.find_standby_call(call_id).filter(|_| has_open_call)
+        {
+            call.is_open = true;
+            let call = *call;
+            self.send_probe(call, now);
+            call.node_id
+        } else if let Some(call) = self.routing.take_other_call(call_id) {
+            self.adopt_call(Call { is_open: true, ..call }, now);
             call.node_id
         } else {
             return;
         };
-        self.get_health().record_failure(node_id, failure, now);
+        self.get_health().lock_nodes().record_response(node_id);
+    }
+
+    /// `call` is a return, or it has opened before the current one, which carries nothing yet.
+    fn adopt_call(&mut self, call: Call, now: Timestamp) {
+        self.close_standby_calls();
+        match self.switch_call(Some(call), now) {
+            Some(previous) if previous.is_open => {
+                self.routing.return_count += 1;
+                self.routing.standby_calls.push(previous);
+                let trial = Trial::AfterReturn { remaining_receipt_count: RETURN_RECEIPT_COUNT };
+                self.routing.trial =
+                    Some((trial, get_trial_timeout(self.machine.pacing.get_latency())));
+                self.get_health().lock_nodes().reset_latency(call.node_id);
+            }
+            Some(previous) => {
+                if now
+                    >= previous.started_at + get_trial_timeout(now.saturating_sub(call.started_at))
+                {
+                    self.get_health().lock_nodes().record_fault(
+                        previous.node_id,
+                        Fault::Unresponsive,
+                        now,
+                    );
+                }
+                self.close_calls([previous]);
+            }
+            None => {}
+        }
+    }
+
+    fn send_probe(&mut self, call: Call, now: Timestamp) {
+        match self.machine.get_oldest_transmission(now) {
+            Some(transmission) => {
+                self.routing.first_unprobed_sequence =
+                    transmission.submission.get_next_head().next_sequence;
+                self.actions.push_back(WriterAction::Send { call_id: call.id, transmission });
+            }
+            None => self.send_standby_query(call.id),
+        }
+    }
+
+    /// Asks for the proof of what the current node has failed to report.
+    pub(super) fn send_standby_query(&mut self, call_id: CallId) {
+        if let Some(call) = self.routing.find_standby_call(call_id).filter(|call| !call.has_query) {
+            call.has_query = true;
+            let query = self.machine.get_range_query();
+            self.actions.push_back(WriterAction::Query { call_id, query });
+        }
+    }
+
+    /// The standby call's node has proved what the writer was waiting for.
+    pub(super) fn record_probe_success(&mut self, call_id: CallId, now: Timestamp) {
+        if self.routing.trial.is_none()
+            && let Some(call) = self.routing.take_other_call(call_id)
+        {
+            self.close_standby_calls();
+            self.routing.standby_calls.push(call);
+            let latency =
+                now.saturating_sub(call.started_at).max(self.machine.pacing.get_latency());
+            self.routing.trial = Some((Trial::AfterProbe, get_trial_timeout(latency)));
+            self.routing.stall_deadline = None;
+        }
+    }
+
+    fn fail_trial(&mut self, timeout: Duration, now: Timestamp) {
+        self.get_health().record_failed_trial(self.node_id, timeout, now);
+        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
+        self.leave_node(now);
+    }
+
+    pub(super) fn record_commit(&mut self) {
+        (self.routing.stall_deadline, self.routing.probe_count) = (None, 0);
+        self.rotation.record_success();
+    }
+
+    /// The current node has committed `transmission`, which no other call has carried.
+    pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
+        let latency = now.saturating_sub(transmission.sent_at);
+        self.machine.pacing.record_latency(latency, now);
+        match &mut self.routing.trial {
+            // A node that answers steadily but late never stalls.
+            Some((Trial::AfterReturn { .. }, timeout)) if latency > *timeout => {
+                let timeout = *timeout;
+                return self.fail_trial(timeout, now);
+            }
+            Some((Trial::AfterReturn { remaining_receipt_count: count @ 2.. }, _)) => *count -= 1,
+            _ => {
+                if let Some((Trial::AfterReturn { .. }, _)) = self.routing.trial.take() {
+                    self.routing.return_count = 0;
+                }
+                self.close_standby_calls();
+            }
+        }
+        // A writer's own backlog says nothing about its node.
+        let sample = (!transmission.is_backlogged).then_some(latency);
+        if self.get_health().record_receipt(self.node_id, sample, now) && !self.rotation.is_pinned()
+        {
+            self.leave_node(now);
+        }
+    }
+
+    /// The call or its query has failed.
+    pub fn handle_failure(&mut self, call_id: CallId, failure: Failure, now: Timestamp) {
+        let node_id =
+            if let Some(&mut Call { node_id, .. }) = self.routing.find_current_call(call_id) {
+                self.leave_node(now);
+                node_id
+            } else if let Some(call) = self.routing.take_other_call(call_id) {
+                self.close_calls([call]);
+                self.routing.trial.take_if(|_| self.routing.standby_calls.is_empty());
+                call.node_id
+            } else {
+                return;
+            };
+        // Each attempt on a node that refuses calls costs it a handshake.
+        let failure_class =
+            if failure == Failure::Unavailable { Failure::Connection } else { failure };
+        self.get_health().record_failure(node_id, failure_class, now);
         if failure.drops_connection() {
             self.actions.push_back(WriterAction::DropConnection { node_id });
         }
     }
 
-    fn get_stall_deadline(&self) -> Option<Timestamp> {
-        self.timers.get_stall_deadline(self.machine.pacing.latency())
-    }
-
-    fn handle_stall(&mut self, now: Timestamp) {
-        let timeout = self.timers.get_stall_timeout(self.machine.pacing.latency());
-        if self.timers.is_in_trial() {
-            self.get_health().lock_nodes().renew_fault(self.node_id, now);
-        } else {
-            self.get_health().lock_nodes().record_stall(self.node_id, timeout, now);
-        }
-        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
-        self.timers.record_stall();
-        self.leave_node(now);
-    }
-
-    pub(super) fn handle_latency(&mut self, latency: Duration, now: Timestamp) {
-        self.machine.pacing.record_latency(latency);
-        self.timers.record_receipt(latency);
-        let is_slow = self.get_health().lock_nodes().record_latency(self.node_id, latency, now);
-        if is_slow && !self.rotation.is_pinned() {
-            self.leave_node(now);
-        }
-    }
-
     /// Leaves a node that another client has found faulty, and returns to the preferred node.
     fn check_health(&mut self, now: Timestamp) {
-        self.health_check_time = now + HEALTH_CHECK_INTERVAL;
-        if !self.call.is_some_and(|call| call.is_open) || self.rotation.is_pinned() {
-            return;
+        self.routing.health_check_time = now + HEALTH_CHECK_INTERVAL;
+        let Some(call) = self.routing.call.filter(|_| !self.rotation.is_pinned()) else { return };
+        if self.get_health().has_new_fault(call.node_id, call.started_at, now) {
+            return self.leave_node(now);
         }
-        let preferred = self.rotation.get_preferred_node();
-        if self.has_new_fault(now) {
-            self.leave_node(now);
-        } else if self.node_id != preferred
-            && self.timers.poll_return(now)
-            && self.get_health().lock_nodes().allows_return(preferred, now)
+        let is_due = now >= self.routing.return_time && self.routing.standby_calls.is_empty();
+        if let Some(preferred) = is_due.then(|| self.rotation.get_preferred_node())
+            && preferred != call.node_id
+            && self.get_health().lock_nodes().try_take_return(preferred, now)
         {
-            self.returning = Some((self.start_call(preferred), now + RETURN_TIMEOUT));
+            let returning = self.start_call(preferred, now);
+            let unopened = self.routing.returning_call.replace(returning);
+            self.close_calls(unopened);
+            self.routing.return_time =
+                now + RETURN_BACKOFF.draw_delay(self.routing.return_count, &mut self.random);
         }
-    }
-
-    /// Whether the node was found slow or lying since the call began, and a healthy one remains.
-    fn has_new_fault(&self, now: Timestamp) -> bool {
-        let committee = self.get_health().get_committee();
-        let health = self.get_health().lock_nodes();
-        let fault = health.get_fault(self.node_id, now);
-        fault.is_some_and(|(fault, time)| fault >= Fault::Slow && time > self.node_start)
-            && (committee.configuration().nodes.iter())
-                .any(|node| health.get_fault(node.id, now).is_none())
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use nuvale_consensus::{Input, Settings, SettingsOverrides, Timestamp, stretch_interval};
+use nuvale_consensus::{Input, Settings, SettingsOverrides, Timestamp};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_flow::{
-    Answers, BatchTiming, CallId, Failure, Ingress, Outcome, ProvedEntry, Response, SaltSource,
-    StreamQuery, Transmission,
+    Answers, CallId, Failure, Ingress, Outcome, ProvedEntry, Response, SaltSource, StreamQuery,
+    Transmission,
 };
 use nuvale_types::{Batch, NodeId, Position, StreamKey, Submission, VerifiedBatch};
 
@@ -161,11 +161,9 @@ impl Process {
     fn poll_batch(&mut self, node_id: NodeId, clock: Timestamp) -> Option<VerifiedBatch> {
         let (ingress, committee) = (&mut self.server.ingress, self.state.committee());
         let (submissions, _) = ingress.poll_batch(clock)?;
-        let commit_latency = self.machine.replica().get_status().commit_latency;
         let settings =
             Settings::derive(committee.quorums().node_count, &SettingsOverrides::default());
-        let batch_interval = stretch_interval(settings.batch_interval, commit_latency);
-        ingress.set_timing(BatchTiming { batch_interval, commit_latency });
+        ingress.set_batch_interval(settings.batch_interval);
         let results = Submission::verify_each(submissions, committee);
         let (nonce, verified) = ingress.handle_verified(results, clock)?;
         Some(VerifiedBatch::from_submissions(committee, node_id, nonce, verified))

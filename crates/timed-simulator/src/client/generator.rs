@@ -30,7 +30,7 @@ const MIN_DISPATCH_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_ENTRIES_PER_DISPATCH: u32 = 1024;
 const MAX_CONCURRENT_OPENS: usize = 16;
 /// The SDK's default.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 /// One thread and its connections.
 struct Worker {

@@ -57,7 +57,9 @@ pub async fn read_page(
         results.wait_until(Some(round_to_tick(request.get_wake_time()))).await;
         match results.pop_item().filter(|(node_id, _)| attempts.remove(node_id).is_some()) {
             Some((node_id, Ok(reply))) => {
-                request.handle_success(node_id, read_time());
+                for unresponsive in request.handle_success(node_id, read_time()) {
+                    client.discard_connection(unresponsive);
+                }
                 return Some(reply.page.leaf_count);
             }
             Some((node_id, Err(failure))) => request.handle_failure(node_id, failure, read_time()),

@@ -252,6 +252,7 @@ impl StreamWriter {
                     call_id,
                     query,
                     reply.entries.into_iter().map(attach_proof).collect(),
+                    read_time(),
                 );
             }
             Err(failure) => flow.handle_failure(call_id, failure, read_time()),

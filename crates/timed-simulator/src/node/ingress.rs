@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use nuvale_consensus::{Input, stretch_interval};
+use nuvale_consensus::Input;
 use nuvale_execution::{Commit, CommittedState};
-use nuvale_flow::{Answers, BatchTiming, CallId, Timestamp};
+use nuvale_flow::{Answers, CallId, Timestamp};
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Batch, MemberId, Submission, VerifiedBatch};
 
@@ -115,10 +115,8 @@ impl Ingress {
         let bytes: usize = submissions.iter().map(|submission| submission.encoded().len()).sum();
         let (results, work) = measure_work(|| Submission::verify_each(submissions, committee));
         thread.spend_time(costs.get_work_ns(work) + costs.copy_byte_ns * bytes as f64).await;
-        let commit_latency = self.resources.get_status().commit_latency;
-        let batch_interval = stretch_interval(settings.batch_interval, commit_latency);
         let content = self.update_flow(|flow| {
-            flow.set_timing(BatchTiming { batch_interval, commit_latency });
+            flow.set_batch_interval(settings.batch_interval);
             flow.handle_verified(results, read_time())
         });
         let Some((nonce, verified)) = content else { return };

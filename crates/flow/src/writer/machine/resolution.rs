@@ -115,7 +115,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     fn commit_entry(&mut self, recipient: Option<Recipient>, committed: ProvedEntry<Proof>) {
         self.head = committed.get_next_head();
-        self.pacing.record_commit(committed.payload.len());
+        self.pacing.record_commit();
         self.remove_passed_submission();
         self.outcomes.extend(recipient.map(|recipient| (recipient, Ok(committed))));
     }

@@ -291,10 +291,20 @@ fn isolated_entry_is_sent_at_once_and_followers_are_grouped() {
     assert_eq!(get_entry_counts(&world.poll_transmissions(0)), [MAX_SUBMISSION_ENTRIES as u64, 5]);
 }
 
+/// Gives the first writer a minimum and an average latency.
+fn record_latencies(world: &mut World, minimum_ms: u64, average_ms: u64) {
+    for latency_ms in [minimum_ms].into_iter().chain([average_ms; 200]) {
+        world.writers[0]
+            .machine
+            .pacing
+            .record_latency(Duration::from_millis(latency_ms), world.now);
+    }
+}
+
 #[test]
 fn caller_that_awaits_each_receipt_never_waits() {
     let mut world = World::new(false);
-    world.writers[0].machine.pacing.record_latency(Duration::from_millis(12));
+    record_latencies(&mut world, 4, 12);
     for _ in 0..3 {
         world.append_entries(0, 1);
         let [sent] = world.poll_transmissions(0).try_into().expect("the entry is sent at once");
@@ -304,25 +314,26 @@ fn caller_that_awaits_each_receipt_never_waits() {
 }
 
 #[test]
-fn group_interval_rises_with_latency() {
-    let mut world = World::new(false);
-    world.writers[0].machine.pacing.record_latency(Duration::from_millis(12));
-    world.append_entries(0, 1);
-    world.poll_transmissions(0);
-    world.append_entries(0, 1);
-    let expected_time = world.now + Duration::from_millis(6);
-    assert_eq!(world.writers[0].machine.get_wake_time(), Some(expected_time));
+fn group_interval_rises_with_queueing_and_not_with_distance() {
+    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 6), (32, 40, 6), (40, 40, 1)] {
+        let mut world = World::new(false);
+        record_latencies(&mut world, minimum_ms, average_ms);
+        world.append_entries(0, 1);
+        world.poll_transmissions(0);
+        world.append_entries(0, 1);
+        let wait = world.writers[0].machine.get_wake_time().unwrap() - world.now;
+        assert_eq!((wait.as_secs_f64() * 1e3).round(), f64::from(expected_ms));
+    }
 }
 
 #[test]
-fn overload_delays_the_unchanged_submission_and_limits_the_queue() {
+fn overload_delays_the_unchanged_submission() {
     let mut world = World::new(false);
     world.append_entries(0, 3);
     let sent = world.poll_transmissions(0).remove(0);
     let retry_after = Duration::from_millis(50);
     let machine = &mut world.writers[0].machine;
     machine.handle_refusal(&sent, RefusalReason::Overloaded, retry_after, world.now);
-    assert!(machine.pacing.get_overload_limit(world.now).is_some());
     assert!(world.poll_transmissions(0).is_empty());
     world.now += retry_after;
     assert_eq!(world.poll_transmissions(0)[0].submission, sent.submission);

@@ -1,0 +1,113 @@
+//! Limits the bytes that this node has admitted and that are neither committed nor discarded.
+//!
+//! The credit is a fixed part plus what the node has committed within the target latency. While
+//! commits take less than the target, it therefore exceeds the bytes in flight at any steady rate.
+//! Over all nodes it is the fixed parts plus what the cluster commits within the target, however
+//! uneven the load is and however long an outage lasts. See `journal/flow-control.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nuvale_types::Submission;
+use nuvale_types::limits::MAX_SUBMISSION_BYTES;
+
+use crate::{LatencyEstimator, Timestamp};
+
+/// No honest origin has more uncommitted bytes, counting up to 1 KiB of overhead for each batch.
+pub const MAX_ORIGIN_CREDIT_BYTES: usize = 8 << 20;
+/// What a submission counts for besides its length, because its signature costs every node time.
+const SUBMISSION_COST_BYTES: usize = 1024;
+/// The last admitted submission may exceed the limit by its own cost.
+const MAX_LIMIT_BYTES: usize =
+    MAX_ORIGIN_CREDIT_BYTES - MAX_SUBMISSION_BYTES - SUBMISSION_COST_BYTES;
+/// The fixed parts of all nodes together, unless that leaves each less than `MIN_FIXED_BYTES`.
+const CLUSTER_FIXED_BYTES: usize = 4 << 20;
+const MIN_FIXED_BYTES: usize = 64 << 10;
+const MIN_TARGET_LATENCY: Duration = Duration::from_millis(25);
+const TARGET_LATENCY_PER_NODE: Duration = Duration::from_millis(3);
+/// The target is at least this multiple of the latency without load.
+const TARGET_LATENCY_FACTOR: u32 = 4;
+/// The limit while the latency without load is measured.
+const MEASUREMENT_LIMIT_BYTES: usize = 32 << 10;
+
+pub fn get_cost(submission: &Submission) -> usize {
+    submission.encoded().len() + SUBMISSION_COST_BYTES
+}
+
+#[derive(Clone, Default)]
+pub struct Credit {
+    pub node_count: usize,
+    /// From forming a batch to its commit.
+    pub latency: LatencyEstimator,
+    used_bytes: usize,
+    /// This node's batches that committed within the target latency before the last commit.
+    recent_commits: VecDeque<(Timestamp, usize)>,
+    recent_bytes: usize,
+    /// Since when `MEASUREMENT_LIMIT_BYTES` applies.
+    measurement_start: Option<Timestamp>,
+}
+
+impl Credit {
+    pub fn new(node_count: usize) -> Self {
+        Self { node_count, ..Self::default() }
+    }
+
+    pub fn is_available(&self) -> bool {
+        let fixed_bytes = (CLUSTER_FIXED_BYTES / self.node_count).max(MIN_FIXED_BYTES);
+        self.used_bytes
+            < match self.measurement_start {
+                Some(_) => MEASUREMENT_LIMIT_BYTES,
+                None => (fixed_bytes + self.recent_bytes).min(MAX_LIMIT_BYTES),
+            }
+    }
+
+    pub fn take_bytes(&mut self, bytes: usize) {
+        self.used_bytes += bytes;
+    }
+
+    /// For bytes that will never commit.
+    pub fn return_bytes(&mut self, bytes: usize) {
+        self.used_bytes -= bytes;
+    }
+
+    /// `is_backlogged` says whether submissions are waiting for credit.
+    ///
+    /// A backlog hides the latency without load, and the target would rise with the queue that it
+    /// permits. So a backlogged node lets its batches drain once per period of the estimator, as do
+    /// the others at the same time.
+    pub fn record_commit(
+        &mut self,
+        bytes: usize,
+        formed_at: Timestamp,
+        is_backlogged: bool,
+        now: Timestamp,
+    ) {
+        self.used_bytes -= bytes;
+        let latency = now.saturating_sub(formed_at);
+        // A late batch counts in part, or one large commit per round would always raise the credit.
+        let share = self.get_target_latency().div_duration_f64(latency).min(1.0);
+        let counted_bytes = (bytes as f64 * share) as usize;
+        self.recent_commits.push_back((now, counted_bytes));
+        self.recent_bytes += counted_bytes;
+        self.measurement_start.take_if(|start| formed_at >= *start);
+        if self.latency.record_sample(latency, now) && is_backlogged {
+            self.measurement_start = Some(now);
+        }
+    }
+
+    fn get_target_latency(&self) -> Duration {
+        MIN_TARGET_LATENCY
+            .max(TARGET_LATENCY_PER_NODE * self.node_count as u32)
+            .max(TARGET_LATENCY_FACTOR * self.latency.get_minimum())
+    }
+
+    /// Forgets the commits that are older than the target latency.
+    pub fn expire_commits(&mut self, now: Timestamp) {
+        let target_latency = self.get_target_latency();
+        while let Some((_, bytes)) =
+            self.recent_commits.pop_front_if(|(time, _)| *time + target_latency < now)
+        {
+            self.recent_bytes -= bytes;
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! Writers of one process against scripted nodes, in steps of one simulated millisecond.
+
+use std::collections::BTreeMap;
+
+use nuvale_types::fixtures::{build_committee, sign_submission};
+use nuvale_types::{Committee, MemberId, StreamId};
+
+use super::*;
+use crate::ClusterHealth;
+
+const STEP: Duration = Duration::from_millis(1);
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Honest,
+    /// Handles its requests when it resumes.
+    Paused,
+    /// Refuses connections.
+    Down,
+    /// Batches nothing, and reports what commits through other nodes.
+    Censoring,
+    /// Claims that every submission is committed, and proves nothing.
+    Lying,
+    /// Commits one submission per interval.
+    Throttled(Duration),
+}
+
+struct TestSealer(Arc<Committee>, StreamKey);
+
+impl Sealer for TestSealer {
+    fn seal_submission(&mut self, previous: StreamHead, payloads: &[&Bytes]) -> Submission {
+        sign_submission(&self.0, self.1, previous, payloads)
+    }
+}
+
+struct Client {
+    writer: Writer<(), ()>,
+    sealer: TestSealer,
+    /// Each open call's node and unanswered requests.
+    calls: BTreeMap<CallId, (NodeId, VecDeque<WriterAction>)>,
+    committed: Vec<ProvedEntry<()>>,
+    committed_at: Timestamp,
+}
+
+struct World {
+    now: Timestamp,
+    behaviors: [Behavior; 7],
+    clients: Vec<Client>,
+    open_count: usize,
+    send_count: usize,
+    failed_count: usize,
+    rejected_count: usize,
+}
+
+impl Client {
+    /// Returns whether the node has answered `request`.
+    fn serve_request(
+        &mut self,
+        request: &WriterAction,
+        behavior: Behavior,
+        now: Timestamp,
+    ) -> bool {
+        match (request.clone(), behavior) {
+            (_, Behavior::Paused) => return false,
+            (WriterAction::Open { call_id, .. }, _) => self.writer.handle_opened(call_id, now),
+            (WriterAction::Query { call_id, query }, _) => {
+                let page =
+                    if behavior == Behavior::Lying { Vec::new() } else { self.committed.clone() };
+                self.writer.handle_page(call_id, query, page, now);
+            }
+            (WriterAction::Send { call_id, transmission }, _) => {
+                let Some(response) = self.execute_transmission(transmission, behavior, now) else {
+                    return false;
+                };
+                self.writer.handle_response(call_id, response, now);
+            }
+            (other, _) => panic!("{other:?} is no request"),
+        }
+        true
+    }
+
+    fn execute_transmission(
+        &mut self,
+        sent: Transmission,
+        behavior: Behavior,
+        now: Timestamp,
+    ) -> Option<Response<()>> {
+        let (submission, length) = (sent.submission.clone(), self.committed.len() as u64);
+        let (first_sequence, mut response) =
+            (submission.first_sequence(), Response { appended: Vec::new(), refused: Vec::new() });
+        match behavior {
+            Behavior::Censoring if first_sequence >= length => return None,
+            Behavior::Throttled(interval) if now < self.committed_at + interval => return None,
+            Behavior::Lying => response.refused.push((sent, RefusalReason::SequenceUsed.into())),
+            _ if first_sequence > length => {
+                response.refused.push((sent, RefusalReason::OutOfOrder.into()))
+            }
+            _ if first_sequence < length && sent.is_resend => {
+                response.refused.push((sent, RefusalReason::SequenceUsed.into()))
+            }
+            _ => response.appended.push((sent, Position(first_sequence), ())),
+        }
+        if !response.appended.is_empty() && first_sequence == length {
+            self.committed_at = now;
+            self.committed.extend(submission.iter_entries().map(|entry| ProvedEntry {
+                position: Position(entry.sequence),
+                sequence: entry.sequence,
+                leaf_hash: entry.compute_leaf_hash(),
+                payload: entry.payload,
+                salt: SaltSource::Entry(entry.salt),
+                proof: (),
+            }));
+        }
+        Some(response)
+    }
+}
+
+impl World {
+    /// Writer `i` prefers node `i mod 7`. Returns after each has committed an entry.
+    fn new(writer_count: u32) -> Self {
+        let committee = Arc::new(build_committee(7, 1));
+        let router = Router::new(ClusterHealth::new(committee.clone()), None, None);
+        let build_client = |index: u32| {
+            let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(index) };
+            let options = WriterOptions {
+                has_fixed_sequences: false,
+                min_group_interval: STEP,
+                duplicate_fraction: 0.0,
+                random_seed: index.into(),
+            };
+            Client {
+                writer: Writer::new(
+                    router.clone(),
+                    stream,
+                    StreamHead::EMPTY,
+                    options,
+                    Timestamp::ZERO,
+                ),
+                sealer: TestSealer(committee.clone(), stream),
+                calls: BTreeMap::new(),
+                committed: Vec::new(),
+                committed_at: Timestamp::ZERO,
+            }
+        };
+        let mut world = Self {
+            now: Timestamp::ZERO,
+            behaviors: [Behavior::Honest; 7],
+            clients: (0..writer_count).map(build_client).collect(),
+            open_count: 0,
+            send_count: 0,
+            failed_count: 0,
+            rejected_count: 0,
+        };
+        world.run_load(10, 10, 1);
+        (world.open_count, world.send_count) = (0, 0);
+        world
+    }
+
+    /// Every `interval_ms`, each writer gets an entry of `entry_bytes`.
+    fn run_load(&mut self, duration_ms: u32, interval_ms: u32, entry_bytes: usize) {
+        let payload = Bytes::from(vec![0; entry_bytes]);
+        for step_index in 0..duration_ms {
+            for Client { writer, .. } in
+                self.clients.iter_mut().filter(|_| step_index % interval_ms == 0)
+            {
+                match writer.get_backlog(self.now).check_space(usize::MAX) {
+                    Ok(()) => writer.handle_entries(
+                        [QueuedEntry::new(payload.clone(), self.now + TIMEOUT, ())],
+                        self.now,
+                    ),
+                    Err(_) => self.rejected_count += 1,
+                }
+            }
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        for client in &mut self.clients {
+            let mut calls = std::mem::take(&mut client.calls);
+            for (call_id, (node_id, requests)) in &mut calls {
+                let behavior = self.behaviors[usize::from(node_id.0)];
+                if behavior == Behavior::Down {
+                    client.writer.handle_failure(*call_id, Failure::Connection, self.now);
+                    continue;
+                }
+                while requests
+                    .pop_front_if(|request| client.serve_request(request, behavior, self.now))
+                    .is_some()
+                {}
+            }
+            client.writer.advance(self.now);
+            while let Some(action) = client.writer.poll_action(self.now, &mut client.sealer) {
+                match action {
+                    WriterAction::Open { call_id, node_id } => {
+                        self.open_count += 1;
+                        calls.insert(call_id, (node_id, [action].into()));
+                    }
+                    WriterAction::Send { call_id, .. } | WriterAction::Query { call_id, .. } => {
+                        self.send_count += 1;
+                        calls.get_mut(&call_id).unwrap().1.push_back(action);
+                    }
+                    WriterAction::Close { call_id } => drop(calls.remove(&call_id).unwrap()),
+                    WriterAction::DropConnection { .. } | WriterAction::Duplicate { .. } => {}
+                }
+            }
+            client.calls = calls;
+            assert!(
+                client.writer.get_wake_time().is_none_or(|time| time > self.now),
+                "a busy loop"
+            );
+            self.failed_count +=
+                client.writer.drain_outcomes().filter(|(_, result)| result.is_err()).count();
+        }
+    }
+
+    /// Returns the time until every entry has its receipt.
+    fn wait_for_receipts(&mut self) -> Duration {
+        let start = self.now;
+        while self.clients.iter().any(|client| client.writer.is_waiting()) {
+            self.run_step();
+        }
+        assert_eq!((self.failed_count, self.rejected_count), (0, 0));
+        self.now - start
+    }
+
+    fn count_writers_on(&self, node_id: u16) -> usize {
+        self.clients.iter().filter(|client| client.writer.node_id() == NodeId(node_id)).count()
+    }
+}
+
+#[test]
+fn writer_keeps_its_node_and_its_backlog_while_all_nodes_are_paused() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(5000, 5, 1);
+    assert_eq!(world.open_count, 4, "probes after 0.25, 0.75, 1.75 and 3.75 s, with jitter");
+    assert_eq!(world.send_count, 3);
+
+    world.behaviors = [Behavior::Honest; 7];
+    world.run_load(20, 5, 1);
+    assert!(world.wait_for_receipts() <= 2 * STEP);
+    assert!(world.send_count <= 10, "{} submissions", world.send_count);
+    assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
+}
+
+#[test]
+fn writer_moves_when_a_probe_does_better_and_returns_later() {
+    for behavior in [Behavior::Paused, Behavior::Censoring, Behavior::Lying] {
+        let mut world = World::new(1);
+        world.behaviors[0] = behavior;
+        world.run_load(400, 10, 1);
+        assert!(world.wait_for_receipts() <= STEP);
+        assert_eq!((world.count_writers_on(0), world.open_count), (0, 1));
+
+        world.behaviors[0] = Behavior::Honest;
+        world.run_load(5000, 50, 1);
+        assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
+    }
+}
+
+#[test]
+fn lying_nodes_attract_no_writer() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Lying; 7];
+    world.behaviors[0] = Behavior::Paused;
+    world.run_load(5000, 100, 1);
+    assert_eq!(world.count_writers_on(0), 1);
+}
+
+#[test]
+fn probes_find_the_only_node_that_commits() {
+    for honest_index in 1..7 {
+        let mut world = World::new(1);
+        world.behaviors = [Behavior::Paused; 7];
+        world.behaviors[honest_index] = Behavior::Honest;
+        world.run_load(1, 1, 1);
+        world.wait_for_receipts();
+    }
+}
+
+#[test]
+fn failed_return_costs_one_trial_timeout_and_no_handshake() {
+    let mut world = World::new(1);
+    world.behaviors[0] = Behavior::Censoring;
+    world.run_load(400, 10, 1);
+    world.open_count = 0;
+    for _ in 0..500 {
+        world.run_load(10, 10, 1);
+        assert!(world.wait_for_receipts() <= crate::timeouts::SLOW_LATENCY);
+    }
+    assert_eq!((world.open_count, world.count_writers_on(0)), (1, 0));
+}
+
+#[test]
+fn one_probe_moves_all_writers_of_a_paused_node() {
+    let mut world = World::new(700);
+    world.behaviors[0] = Behavior::Paused;
+    world.run_load(400, 100, 1);
+    assert!(world.wait_for_receipts() <= 10 * STEP);
+    assert_eq!(world.count_writers_on(0), 0);
+}
+
+#[test]
+fn retries_have_a_budget_and_writers_spread_again_after_all_nodes_were_down() {
+    let mut world = World::new(700);
+    world.behaviors = [Behavior::Down; 7];
+    world.run_load(3000, 3000, 1);
+    // Each writer's first attempt, and 100 per node and second.
+    assert!(world.open_count <= 700 + 7 * 310, "{} connections", world.open_count);
+
+    world.behaviors = [Behavior::Honest; 7];
+    assert!(world.wait_for_receipts() <= Duration::from_millis(1100));
+    let counts: Vec<_> = (0..7).map(|node_id| world.count_writers_on(node_id)).collect();
+    assert!(counts.iter().all(|count| *count <= 150), "{counts:?}");
+}
+
+/// A submission holds two such entries.
+const LARGE_ENTRY_BYTES: usize = 100 << 10;
+
+#[test]
+fn backlog_of_an_outage_is_no_overload() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(5000, 200, LARGE_ENTRY_BYTES);
+    // Twice the offered load.
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(200)); 7];
+    world.run_load(10_000, 200, LARGE_ENTRY_BYTES);
+    assert!(world.wait_for_receipts() < Duration::from_secs(1));
+}
+
+#[test]
+fn lasting_overload_rejects_entries_before_any_times_out() {
+    let mut world = World::new(1);
+    // Half of the offered load.
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(200)); 7];
+    world.run_load(5000, 50, LARGE_ENTRY_BYTES);
+    assert_eq!(world.rejected_count, 0);
+    world.run_load(25_000, 50, LARGE_ENTRY_BYTES);
+    assert!(world.rejected_count > 200, "{} rejections", world.rejected_count);
+    assert_eq!(world.failed_count, 0);
+    assert!(world.clients[0].committed.len() >= 280);
+}
