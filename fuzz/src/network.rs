@@ -160,6 +160,8 @@ impl Network {
                 return self.send_batch(sender, recipients, batch);
             }
             Output::Commit(commit) => return self.record_commit(sender, &commit),
+            // No client waits for an answer here.
+            Output::DiscardBatch(_) => return,
             Output::StoreEvidence(evidence) => return assert_eq!(evidence.node_id, FAULTY_NODE_ID),
             Output::StoreEpochs(_) => panic!("no operator has signed a recovery plan"),
             Output::ServePage { recipient, epoch, .. } => {
