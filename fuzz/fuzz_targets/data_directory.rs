@@ -24,7 +24,7 @@ fn open_storage(
         direct_io: false,
         zero_fill_max_bytes_per_second: 0,
         snapshot_interval_bytes: 1,
-        scrub_bytes_per_second: 0,
+        scrub_bytes_per_second: Some(0),
         ..StorageOptions::default()
     };
     nuvale_storage::open(directory, GENESIS.clone(), options, on_durable)
