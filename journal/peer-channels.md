@@ -24,8 +24,9 @@ handshakes on threads of their own.
 | `lan`, 31 nodes | 10.39 / 13.86 ms | 10.62 / 14.19 ms |
 | `measured`, 7 nodes | 29.6 / 40.8 ms | 29.4 / 41.3 ms |
 | `measured`, a partition of 3 s, failed appends of 2.1 million | 690,459 | 723,688 |
+| `measured`, 10 of 31 nodes killed, a timeout of 3 s, failed appends of 1.05 million | 266,842 | 320,268 |
 
-A healthy cluster gains nothing and loses little. I had expected the partition to improve, and it did not: separate sockets
+A healthy cluster gains nothing and loses little. I had expected the faults to improve, and both got worse: separate sockets
 do nothing about a backlog of uncommitted bytes. What the change gives is isolation, which a process test shows with a peer
 that does not read its payloads. It was not measured on separate machines.
 
