@@ -8,6 +8,8 @@ use crate::{MovingAverage, Timestamp};
 const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// A sample counts as at most this multiple of the average, so that an outage barely moves it.
 const MAX_SAMPLE_FACTOR: u32 = 3;
+/// Disks and timers put the average this far above the minimum without any load.
+const JITTER_MARGIN: Duration = Duration::from_micros(1500);
 
 /// Separates the latency that distance and disks cause from the latency that load adds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,7 +49,7 @@ impl LatencyEstimator {
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
-        self.get_average().saturating_sub(self.get_minimum())
+        self.get_average().saturating_sub(self.get_minimum() + JITTER_MARGIN)
     }
 }
 
@@ -67,7 +69,7 @@ mod tests {
         record_samples(&mut estimator, 40, 100, 0);
         assert_eq!(estimator.get_queueing_delay(), Duration::ZERO);
         record_samples(&mut estimator, 50, 100, 10);
-        assert_eq!(estimator.get_queueing_delay().as_millis(), 9);
+        assert_eq!(estimator.get_queueing_delay().as_millis(), 8);
         record_samples(&mut estimator, 50, 1, 20);
         assert_eq!(estimator.get_queueing_delay(), Duration::ZERO);
     }

@@ -315,7 +315,7 @@ fn caller_that_awaits_each_receipt_never_waits() {
 
 #[test]
 fn group_interval_rises_with_queueing_and_not_with_distance() {
-    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 6), (32, 40, 6), (40, 40, 1)] {
+    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 5), (32, 40, 5), (40, 40, 1)] {
         let mut world = World::new(false);
         record_latencies(&mut world, minimum_ms, average_ms);
         world.append_entries(0, 1);

@@ -1,0 +1,71 @@
+# Flow control in the client and the ingress
+
+## Problem
+
+A pause of 1 or 2 s left thousands of connections in a reconnect storm, and a partition of 3 s failed appends for 8 to 12 s.
+Three things fed each other. Writers left their node after 250 ms and readers after 500 ms, dropped the connection, and sent
+everything again. A node freed admission after 2 s for bytes that were still in every pool, and batched the copies. And a
+stalled writer kept signing, up to 64 submissions of one entry each. The policies first moved unchanged into `flow`, so that
+the timed simulation could run them.
+
+## Design
+
+`docs/architecture.md` has the rules. These options were argued and not built:
+
+- **A fixed credit per origin.** The busiest of 100 nodes needs about 2 MB, and 100 times that is the backlog to avoid.
+- **A window that follows latency over its minimum**, as the old admission did. It throttles a busy origin whenever load
+  alone raises the latency, and needs rounds and flags. A fixed part plus the bytes committed within a target latency has the
+  same equilibrium, and the sum over all nodes is bounded whatever the skew.
+- **Refusing at the node under overload.** A node cannot tell overload from the backlog of an outage. The writer knows its
+  timeout and its own commit rate, so it decides.
+- **Moving to whichever node answers first.** At the end of an outage that is a coin toss, and half of the writers resend.
+
+## Results
+
+Simulated, one seed each. "Old" is 0f2e908, which has the same consensus and the old client and ingress.
+
+| Case | Old | New |
+|---|---|---|
+| `peak`, `measured`, 3/4 partition for 3 s: failed of 2.25 million, largest pool | 1,091,346, 164 MB | 0, 11 MB |
+| `uniform` (4,000 connections), `lan`, power loss of all nodes for 5 s: failed | 930,424 at ad3ee51 | 0, and p99 is 12 ms from 3 s after the restart |
+| `many-readers`, `lan` with 2 cores, pause of 2 s: connections opened, seconds with a p99 over 100 ms | 43,396, 4 | 8,495, 3 |
+| `overload` at half its rate for 5 s, `measured` with 8 cores: failures of the small members | 6,152 | 0, at a p99 of 411 ms |
+| `peak`, `measured`, 31 nodes with 10 down, timeout of 3 s: failed of 898,021 | 204,611 | 49,866 |
+| `peak`, `three-sites`: p50 / p99 | 25.9 / 39.0 ms | 21.5 / 33.1 ms |
+| `peak`, `lan`: p50 / p99 | 4.7 / 6.8 ms | 4.7 / 6.9 ms |
+
+Each part's own gain, by switching it off alone. The case is the power loss unless stated.
+
+| Without | Result | With |
+|---|---|---|
+| The credit | 1,448,187 failed, and 1,893,913 in the partition | 0 |
+| Holding entries behind an overdue submission | p50 43.3 ms. At 31 nodes, 80,348 failed | 8.6 ms, 49,866 |
+| The retry budget | 16,943 connections, and the backlog drains 0.7 s later | 15,290 |
+| The margin of 1.5 ms in the queueing delay | `lan` 5.3 / 7.6 ms, `three-sites` 22.8 / 34.8 ms | 4.7 / 6.9, 21.5 / 33.1 |
+
+The fair queue, the probes and the skip allowance have unit tests and no such measurement.
+
+Real processes, one run each, on a machine that other work kept at a load of 30 to 80 on 32 cores. Only the counts mean much.
+
+| Case | f7e13bc | New |
+|---|---|---|
+| 4,000 writers at 30,000/s, pause of 2 s | 202 failed, p99 over 0.7 s for 16 s | 0 failed, for 3 s |
+| 2,400 connections, 4,000 reads/s, pause of 1 s | 94,931 appends and 58,498 reads failed | 0 and 405, with a saturated generator |
+
+Clients of f7e13bc work against the new nodes, and keep their own reconnect storm: none of their appends failed on 1,200
+connections, and 35% did on 4,000 at a machine load of 69, where p99 was in seconds before the pause.
+
+## What failed
+
+- Counting every committed byte toward the credit. When the whole window commits in one block, it then grows by the fixed part
+  each round at any latency. A late batch now counts only by the target's share of its latency.
+- Measuring the unloaded latency only after the queue had been non-empty for a second. A call reads ahead one large
+  submission, so the queue empties at every commit, and the target rose with its own queue to 726 ms in a unit test.
+- The guess that the credit throttled the busiest origin at 31 nodes. A target of 8 ms per node doubled the failures, and no
+  credit multiplied them by five. Five leader changes follow the loss of ten nodes there with either client, and none did at
+  ad3ee51, before consensus and the peer channels changed.
+- The queueing delay without a margin. Disk and timer jitter counted as load, and lengthened the waits on an idle LAN.
+
+## Open
+
+Small members miss 50 ms under overload on `measured`: the links are saturated, and one node falls 1.3 million entries behind.
