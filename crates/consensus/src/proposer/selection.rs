@@ -35,6 +35,8 @@ struct QueuedBatch {
 struct SourceQueue {
     /// By nonce, which restores the origin's order if relays have changed it.
     batches: VecDeque<QueuedBatch>,
+    /// Sources take their turns in the order in which they began to wait for one.
+    turn_index: u64,
     /// When the first batch stops waiting for its predecessor or for the overhead allowance.
     blocked_until: Timestamp,
     /// When the latest batches were found to be late, newest first.
@@ -81,8 +83,7 @@ pub(super) struct BatchSelector {
     queues: BTreeMap<Source, SourceQueue>,
     /// The uncommitted batches of this view's chain.
     taken: HashMap<Digest, TakenBatch>,
-    /// The source whose turn was last.
-    last_source: Option<Source>,
+    turn_count: u64,
     overhead: OverheadMeter,
 }
 
@@ -97,7 +98,7 @@ impl BatchSelector {
         let mut selector = Self {
             queues: BTreeMap::new(),
             taken: inherited.map(|digest| (digest, TakenBatch::default())).collect(),
-            last_source: None,
+            turn_count: 0,
             overhead: OverheadMeter::new(&config, now),
             config,
         };
@@ -122,6 +123,10 @@ impl BatchSelector {
                 index,
                 QueuedBatch { nonce, digest, queued_at: now, holders: BTreeSet::new() },
             );
+            if queue.batches.len() == 1 {
+                self.turn_count += 1;
+                queue.turn_index = self.turn_count;
+            }
             if index == 0 {
                 queue.blocked_until = Timestamp::ZERO;
             }
@@ -153,8 +158,7 @@ impl BatchSelector {
     ) -> Selection {
         self.queues.retain(|_, queue| !queue.batches.is_empty() || !queue.late_times.is_empty());
         let mut sources: Vec<_> = self.queues.keys().copied().collect();
-        let turn_index = sources.partition_point(|source| Some(*source) <= self.last_source);
-        sources.rotate_left(turn_index);
+        sources.sort_by_key(|source| self.queues[source].turn_index);
 
         let mut selection = Selection::default();
         let mut has_progress = true;
@@ -215,7 +219,8 @@ impl BatchSelector {
                 TakenBatch { source: Some(source), ..TakenBatch::default() },
             );
             self.overhead.record_batch(batch);
-            self.last_source = Some(source);
+            self.turn_count += 1;
+            queue.turn_index = self.turn_count;
             selection.bytes += batch.encoded().len();
             selection.batches.push(batch.clone());
         } else {

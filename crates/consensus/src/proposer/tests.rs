@@ -141,6 +141,14 @@ fn a_flood_of_rejoin_records_is_paced_and_leaves_turns_for_others() {
     assert_eq!(leader.select_batches().batches.len(), 28);
     let honest = build_rejoin_batch(NodeId(1), 0);
     leader.deliver_batch(NodeId(1), &honest);
-    leader.now += Duration::from_millis(10);
-    assert_eq!(leader.select_batches().batches, [honest]);
+    leader.now += Duration::from_millis(15);
+    assert_eq!(leader.select_batches().batches[1..], [honest]);
+}
+
+#[test]
+fn sources_take_their_first_turns_in_order_of_arrival() {
+    let mut leader = TestLeader::new(&[]);
+    let batches = [3, 1, 2]
+        .map(|origin| leader.add_batch(origin, 0, &[&sign_stream::<1>(origin.into(), 1)[0]]));
+    assert_eq!(leader.select_batches().batches, batches);
 }

@@ -269,20 +269,20 @@ mod tests {
                 .save(&path)
                 .unwrap();
         };
-        let mut record = sign_configuration_record(&committee, build_configuration(4, 2));
+        let record = sign_configuration_record(&committee, build_configuration(4, 2));
         save_plan(&epochs, record.clone());
         Proposal::read(&path, &mut epochs).unwrap();
 
         let text = std::fs::read_to_string(&path).unwrap();
+        let [valid, zero] = [record.signatures[0].signature, Signature::ZERO]
+            .map(|signature| serde_json::to_string(&signature).unwrap());
         for altered in [
+            text.replacen(&valid, &zero, 1),
             text.replacen('{', r#"{"format_version":2,"#, 1),
             text.replacen(r#""hybrid""#, r#"{"hybrid":null}"#, 1),
         ] {
             std::fs::write(&path, altered).unwrap();
             assert!(Proposal::read(&path, &mut epochs).is_err());
         }
-        record.signatures[0].signature = Signature::ZERO;
-        save_plan(&epochs, record);
-        assert!(Proposal::read(&path, &mut epochs).is_err());
     }
 }

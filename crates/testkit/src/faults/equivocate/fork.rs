@@ -38,13 +38,13 @@ impl Branch {
         }
     }
 
-    /// `input` without its votes for blocks that only `rival` has proposed.
-    fn remove_rival_votes(&self, rival: &Self, mut input: Input) -> Input {
+    /// `input` without its votes for blocks that only `other` has proposed.
+    fn remove_other_votes(&self, other: &Self, mut input: Input) -> Input {
         if let Input::Message { envelope, .. } = &mut input
             && let Message::Votes(votes) = &mut envelope.message
         {
             votes.retain(|vote| {
-                self.proposals.contains(&vote.block) || !rival.proposals.contains(&vote.block)
+                self.proposals.contains(&vote.block) || !other.proposals.contains(&vote.block)
             });
         }
         input
@@ -99,7 +99,7 @@ impl Fork {
             Input::Message { sender, envelope } => match envelope.message {
                 Message::Votes(_) | Message::HaveBatches(_) => {
                     let input =
-                        self.twin_branch.remove_rival_votes(&self.replica_branch, input.clone());
+                        self.twin_branch.remove_other_votes(&self.replica_branch, input.clone());
                     self.twin.handle_input(context, input);
                 }
                 Message::FetchBlocks { .. } if self.twin_branch.audience.contains(sender) => {
@@ -109,7 +109,7 @@ impl Fork {
             },
             _ => {}
         }
-        context.deliver_input(self.replica_branch.remove_rival_votes(&self.twin_branch, input));
+        context.deliver_input(self.replica_branch.remove_other_votes(&self.twin_branch, input));
     }
 
     /// Passes `input`, which carries `batch`, to the twin. Each stream stays in order.
