@@ -83,6 +83,9 @@ pub(super) struct BatchSelector {
     queues: BTreeMap<Source, SourceQueue>,
     /// The uncommitted batches of this view's chain.
     taken: HashMap<Digest, TakenBatch>,
+    /// By origin and nonce: the batches that are useless until a lost predecessor arrives. Dropping them
+    /// would cost each later batch of their streams a view timeout too.
+    parked: BTreeMap<NodeId, BTreeMap<(u64, Digest), (Source, QueuedBatch)>>,
     turn_count: u64,
     overhead: OverheadMeter,
 }
@@ -98,6 +101,7 @@ impl BatchSelector {
         let mut selector = Self {
             queues: BTreeMap::new(),
             taken: inherited.map(|digest| (digest, TakenBatch::default())).collect(),
+            parked: BTreeMap::new(),
             turn_count: 0,
             overhead: OverheadMeter::new(&config, now),
             config,
@@ -112,24 +116,27 @@ impl BatchSelector {
     /// delivering it first.
     pub fn enqueue_batch(&mut self, sender: NodeId, batch: &Batch, now: Timestamp) {
         let (nonce, digest) = (batch.header().nonce, batch.digest());
-        let queue =
-            self.queues.entry(Source::new(sender, batch, &self.config.committee)).or_default();
-        let key = |queued: &QueuedBatch| (queued.nonce, queued.digest);
-        if let Err(index) = queue.batches.binary_search_by_key(&(nonce, digest), key)
-            && queue.batches.len() < MAX_QUEUED_BATCHES
-            && !self.taken.contains_key(&digest)
-        {
-            queue.batches.insert(
-                index,
-                QueuedBatch { nonce, digest, queued_at: now, holders: BTreeSet::new() },
-            );
-            if queue.batches.len() == 1 {
-                self.turn_count += 1;
-                queue.turn_index = self.turn_count;
-            }
-            if index == 0 {
-                queue.blocked_until = Timestamp::ZERO;
-            }
+        if !self.taken.contains_key(&digest) {
+            let queued = QueuedBatch { nonce, digest, queued_at: now, holders: BTreeSet::new() };
+            self.insert_queued_batch(Source::new(sender, batch, &self.config.committee), queued);
+        }
+    }
+
+    fn insert_queued_batch(&mut self, source: Source, queued: QueuedBatch) {
+        let queue = self.queues.entry(source).or_default();
+        let get_key = |queued: &QueuedBatch| (queued.nonce, queued.digest);
+        let Err(index) = queue.batches.binary_search_by_key(&get_key(&queued), get_key) else {
+            return;
+        };
+        if queue.batches.is_empty() {
+            self.turn_count += 1;
+            queue.turn_index = self.turn_count;
+        }
+        if index == 0 {
+            queue.blocked_until = Timestamp::ZERO;
+        }
+        if queue.batches.len() < MAX_QUEUED_BATCHES {
+            queue.batches.insert(index, queued);
         }
     }
 
@@ -157,13 +164,13 @@ impl BatchSelector {
         now: Timestamp,
     ) -> Selection {
         self.queues.retain(|_, queue| !queue.batches.is_empty() || !queue.late_times.is_empty());
-        let mut sources: Vec<_> = self.queues.keys().copied().collect();
-        sources.sort_by_key(|source| self.queues[source].turn_index);
 
         let mut selection = Selection::default();
         let mut has_progress = true;
         while std::mem::take(&mut has_progress) {
-            for &source in &sources {
+            let mut sources: Vec<_> = self.queues.keys().copied().collect();
+            sources.sort_by_key(|source| self.queues[source].turn_index);
+            for source in sources {
                 has_progress |= !builder.is_sealed()
                     && self.consume_first_batch(
                         source,
@@ -212,7 +219,7 @@ impl BatchSelector {
             queue.blocked_until = gap_deadline;
             return false;
         }
-        queue.batches.pop_front();
+        let first = queue.batches.pop_front().expect("the queue has a first batch");
         if effect.is_useful() {
             self.taken.insert(
                 batch.digest(),
@@ -223,10 +230,29 @@ impl BatchSelector {
             queue.turn_index = self.turn_count;
             selection.bytes += batch.encoded().len();
             selection.batches.push(batch.clone());
+            self.requeue_parked_batch(source.origin, pool);
+        } else if effect.has_gap {
+            let parked = self.parked.entry(source.origin).or_default();
+            parked.insert((first.nonce, first.digest), (source, first));
+            if parked.len() > MAX_QUEUED_BATCHES {
+                parked.pop_first();
+            }
         } else {
             selection.useless.push(batch.digest());
         }
         true
+    }
+
+    /// Gives the oldest parked batch of `origin` another turn.
+    fn requeue_parked_batch(&mut self, origin: NodeId, pool: &Pool) {
+        let Some(parked) = self.parked.get_mut(&origin) else { return };
+        let mut oldest = std::iter::from_fn(|| parked.pop_first());
+        let is_waiting = |digest: &Digest| {
+            pool.find_uncommitted(digest).is_some() && !self.taken.contains_key(digest)
+        };
+        if let Some((_, (source, queued))) = oldest.find(|((_, digest), _)| is_waiting(digest)) {
+            self.insert_queued_batch(source, queued);
+        }
     }
 
     /// A proposed batch is late once more nodes fetch it than can be faulty.

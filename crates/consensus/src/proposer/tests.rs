@@ -152,3 +152,16 @@ fn sources_take_their_first_turns_in_order_of_arrival() {
         .map(|origin| leader.add_batch(origin, 0, &[&sign_stream::<1>(origin.into(), 1)[0]]));
     assert_eq!(leader.select_batches().batches, batches);
 }
+
+#[test]
+fn the_successors_of_a_lost_batch_follow_it_as_soon_as_it_arrives() {
+    let ([first, second, third], [other], mut leader) =
+        (sign_stream(0, 1), sign_stream(1, 1), TestLeader::new(&[]));
+    let (second, third) = (leader.add_batch(1, 2, &[&second]), leader.add_batch(1, 3, &[&third]));
+    let unrelated = leader.add_batch(1, 4, &[&other]);
+    leader.now += GAP_TIMEOUT;
+    let Selection { batches, useless, .. } = leader.select_batches();
+    assert_eq!((batches, useless), (vec![unrelated], vec![]));
+    let first = leader.add_batch(1, 1, &[&first]);
+    assert_eq!(leader.select_batches().batches, [first, second, third]);
+}
