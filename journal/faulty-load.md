@@ -52,6 +52,22 @@ The leader has one queue per source, sorted by nonce. That replaced the reorder 
 streams, and the list of deferred batches. A batch is queued under every node that delivers or offers it, because a faulty node
 could otherwise deliver an honest batch first and park it behind its own.
 
+### Gaps
+
+The first version waited one round delay for a missing predecessor, and then proposed the batch or dropped it as useless. That
+was a regression, which only the timed simulation showed. Simulated on `measured`: 31 nodes at the peak, 10 killed, timeout 3 s.
+
+| Version | Failed appends | Leader changes | p99 in the later seconds |
+|---|---|---|---|
+| Before the rewrite | 0 | 0 | About 95 ms |
+| Successors of a lost batch are dropped | The busiest member's whole rate | 5 | Timeout |
+| They wait aside for the origin's next batch | 1,759 in 4 s | 1, for the killed leader | 1.4 to 1.7 s |
+| The same without the rule for late sources | 0 | 1 | 1.3 to 1.5 s |
+| They wait aside, and a gap holds its source for four round delays | 0 | 1 | 89 to 91 ms |
+
+A dropped successor was offered again only a view timeout after its creation, by when its own successors had been dropped. And
+a large batch that goes through a pseudorandom node overtakes its predecessor by more than the leader's own small batches take.
+
 ## Judging the leader
 
 The commit latency cannot be the yardstick, since the leader sets it. Peers now acknowledge one batch per 50 ms of each

@@ -60,3 +60,16 @@ fn a_paused_leader_is_replaced_and_catches_up() {
         "{report}"
     );
 }
+
+#[test]
+fn a_busy_stream_whose_batches_take_different_relays_recovers_from_lost_ones() {
+    let faults = r#"steps = [{ at_s = 1, action = "kill", nodes = [1, 4, 7, 10, 13, 16] }]"#;
+    let mut simulation = Simulation { node_count: 20, ..build_simulation("measured", 2.0, faults) };
+    simulation.workload.member_count = 4;
+    for phase in &mut simulation.workload.phases {
+        (phase.rate_start, phase.rate_end) = (30_000.0, 30_000.0);
+    }
+    let report = simulation.run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    assert!(report.clients.seconds[2].latency.p99_ms < 150.0, "{report}");
+}

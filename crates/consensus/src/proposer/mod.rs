@@ -235,7 +235,7 @@ impl Proposer {
         let ancestors: Vec<_> =
             chain.iter_uncommitted(get_ref_key(self.tip)).map(|block| &block.execution).collect();
         let mut builder = chain.state().start_block(&ancestors);
-        let gap_timeout = self.config.settings.fetch_delay.max(inputs.round_delay);
+        let gap_timeout = self.config.settings.get_gap_timeout(inputs.round_delay);
         let Selection { batches, useless, .. } =
             self.selector.take_batches(&mut builder, inputs.pool, gap_timeout, now);
         self.useless_batches.extend(useless);

@@ -61,6 +61,9 @@ struct TakenBatch {
     fetchers: BTreeSet<NodeId>,
 }
 
+/// By nonce and digest.
+type ParkedBatches = BTreeMap<(u64, Digest), (Source, QueuedBatch)>;
+
 /// The result of [`BatchSelector::take_batches`].
 #[derive(Debug, Default)]
 pub(super) struct Selection {
@@ -83,9 +86,9 @@ pub(super) struct BatchSelector {
     queues: BTreeMap<Source, SourceQueue>,
     /// The uncommitted batches of this view's chain.
     taken: HashMap<Digest, TakenBatch>,
-    /// By origin and nonce: the batches that are useless until a lost predecessor arrives. Dropping them
+    /// By origin: the batches that are useless until a lost predecessor arrives. Dropping them
     /// would cost each later batch of their streams a view timeout too.
-    parked: BTreeMap<NodeId, BTreeMap<(u64, Digest), (Source, QueuedBatch)>>,
+    parked: BTreeMap<NodeId, ParkedBatches>,
     turn_count: u64,
     overhead: OverheadMeter,
 }
