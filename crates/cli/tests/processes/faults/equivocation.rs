@@ -1,5 +1,7 @@
 //! The same equivocation forks an `enclave-only` ledger, and only names the leader of a hybrid one.
 
+use std::time::Duration;
+
 use futures::future::{join_all, try_join_all};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
@@ -26,7 +28,10 @@ async fn append_in_both_halves(cluster: &TestCluster) -> (NodeId, Vec<Value>) {
     let writers =
         join_all(routes.map(|(member_id, node_id)| open_writer(cluster, member_id, node_id))).await;
     let leader = break_leader(cluster).await;
-    try_join_all(writers.iter().map(|writer| writer.append("instruction".into()))).await.unwrap();
+    let first = writers[0].append("instruction".into());
+    // The leader must propose the first alone, or both halves may get the second before it.
+    tokio::time::sleep(Duration::from_millis(15)).await;
+    try_join_all([first, writers[1].append("instruction".into())]).await.unwrap();
     let fetch_receipt = |(member_id, node_id)| {
         let arguments = format!("receipt --node {node_id} --timeout 60s --stream 0 --sequence 0");
         cluster.invoke_as_member(member_id, &arguments).read_json()

@@ -113,7 +113,7 @@ impl Fork {
     }
 
     /// Passes `input`, which carries `batch`, to the twin. Each stream stays in order.
-    fn reorder_batch(&mut self, context: &Context, batch: &Batch, input: Input) {
+    fn reorder_batch(&mut self, context: &mut Context, batch: &Batch, input: Input) {
         if self.remaining_swap_count == 0 || batch.submissions().is_empty() {
             return self.twin.handle_input(context, input);
         }
@@ -122,6 +122,8 @@ impl Fork {
             Some(delayed) if delayed.streams.is_disjoint(&streams) => {
                 self.remaining_swap_count -= 1;
                 self.twin.handle_input(context, input);
+                // The twin proposes now. With both batches, it would choose the replica's order.
+                self.advance(context);
                 self.release_delayed_batches(context);
             }
             Some(delayed) => {
