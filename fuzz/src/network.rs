@@ -173,8 +173,8 @@ impl Network {
                 node.record_count += 1;
                 Input::LogDurable { record_count: node.record_count }
             }
-            Output::CallEnclave(lane, request) => {
-                Input::EnclaveResponse(lane, node.signer.handle_request(&request))
+            Output::CallEnclave(channel, request) => {
+                Input::EnclaveResponse(channel, node.signer.handle_request(&request))
             }
             Output::Archive(request) => {
                 let blocks = Blocks(&node.committed_blocks);

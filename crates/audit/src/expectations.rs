@@ -88,7 +88,7 @@ impl Expectations {
         earlier.all(|key| *key == (start.size, start.root))
     }
 
-    /// Discards what a verified checkpoint settles, because each leaf is proven in a checkpoint.
+    /// Discards what a verified checkpoint covers, because each leaf is proven in a checkpoint.
     pub(crate) fn start_at(&mut self, start: Checkpoint) {
         self.pending_leaves = self.pending_leaves.split_off(&(Position(start.size), Digest::ZERO));
         self.pending_checkpoints.remove(&(start.size, start.root));

@@ -5,7 +5,7 @@ use nuvale_types::{NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
 use crate::Output;
-use crate::{ArchiveResponse, EnclaveLane, Envelope};
+use crate::{ArchiveResponse, EnclaveChannel, Envelope};
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -26,7 +26,7 @@ pub enum Input {
     LogDurable {
         record_count: u64,
     },
-    EnclaveResponse(EnclaveLane, Response),
+    EnclaveResponse(EnclaveChannel, Response),
     /// The enclave process was replaced. Requests in flight are lost.
     EnclaveRestarted(Box<Counter>),
     /// Answers [`Output::Archive`]. The first input after a start is that of [`crate::load_archive`].

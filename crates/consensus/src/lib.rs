@@ -34,7 +34,7 @@ pub use evidence::{
 };
 pub use input::Input;
 pub use message::{Acknowledgement, Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
-pub use output::{EnclaveLane, Output, Recipients};
+pub use output::{EnclaveChannel, Output, Recipients};
 pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};

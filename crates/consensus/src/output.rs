@@ -18,7 +18,7 @@ pub enum Recipients {
 
 /// A connection to the enclave. Each has at most one request in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EnclaveLane {
+pub enum EnclaveChannel {
     /// Proposals, which wait for no fsync.
     Proposal,
     /// Requests that move the counter.
@@ -35,7 +35,7 @@ pub enum Output {
     /// Append to the log, and report progress with `Input::LogDurable`.
     Append(LogRecord),
     /// Answer with `Input::EnclaveResponse`.
-    CallEnclave(EnclaveLane, Request),
+    CallEnclave(EnclaveChannel, Request),
     /// Make these blocks readable and acknowledge their entries. They were appended earlier.
     Commit(Commit),
     StoreEvidence(VerifiedEvidence),

@@ -47,11 +47,8 @@ fn a_higher_view_outranks_a_longer_chain() {
 
 #[test]
 fn chains_without_the_highest_prepared_block_are_ignored() {
-    let rival = "p1 b2 b3 b4";
-    assert_base(
-        [(1, 1, rival), (2, 1, rival), (3, 1, rival), (4, 1, rival), (5, 1, "a2 a3")],
-        "a3",
-    );
+    let fork = "p1 b2 b3 b4";
+    assert_base([(1, 1, fork), (2, 1, fork), (3, 1, fork), (4, 1, fork), (5, 1, "a2 a3")], "a3");
 }
 
 #[test]
@@ -64,15 +61,9 @@ fn a_leader_that_signed_two_chains_has_its_report_replaced() {
 
 #[test]
 fn on_a_fork_the_highest_block_in_a_majority_of_the_reports_is_the_base() {
-    let rival = "p1 b2 b3 b4 b5";
+    let fork = "p1 b2 b3 b4 b5";
     assert_base(
-        [
-            (1, 1, rival),
-            (2, 1, rival),
-            (3, 1, "p1 a2 a3"),
-            (4, 1, "p1 a2 a3"),
-            (5, 1, "p1 a2 a3 a4"),
-        ],
+        [(1, 1, fork), (2, 1, fork), (3, 1, "p1 a2 a3"), (4, 1, "p1 a2 a3"), (5, 1, "p1 a2 a3 a4")],
         "a3",
     );
 }

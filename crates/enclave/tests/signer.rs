@@ -114,8 +114,8 @@ fn e1_proposals_and_votes_each_form_one_chain() {
         let (mut signer, first) = (create_signer(), build_first_header(1));
         assert_signed(&mut signer, build_request(first));
         let sibling = build_sibling(first);
-        for rival in [sibling, build_child(sibling), build_child(build_child(first))] {
-            assert_refused(&mut signer, build_request(rival), Refusal::NotOneChain);
+        for conflicting in [sibling, build_child(sibling), build_child(build_child(first))] {
+            assert_refused(&mut signer, build_request(conflicting), Refusal::NotOneChain);
         }
         assert_signed(&mut signer, build_request(build_child(first)));
         let foreign = Header { ledger_id: Digest::ZERO, ..build_first_header(2) };

@@ -124,8 +124,8 @@ impl Driver {
                 self.metrics.enclave_connected.set(0);
                 self.enclave.replace_session();
             }
-            EnclaveEvent::Response { lane, response: Some(response), .. } => {
-                self.handle_input(now, Input::EnclaveResponse(lane, response));
+            EnclaveEvent::Response { channel, response: Some(response), .. } => {
+                self.handle_input(now, Input::EnclaveResponse(channel, response));
             }
             EnclaveEvent::Opened(opened) => {
                 let OpenedSession { session, counter, .. } = *opened?;
@@ -151,7 +151,9 @@ impl Driver {
                 }
                 Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
                 Output::Append(record) => self.log.append(vec![record]),
-                Output::CallEnclave(lane, request) => self.enclave.send_request(lane, &request),
+                Output::CallEnclave(channel, request) => {
+                    self.enclave.send_request(channel, &request)
+                }
                 // If the committer has stopped, its failure is already queued.
                 Output::Commit(commit) => drop(self.commits.send(BatchOutcome::Commit(commit))),
                 Output::DiscardBatch(batch) => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use nuvale_consensus::{EnclaveLane, Input, Output, Timestamp};
+use nuvale_consensus::{EnclaveChannel, Input, Output, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_flow::get_batch_time;
 use nuvale_types::{Height, NodeId};
@@ -44,10 +44,10 @@ impl Timings {
                     .drain(..count as usize)
                     .for_each(|since| record(Stage::WriteLog, since));
             }
-            Input::EnclaveResponse(EnclaveLane::Proposal, _) => {
+            Input::EnclaveResponse(EnclaveChannel::Proposal, _) => {
                 record(Stage::SignProposal, self.proposal_request)
             }
-            Input::EnclaveResponse(EnclaveLane::Counter, _) => {
+            Input::EnclaveResponse(EnclaveChannel::Counter, _) => {
                 record(Stage::SignVote, self.counter_request)
             }
             _ => {}
@@ -74,8 +74,8 @@ impl Timings {
                     record(Stage::Certify, since);
                 }
             }
-            Output::CallEnclave(EnclaveLane::Proposal, _) => self.proposal_request = now,
-            Output::CallEnclave(EnclaveLane::Counter, _) => self.counter_request = now,
+            Output::CallEnclave(EnclaveChannel::Proposal, _) => self.proposal_request = now,
+            Output::CallEnclave(EnclaveChannel::Counter, _) => self.counter_request = now,
             _ => {}
         }
     }

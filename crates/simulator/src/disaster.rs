@@ -98,7 +98,7 @@ impl Simulation {
         if let Some(&index) = self.environment.random.choose_item(&served) {
             self.check_install_without_peers(index, committee)?;
         }
-        self.wait_until_settled()
+        self.wait_for_convergence()
     }
 
     /// The voters whose logs may lack a block that they voted for, and the others.

@@ -72,7 +72,7 @@ impl Simulation {
     /// Injects the scenario's faults, each while blocks are in flight.
     pub fn run_fault_phase(&mut self) -> Result<(), Violation> {
         if self.environment.random.draw_bool(0.9) {
-            self.wait_until_settled()?;
+            self.wait_for_convergence()?;
         }
         let mut is_at_boundary = false;
         for _ in 0..self.environment.scenario.fault_count {
@@ -264,9 +264,9 @@ impl Simulation {
         Ok(())
     }
 
-    /// Delays the enclave's responses to the host's later requests on the counter lane.
-    pub fn set_counter_lane_delay(&mut self, index: HostIndex, delay: Duration) {
-        self.hosts[index].counter_lane_delay = delay;
+    /// Delays the enclave's responses to the host's later requests on the counter channel.
+    pub fn set_counter_channel_delay(&mut self, index: HostIndex, delay: Duration) {
+        self.hosts[index].counter_channel_delay = delay;
     }
 
     /// Requires [`Fault::Behaviors`] in the scenario.

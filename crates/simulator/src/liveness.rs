@@ -35,7 +35,7 @@ impl Simulation {
         })
     }
 
-    fn is_settled(&self) -> bool {
+    fn has_converged(&self) -> bool {
         self.clients.count_pending() == 0
             && self.operators.pending.is_none()
             && self.iter_required_hosts().all(|host| self.is_host_current(host))
@@ -54,12 +54,12 @@ impl Simulation {
     }
 
     /// Runs until every honest node is active and current, and every submission is acknowledged.
-    pub fn wait_until_settled(&mut self) -> Result<(), Violation> {
-        let is_settled = self.run_until(POLL_INTERVAL, RECOVERY_TIMEOUT, Self::is_settled)?;
-        is_settled.then_some(()).ok_or_else(|| Violation::NoProgress(self.describe_cluster()))
+    pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+        let has_converged = self.run_until(POLL_INTERVAL, RECOVERY_TIMEOUT, Self::has_converged)?;
+        has_converged.then_some(()).ok_or_else(|| Violation::NoProgress(self.describe_cluster()))
     }
 
-    /// Byzantine nodes keep misbehaving, or stop, until the cluster has settled. They then stop,
+    /// Byzantine nodes keep misbehaving, or stop, until the cluster has converged. They then stop,
     /// because a Byzantine leader can always cause writes.
     pub fn run_liveness_phase(&mut self) -> Result<(), Violation> {
         tracing::debug!(time = ?self.environment.now, "starting the liveness phase");
@@ -70,24 +70,25 @@ impl Simulation {
         }
         let healed_at = self.environment.now;
         self.submit_random_entries();
-        self.wait_until_settled()?;
+        self.wait_for_convergence()?;
         let recovery_seconds = (self.environment.now - healed_at).as_secs() + 1;
 
-        self.environment
-            .coverage
-            .record_event(format!("settled within {:>3} s", recovery_seconds.next_power_of_two()));
+        self.environment.coverage.record_event(format!(
+            "converged within {:>3} s",
+            recovery_seconds.next_power_of_two()
+        ));
 
         tracing::debug!(time = ?self.environment.now, "starting the idle phase");
         self.stop_byzantine_hosts();
-        let settled_at = self.environment.now;
+        let converged_at = self.environment.now;
         // Evidence is sent again on each new connection, and TCP loses no packet without one.
         for host in &mut self.hosts {
-            host.set_connections(BTreeMap::new(), settled_at);
+            host.set_connections(BTreeMap::new(), converged_at);
         }
         self.environment.has_topology_changed = true;
         let is_idle = |simulation: &Self| {
-            let quiet_since = simulation.environment.checker.last_activity_at.max(settled_at);
-            simulation.environment.now >= quiet_since + IDLE_PERIOD && simulation.is_settled()
+            let quiet_since = simulation.environment.checker.last_activity_at.max(converged_at);
+            simulation.environment.now >= quiet_since + IDLE_PERIOD && simulation.has_converged()
         };
         if !self.run_until(10 * POLL_INTERVAL, IDLE_TIMEOUT, is_idle)? {
             return Err(Violation::NeverIdle(self.describe_cluster()));

@@ -9,7 +9,7 @@ use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, S
 
 use super::{Core, ViewState, get_key, get_parent_key};
 use crate::output::Outbox;
-use crate::{EnclaveLane, Output, Timestamp, Vote};
+use crate::{EnclaveChannel, Output, Timestamp, Vote};
 
 /// A certificate needs votes on one header, so a node signs every block that one fsync covers.
 pub(super) const MAX_VOTES_PER_REQUEST: usize = PIPELINE_WINDOW as usize;
@@ -40,7 +40,7 @@ impl EnclaveState {
 
     fn send_counter_request(&mut self, request: Request, outbox: &mut Outbox) {
         self.is_counter_request_in_flight = true;
-        outbox.push(Output::CallEnclave(EnclaveLane::Counter, request));
+        outbox.push(Output::CallEnclave(EnclaveChannel::Counter, request));
     }
 }
 
@@ -179,7 +179,10 @@ impl Core {
     /// S1.
     pub fn request_proposal(&mut self, header: Header, outbox: &mut Outbox) {
         assert!(!std::mem::replace(&mut self.enclave.is_proposal_in_flight, true));
-        outbox.push(Output::CallEnclave(EnclaveLane::Proposal, Request::Propose(Box::new(header))));
+        outbox.push(Output::CallEnclave(
+            EnclaveChannel::Proposal,
+            Request::Propose(Box::new(header)),
+        ));
     }
 
     /// S3: asks for votes on the queued blocks that are durable.
@@ -198,15 +201,15 @@ impl Core {
 
     pub fn handle_enclave_response(
         &mut self,
-        lane: EnclaveLane,
+        channel: EnclaveChannel,
         response: Response,
     ) -> Option<EnclaveEvent> {
-        let requested_votes = match lane {
-            EnclaveLane::Proposal => {
+        let requested_votes = match channel {
+            EnclaveChannel::Proposal => {
                 self.enclave.is_proposal_in_flight = false;
                 Vec::new()
             }
-            EnclaveLane::Counter => {
+            EnclaveChannel::Counter => {
                 self.enclave.is_counter_request_in_flight = false;
                 std::mem::take(&mut self.enclave.requested_votes)
             }
@@ -221,8 +224,8 @@ impl Core {
             }
             Response::Signature(_) => None,
             Response::Refused(refusal) => {
-                tracing::info!(?lane, %refusal, "the enclave refused a request");
-                (lane == EnclaveLane::Proposal).then_some(EnclaveEvent::ProposalRefused)
+                tracing::info!(?channel, %refusal, "the enclave refused a request");
+                (channel == EnclaveChannel::Proposal).then_some(EnclaveEvent::ProposalRefused)
             }
         }
     }

@@ -25,9 +25,9 @@ impl Replica {
                 }
             }
             Input::LogDurable { record_count } => self.core.set_durable_record_count(record_count),
-            Input::EnclaveResponse(lane, response) => {
+            Input::EnclaveResponse(channel, response) => {
                 self.rejoin.handle_enclave_response(self.config.epoch(), &response);
-                if let Some(event) = self.core.handle_enclave_response(lane, response) {
+                if let Some(event) = self.core.handle_enclave_response(channel, response) {
                     self.apply_enclave_event(event);
                 }
             }

@@ -6,7 +6,7 @@ use std::io::{self, BufReader};
 use std::sync::Arc;
 
 use anyhow::ensure;
-use nuvale_consensus::{EnclaveLane, TestSwitch};
+use nuvale_consensus::{EnclaveChannel, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response, read_frame, write_frame};
 use parking_lot::Mutex;
 
@@ -16,7 +16,7 @@ pub use self::session::{
 
 pub enum EnclaveEvent {
     /// `response` is `None` when the session has ended.
-    Response { session_index: u64, lane: EnclaveLane, response: Option<Response> },
+    Response { session_index: u64, channel: EnclaveChannel, response: Option<Response> },
     /// The outcome of [`EnclaveClient::replace_session`].
     Opened(anyhow::Result<Box<OpenedSession>>),
 }
@@ -48,18 +48,18 @@ impl EnclaveClient {
     }
 
     pub fn attach_session(&mut self, session: EnclaveSession) -> io::Result<()> {
-        for lane in [EnclaveLane::Proposal, EnclaveLane::Counter] {
-            let mut reader = BufReader::new(session.get_stream(lane).try_clone()?);
+        for channel in [EnclaveChannel::Proposal, EnclaveChannel::Counter] {
+            let mut reader = BufReader::new(session.get_stream(channel).try_clone()?);
             let (send_event, session_index) = (self.send_event.clone(), self.session_index);
             std::thread::Builder::new().name("enclave-reader".into()).spawn(move || {
                 while let Ok(response) = read_frame(&mut reader) {
                     send_event(EnclaveEvent::Response {
                         session_index,
-                        lane,
+                        channel,
                         response: Some(response),
                     });
                 }
-                send_event(EnclaveEvent::Response { session_index, lane, response: None });
+                send_event(EnclaveEvent::Response { session_index, channel, response: None });
             })?;
         }
         *self.session.lock() = Some(session);
@@ -71,9 +71,9 @@ impl EnclaveClient {
     }
 
     /// A failed write shows up as the end of the session.
-    pub fn send_request(&self, lane: EnclaveLane, request: &Request) {
+    pub fn send_request(&self, channel: EnclaveChannel, request: &Request) {
         if let Some(session) = &*self.session.lock() {
-            let _ = write_frame(session.get_stream(lane), request);
+            let _ = write_frame(session.get_stream(channel), request);
         }
     }
 

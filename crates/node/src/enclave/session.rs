@@ -10,7 +10,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
-use nuvale_consensus::EnclaveLane;
+use nuvale_consensus::EnclaveChannel;
 use nuvale_enclave::{
     Counter, Identity, PROTOCOL_VERSION, Request, Response, read_frame, write_frame,
 };
@@ -120,10 +120,10 @@ impl EnclaveSession {
         Ok(OpenedSession { session, identity, counter })
     }
 
-    pub fn get_stream(&self, lane: EnclaveLane) -> &UnixStream {
-        match lane {
-            EnclaveLane::Proposal => &self.proposal_stream,
-            EnclaveLane::Counter => &self.counter_stream,
+    pub fn get_stream(&self, channel: EnclaveChannel) -> &UnixStream {
+        match channel {
+            EnclaveChannel::Proposal => &self.proposal_stream,
+            EnclaveChannel::Counter => &self.counter_stream,
         }
     }
 

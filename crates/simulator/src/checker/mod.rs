@@ -65,7 +65,7 @@ pub enum Violation {
     SignedInTerminatedEpoch { node_id: NodeId, epoch: Epoch },
     #[error("C6: the disaster recovery failed: {0}")]
     FailedRecovery(String),
-    #[error("the cluster did not settle: {0}")]
+    #[error("the cluster did not converge: {0}")]
     NoProgress(String),
     #[error("the cluster keeps writing or sending without load: {0}")]
     NeverIdle(String),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveLane, Envelope, Input, Message, NodeState, Output, Recipients, handle_archive_request,
+    EnclaveChannel, Envelope, Input, Message, NodeState, Output, Recipients, handle_archive_request,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
@@ -75,10 +75,10 @@ impl Host {
             Event::LogSynced { record_count } => {
                 Some(self.finish_log_sync(record_count, environment))
             }
-            Event::EnclaveRequest(lane, request) => {
-                return self.call_enclave(lane, &request, environment);
+            Event::EnclaveRequest(channel, request) => {
+                return self.call_enclave(channel, &request, environment);
             }
-            Event::EnclaveResponse(lane, response, write_index) => {
+            Event::EnclaveResponse(channel, response, write_index) => {
                 if environment.scenario.defect != Some(Defect::SkipCounterFsync) {
                     self.enclave.sync_counter(write_index.unwrap_or(0));
                 }
@@ -86,7 +86,7 @@ impl Host {
                     environment.coverage.record_event(format!("enclave refusal: {refusal:?}"));
                 }
                 environment.checker.check_response(&self.identity, &response)?;
-                Some(Input::EnclaveResponse(lane, response))
+                Some(Input::EnclaveResponse(channel, response))
             }
             Event::Archive(request) => {
                 let process = self.process.as_ref().expect("the process is running");
@@ -188,9 +188,9 @@ impl Host {
                 self.get_process().server.handle_discard(&batch, clock);
             }
             Output::Append(record) => self.append_record(record, environment),
-            Output::CallEnclave(lane, request) if self.enclave.is_running() => {
+            Output::CallEnclave(channel, request) if self.enclave.is_running() => {
                 let time = environment.now + environment.random.draw_jitter(ENCLAVE_CALL_DELAY);
-                self.schedule_event(time, Event::EnclaveRequest(lane, request));
+                self.schedule_event(time, Event::EnclaveRequest(channel, request));
             }
             Output::CallEnclave(..) => {}
             Output::Commit(commit) => self.apply_commit(&commit, environment)?,
@@ -254,7 +254,7 @@ impl Host {
 
     fn call_enclave(
         &mut self,
-        lane: EnclaveLane,
+        channel: EnclaveChannel,
         request: &Request,
         environment: &mut Environment,
     ) -> Result<(), Violation> {
@@ -271,10 +271,10 @@ impl Host {
         }
         let (response, write_index) = self.enclave.handle_request(request);
         let mut time = write_index.map_or(environment.now, |_| environment.draw_fsync_end());
-        if lane == EnclaveLane::Counter {
-            time += self.counter_lane_delay;
+        if channel == EnclaveChannel::Counter {
+            time += self.counter_channel_delay;
         }
-        self.schedule_event(time, Event::EnclaveResponse(lane, response, write_index));
+        self.schedule_event(time, Event::EnclaveResponse(channel, response, write_index));
         if write_index.is_some() {
             self.count_write(environment);
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    ArchiveRequest, EnclaveLane, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides,
+    ArchiveRequest, EnclaveChannel, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides,
     StateMachine, Status, Timestamp, load_archive,
 };
 use nuvale_enclave::{Counter, Request, Response};
@@ -62,8 +62,8 @@ pub(crate) enum Event {
     Client(CallKey, ClientRequest),
     Configuration(Arc<ConfigurationRecord>),
     LogSynced { record_count: usize },
-    EnclaveRequest(EnclaveLane, Request),
-    EnclaveResponse(EnclaveLane, Response, Option<WriteIndex>),
+    EnclaveRequest(EnclaveChannel, Request),
+    EnclaveResponse(EnclaveChannel, Response, Option<WriteIndex>),
     EnclaveStart,
     Archive(ArchiveRequest),
 }
@@ -117,8 +117,8 @@ pub(crate) struct Host {
     pub reconnect_at: Option<Timestamp>,
     /// The host loses power at the write after this many.
     pub writes_until_power_loss: Option<usize>,
-    /// Added to each response on the enclave's counter lane, so that proposals overtake it.
-    pub counter_lane_delay: Duration,
+    /// Added to each response on the enclave's counter channel, so that proposals overtake it.
+    pub counter_channel_delay: Duration,
     pub start_count: u64,
     /// The newest committee when the host was set up, which `nuvale configuration fetch` saves.
     saved_committee: Arc<Committee>,
@@ -142,7 +142,7 @@ impl Host {
             paused_until: Timestamp::ZERO,
             reconnect_at: None,
             writes_until_power_loss: None,
-            counter_lane_delay: Duration::ZERO,
+            counter_channel_delay: Duration::ZERO,
             start_count: 0,
             saved_committee: environment.checker.get_newest_committee().clone(),
             plans: None,

@@ -72,7 +72,7 @@ fn a_node_that_does_not_hear_the_leader_follows_its_peers() -> Result<(), Violat
 #[test]
 fn a_node_stops_fetching_a_block_that_was_announced_for_a_distant_view() -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(4, 0));
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let proposal = BlockId { view: View(u64::MAX), height: Height(1000), digest: Digest::ZERO };
     let byzantine = usize::from(simulation.get_committee().get_leader(proposal.view).0);
     simulation.corrupt_host(byzantine)?;

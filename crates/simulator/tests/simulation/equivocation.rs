@@ -85,7 +85,7 @@ fn run_attack(
         Simulation::new(Scenario { defect, ..Scenario::new(NODE_COUNT as u16, 0) });
     simulation.run_for(Duration::from_secs(4))?;
     simulation.submit_entries(0, 0, 10);
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let before = simulation.get_status(0);
 
     let roles = fork_twins(&mut simulation, honest_count_on_x)?;
@@ -125,7 +125,7 @@ fn run_attack(
     }
 
     // The checker compares every commit with the receipt, and counts each entry.
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     assert_eq!(simulation.get_status(roles.honest[0]).view, before.view.next());
     simulation.run_liveness_phase()?;
     for &host_index in &roles.honest {

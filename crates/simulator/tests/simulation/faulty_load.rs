@@ -65,7 +65,7 @@ fn start_faulty_cluster(
     let faults = vec![Fault::Behaviors];
     let mut simulation =
         Simulation::new(Scenario { faults, ..Scenario::new(NODE_COUNT as u16, 0) });
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let faulty = offsets.map(|offset| (leader + offset) % NODE_COUNT);
     for host in faulty {
@@ -115,7 +115,7 @@ fn a_slow_network_raises_the_limits_instead_of_ending_views() -> Result<(), Viol
     let network_delay = Duration::from_millis(15);
     let mut simulation =
         Simulation::new(Scenario { network_delay, ..Scenario::new(NODE_COUNT as u16, 0) });
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     simulation.run_for(Duration::from_secs(20))?;
     let (view, hosts) = (simulation.get_status(0).view, Vec::from_iter(0..NODE_COUNT));
     let latency = measure_max_latency(
@@ -132,7 +132,7 @@ fn a_slow_network_raises_the_limits_instead_of_ending_views() -> Result<(), Viol
 #[test]
 fn a_second_silent_leader_stalls_appends_no_longer_than_the_first() -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let observer = usize::from(simulation.get_status(0).leader_id.0 + 3) % NODE_COUNT;
     let mut silent = Vec::new();
     for acknowledged_count in 1..=2 {
@@ -150,7 +150,7 @@ fn a_second_silent_leader_stalls_appends_no_longer_than_the_first() -> Result<()
 fn a_committed_rejoin_record_that_restarted_nodes_receive_again_leaves_their_pools()
 -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let find_batch = |record: &LogRecord| match record {
         LogRecord::Block(block) => block.batches.first().cloned(),
         _ => None,

@@ -37,7 +37,7 @@ impl Cluster {
             self.simulation.submit_entries(0, 0, 1);
             self.simulation.run_for(Duration::from_millis(4))?;
         }
-        self.simulation.wait_until_settled()?;
+        self.simulation.wait_for_convergence()?;
         let certificate = &self.simulation.get_acknowledgements().last().unwrap().certificate;
         let committed = certificate.committed_block();
         Ok(BlockId {
@@ -49,7 +49,7 @@ impl Cluster {
 
     fn change_configuration(&mut self) -> Result<(), Violation> {
         self.simulation.submit_change(Change::AddStandby, 0);
-        self.simulation.wait_until_settled()
+        self.simulation.wait_for_convergence()
     }
 
     fn send_statement(&mut self, recipient: HostIndex, statement: Statement, is_valid: bool) {

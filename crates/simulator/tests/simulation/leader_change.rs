@@ -17,7 +17,7 @@ fn is_append_committed(
     timeout: Duration,
 ) -> Result<bool, Violation> {
     let mut simulation = Simulation::new(Scenario::new(node_count, 0));
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let leader_id = simulation.get_status(0).leader_id;
     let mut hosts = (0..usize::from(node_count)).cycle().skip(leader_id.0.into());
     let failed: Vec<_> = hosts.by_ref().take(failed_count).collect();
@@ -75,14 +75,14 @@ fn a_restarted_node_reports_a_vote_on_a_discarded_branch() -> Result<(), Violati
     assert_eq!(simulation.get_status(voter).committed_size, 1);
     simulation.restart_host(voter);
     simulation.set_packet_filter(|_, _, _| true);
-    simulation.wait_until_settled()
+    simulation.wait_for_convergence()
 }
 
 #[test]
 fn a_view_start_with_an_invalid_signature_cannot_enter_the_view_certificate()
 -> Result<(), Violation> {
     let mut simulation = Simulation::new(Scenario::new(4, 0));
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let (record_proposal, proposals) = mpsc::channel();
     simulation.set_packet_filter(move |_, _, packet| {
         if let Some(Message::Heartbeat { proposal, .. }) = packet.find_message() {

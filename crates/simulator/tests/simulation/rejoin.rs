@@ -17,7 +17,7 @@ const SERVING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Returns the cluster, and its hosts in the order in which they lead, the current leader first.
 fn start_cluster(scenario: Scenario) -> Result<(Simulation, [HostIndex; NODE_COUNT]), Violation> {
     let mut simulation = Simulation::new(scenario);
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     simulation.run_for(Duration::from_secs(4))?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     Ok((simulation, std::array::from_fn(|offset| (leader + offset) % NODE_COUNT)))
@@ -220,7 +220,7 @@ fn all_nodes_restart_without_waiting_for_the_rejoin_timeout() -> Result<(), Viol
 fn a_connected_standby_node_is_no_part_of_a_quorum() -> Result<(), Violation> {
     let (mut simulation, _) = start_default_cluster()?;
     simulation.submit_change(Change::AddStandby, 0);
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let status = simulation.get_status(0);
     let get_host = |offset| (usize::from(status.leader_id.0) + offset) % NODE_COUNT;
     let (record_view, views) = mpsc::channel();
@@ -241,7 +241,7 @@ fn a_connected_standby_node_is_no_part_of_a_quorum() -> Result<(), Violation> {
 fn a_standby_node_does_not_count_as_the_holder_of_a_batch() -> Result<(), Violation> {
     let (mut simulation, _) = start_default_cluster()?;
     simulation.submit_change(Change::AddStandby, 0);
-    simulation.wait_until_settled()?;
+    simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let (origin, standby) = ((leader + 1) % NODE_COUNT, NODE_COUNT);
     // The origin's batches reach only the leader, until it asks who holds them.

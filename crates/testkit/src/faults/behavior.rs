@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use nuvale_consensus::{
-    EnclaveLane, Envelope, Input, Message, Output, Recipients, Replica, TestSwitch, Timestamp, Vote,
+    EnclaveChannel, Envelope, Input, Message, Output, Recipients, Replica, TestSwitch, Timestamp,
+    Vote,
 };
 use nuvale_types::{BlockId, Committee, Signature, SignedStatement, Statement};
 
@@ -32,28 +33,28 @@ pub(super) trait Behavior: Send {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct DriverRequests {
     pub appended_record_count: u64,
-    is_lane_busy: [bool; 2],
+    is_channel_busy: [bool; 2],
 }
 
 impl DriverRequests {
     pub fn record_output(&mut self, output: &Output) {
         match output {
             Output::Append(_) => self.appended_record_count += 1,
-            Output::CallEnclave(lane, _) => self.is_lane_busy[*lane as usize] = true,
+            Output::CallEnclave(channel, _) => self.is_channel_busy[*channel as usize] = true,
             _ => {}
         }
     }
 
     pub fn record_input(&mut self, input: &Input) {
         match input {
-            Input::EnclaveResponse(lane, _) => self.is_lane_busy[*lane as usize] = false,
-            Input::EnclaveRestarted(_) => self.is_lane_busy = [false; 2],
+            Input::EnclaveResponse(channel, _) => self.is_channel_busy[*channel as usize] = false,
+            Input::EnclaveRestarted(_) => self.is_channel_busy = [false; 2],
             _ => {}
         }
     }
 
-    pub fn is_lane_busy(&self, lane: EnclaveLane) -> bool {
-        self.is_lane_busy[lane as usize]
+    pub fn is_channel_busy(&self, channel: EnclaveChannel) -> bool {
+        self.is_channel_busy[channel as usize]
     }
 }
 

@@ -94,7 +94,7 @@ impl Driver {
                 }
                 self.log.append_record(record);
             }
-            Output::CallEnclave(lane, request) => self.enclave.send_request(lane, request),
+            Output::CallEnclave(channel, request) => self.enclave.send_request(channel, request),
             Output::Commit(commit) => self.ledger.queue_commit(commit).await,
             Output::DiscardBatch(batch) => self.ledger.queue_discard(batch),
             Output::StoreEvidence(evidence) => {

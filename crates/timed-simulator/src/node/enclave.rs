@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use nuvale_consensus::{EnclaveLane, Input};
+use nuvale_consensus::{EnclaveChannel, Input};
 use nuvale_enclave::{Request, Signer};
 use nuvale_flow::Timestamp;
 use nuvale_types::fixtures::derive_enclave_key;
@@ -16,12 +16,12 @@ use crate::machine::Thread;
 use crate::steps::Operation;
 
 const COUNTER_BYTES: usize = 4096;
-const LANES: [EnclaveLane; 2] = [EnclaveLane::Proposal, EnclaveLane::Counter];
+const CHANNELS: [EnclaveChannel; 2] = [EnclaveChannel::Proposal, EnclaveChannel::Counter];
 
 pub struct Enclave {
     resources: Rc<Resources>,
     signer: RefCell<Signer>,
-    /// By lane.
+    /// By channel.
     requests: [Queue<(Request, Timestamp)>; 2],
     counter_file: Mutex<()>,
 }
@@ -37,21 +37,21 @@ impl Enclave {
             requests: Default::default(),
             counter_file: Mutex::new(()),
         });
-        LANES
+        CHANNELS
             .into_iter()
-            .for_each(|lane| spawn_task(enclave.clone().serve_requests(lane)).detach());
+            .for_each(|channel| spawn_task(enclave.clone().serve_requests(channel)).detach());
         enclave
     }
 
-    pub fn send_request(&self, lane: EnclaveLane, request: Request) {
-        self.requests[lane as usize].push_item((request, read_time()));
+    pub fn send_request(&self, channel: EnclaveChannel, request: Request) {
+        self.requests[channel as usize].push_item((request, read_time()));
     }
 
-    async fn serve_requests(self: Rc<Self>, lane: EnclaveLane) {
+    async fn serve_requests(self: Rc<Self>, channel: EnclaveChannel) {
         let (resources, costs) = (&self.resources, self.resources.get_costs());
         let [server, reader] = ["enclave"; 2].map(|name| resources.create_thread(name));
         loop {
-            let (request, sent_at) = self.requests[lane as usize].receive_item().await;
+            let (request, sent_at) = self.requests[channel as usize].receive_item().await;
             let mut thread = server.acquire_thread().await;
             let (response, work) =
                 measure_work(|| self.signer.borrow_mut().handle_request(&request));
@@ -60,12 +60,12 @@ impl Enclave {
             thread.spend_time(0.0).await;
             drop(thread);
             reader.spend_time(0.0).await;
-            let operation = match lane {
-                EnclaveLane::Proposal => Operation::SignProposal,
-                EnclaveLane::Counter => Operation::SignVote,
+            let operation = match channel {
+                EnclaveChannel::Proposal => Operation::SignProposal,
+                EnclaveChannel::Counter => Operation::SignVote,
             };
             resources.cluster.steps.record_operation(operation, sent_at);
-            resources.send_input(Input::EnclaveResponse(lane, response));
+            resources.send_input(Input::EnclaveResponse(channel, response));
         }
     }
 

@@ -69,8 +69,10 @@ async fn an_edited_configuration_needs_the_merged_signatures_of_a_quorum() {
     let edited = current.replace("max_entry_bytes = 65536", "max_entry_bytes = 4");
     fs::write(cluster.resolve_path("edited.toml"), edited).unwrap();
     cluster.run_as_operator("configuration propose --from edited.toml --output 0.json").await;
-    cluster.run_as_operator("configuration propose --revoke member:0 --output rival.json").await;
-    cluster.sign_with_quorum("rival.json").await;
+    cluster
+        .run_as_operator("configuration propose --revoke member:0 --output competing.json")
+        .await;
+    cluster.sign_with_quorum("competing.json").await;
     for id in [2, 1, 0] {
         fs::write(
             cluster.resolve_path(&format!("{id}.json")),
@@ -93,7 +95,7 @@ async fn an_edited_configuration_needs_the_merged_signatures_of_a_quorum() {
     for (arguments, message) in [
         ("submit 0.json", "signed by 2 of the 3"),
         ("diff altered.json", "a signature is invalid"),
-        ("merge 0.json rival.json", "cannot merge"),
+        ("merge 0.json competing.json", "cannot merge"),
         ("sign --key members/0.key 0.json", "not that of an operator"),
     ] {
         cluster
@@ -107,8 +109,8 @@ async fn an_edited_configuration_needs_the_merged_signatures_of_a_quorum() {
         let output = cluster.run_as_operator("configuration submit --timeout 60s 0.json").await;
         assert_eq!(output, "epoch 1 started at position 1\n");
     }
-    let rival = cluster.invoke_as_operator("configuration submit rival.json");
-    rival.expect_error(1, "another change has started epoch 1").await;
+    let competing_change = cluster.invoke_as_operator("configuration submit competing.json");
+    competing_change.expect_error(1, "another change has started epoch 1").await;
     let append = cluster.invoke_as_member(0, "append --lines -").with_input("too long");
     append.run().await.expect_exit_code(1);
 }

@@ -92,7 +92,7 @@ impl Fork {
     pub fn route_input(&mut self, context: &mut Context, input: Input) {
         match &input {
             Input::Batch { batch, .. } => self.reorder_batch(context, batch, input.clone()),
-            Input::EnclaveResponse(lane, _) if self.twin.is_awaiting_enclave(*lane) => {
+            Input::EnclaveResponse(channel, _) if self.twin.is_awaiting_enclave(*channel) => {
                 self.twin.handle_input(context, input.clone());
             }
             Input::Connection { .. } => self.twin.handle_input(context, input.clone()),

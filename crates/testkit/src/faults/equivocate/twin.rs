@@ -1,6 +1,6 @@
 //! A clone of the replica that has no disk and signs through the test switch.
 
-use nuvale_consensus::{EnclaveLane, Input, Message, Output, Recipients, Replica};
+use nuvale_consensus::{EnclaveChannel, Input, Message, Output, Recipients, Replica};
 use nuvale_enclave::{Refusal, Request, Response};
 use nuvale_types::Statement;
 
@@ -34,9 +34,9 @@ impl Twin {
         Self { replica: context.replica.clone(), requests: context.requests }
     }
 
-    /// Whether a request that the replica made before it was cloned is unanswered on `lane`.
-    pub fn is_awaiting_enclave(&self, lane: EnclaveLane) -> bool {
-        self.requests.is_lane_busy(lane)
+    /// Whether a request that the replica made before it was cloned is unanswered on `channel`.
+    pub fn is_awaiting_enclave(&self, channel: EnclaveChannel) -> bool {
+        self.requests.is_channel_busy(channel)
     }
 
     pub fn handle_input(&mut self, context: &Context, input: Input) {
@@ -57,10 +57,10 @@ impl Twin {
                 match output {
                     Output::Send(recipients, envelope) => sent.push((recipients, envelope.message)),
                     Output::Append(_) => has_new_input = true,
-                    Output::CallEnclave(lane, request) => {
+                    Output::CallEnclave(channel, request) => {
                         let response = answer_enclave_request(context, request);
                         has_new_input |= !matches!(response, Response::Refused(_));
-                        self.handle_input(context, Input::EnclaveResponse(lane, response));
+                        self.handle_input(context, Input::EnclaveResponse(channel, response));
                     }
                     _ => {}
                 }
