@@ -87,6 +87,9 @@ pub(crate) struct Rejoin {
     is_active: bool,
     /// The highest view that a committed record has ended.
     ended_view: View,
+    /// Until then, the end of that view is imminent. It may never come: the other nodes ignore the
+    /// record if they commit it in another view, or if their budget for its signer is spent.
+    view_end_deadline: Timestamp,
     budget: ViewEndBudget,
 }
 
@@ -119,6 +122,7 @@ impl Rejoin {
             is_serving: false,
             is_active: false,
             ended_view: View(0),
+            view_end_deadline: Timestamp::ZERO,
             budget: ViewEndBudget::default(),
         }
     }
@@ -250,6 +254,7 @@ impl Rejoin {
                 && self.budget.try_charge(context, record.node_id)
             {
                 self.ended_view = context.view;
+                self.view_end_deadline = context.now + context.config.settings.rejoin_timeout;
                 // A record never makes its own signer the leader.
                 let is_signer_next =
                     context.config.committee.get_leader(context.view.next()) == record.node_id;
@@ -284,7 +289,7 @@ impl Rejoin {
         self.is_active |= self.is_ledger_current
             && !self.needs_vote
             && context.has_committed_in_view
-            && !self.has_ended_view(context.view);
+            && !(self.has_ended_view(context.view) && context.now < self.view_end_deadline);
         events
     }
 

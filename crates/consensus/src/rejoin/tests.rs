@@ -210,6 +210,19 @@ fn a_node_serves_after_its_record_and_reports_after_its_vote() {
 }
 
 #[test]
+fn a_node_becomes_active_in_a_view_that_it_alone_has_ended() {
+    let mut node = TestNode::start_with_replies();
+    node.commit_own_record();
+    node.surroundings.view = VIEW.next();
+    node.sign_vote(VIEW.next());
+    assert!(node.commit_record(NodeId(1), build_rejoin_nonce(VIEW.next(), Digest::ZERO)).is_some());
+    node.advance(Duration::ZERO);
+    assert_eq!(node.get_state(), NodeState::Rejoining);
+    node.advance(node.get_rejoin_timeout());
+    assert_eq!(node.get_state(), NodeState::Active);
+}
+
+#[test]
 fn a_node_resumes_only_while_the_others_commit_nothing() {
     let mut node = TestNode::start_with_replies();
     let timeout = node.get_rejoin_timeout();
