@@ -65,6 +65,8 @@ latency. Evidence now appears up to 200 ms later, or 1.2 s for a block that neve
   up an honest signer's quota at a node that is behind, by replaying its committed votes.
 - **The next report is not enough for a hidden vote**, because a truthful one can precede the false one, and trying all
   later reports costs a scan per vote. An index keeps only reports that no later one makes redundant.
+- **A cursor was only renewed by a new connection.** A running node that replaced a damaged archive got no page again, because
+  each peer believed it complete. The node now notices that its list has changed between two requests, and sends a zero cursor.
 - Checking an old vote first read its whole block, up to 8 MiB at a faulty peer's choice. It reads the header only.
 
 ## Does the simulator see it?

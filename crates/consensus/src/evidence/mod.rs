@@ -208,6 +208,11 @@ impl Witness {
     pub fn handle_archive_response(&mut self, now: Timestamp, response: ArchiveResponse) {
         self.next_request_at = Some(now + ARCHIVE_INTERVAL);
         self.sharing.end = response.shared_end;
+        if response.is_store_reset {
+            // A connected peer sends no page while its cursor for this node is at its list's end.
+            let message = Message::HaveStatements(ShareCursor::START);
+            self.events.push_back(WitnessEvent::Send(Recipients::All, message));
+        }
         for (epoch, signed) in response.verified_statements {
             self.newest.record_verified(epoch, signed);
         }
@@ -249,7 +254,9 @@ impl Witness {
         if is_page_due || !statements.is_empty() || !self.received_pages.is_empty() {
             self.next_request_at = None;
             let (epochs, pages) = (epochs.clone(), std::mem::take(&mut self.received_pages));
-            let request = ArchiveRequest { epochs, view, statements, pages, ready_peers };
+            let shared_end = self.sharing.end;
+            let request =
+                ArchiveRequest { epochs, view, statements, pages, ready_peers, shared_end };
             self.events.push_back(WitnessEvent::Archive(request));
         }
     }

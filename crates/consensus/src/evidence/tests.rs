@@ -154,6 +154,10 @@ impl Node {
     /// Connects to `peer`, and lets both exchange messages for a few intervals.
     fn share_with(&mut self, peer: &mut Self) {
         self.witness.handle_connection(PEER_ID, true);
+        self.exchange_messages(peer);
+    }
+
+    fn exchange_messages(&mut self, peer: &mut Self) {
         for _ in 0..8 {
             self.run_interval(ARCHIVE_INTERVAL);
             self.sent.drain(..).for_each(|message| peer.receive_message(NodeId(0), message));
@@ -404,4 +408,31 @@ fn sharing_resumes_after_either_side_has_lost_its_disk() {
     node.archive_statements();
     node.share_with(&mut peer);
     assert_eq!(peer.archive_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn peers_share_their_statements_again_with_a_running_node_whose_archive_was_damaged() {
+    let [mut node, mut peer] = [(); 2].map(|()| Node::new(5));
+    node.receive_vote(invent_block(1, 5));
+    node.share_with(&mut peer);
+    peer.store.clear();
+    peer.receive_vote(peer.get_committed_id(5));
+    node.exchange_messages(&mut peer);
+    assert_eq!(peer.archive_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn statements_with_the_lowest_and_highest_numbers_are_compared_like_any_others() {
+    for (view, height) in [(0, 0), (1, u64::MAX), (u64::MAX, 0), (u64::MAX, u64::MAX)] {
+        let mut node = Node::new(3);
+        for digest in [Digest::ZERO, Digest([u8::MAX; 32])] {
+            let block = BlockId { digest, ..invent_block(view, height) };
+            let (view, base_height) = (block.view, block.height);
+            let view_start = Statement::ViewStart { view, base_height, base_digest: digest };
+            node.receive_message(SIGNER_ID, Message::ViewStart(node.sign_statement(view_start)));
+            node.receive_vote(block);
+            node.receive_report(view.0, block);
+        }
+        assert_eq!(node.archive_statements().len(), 3, "view {view}, height {height}");
+    }
 }

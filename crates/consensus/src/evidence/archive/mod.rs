@@ -51,6 +51,8 @@ pub struct ArchiveRequest {
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The peers that may be sent a page, each with its cursor if that is known.
     pub(super) ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
+    /// The `shared_end` of the previous response.
+    pub(super) shared_end: ShareCursor,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +61,8 @@ pub struct ArchiveResponse {
     pub(super) verified_statements: Vec<(Epoch, SignedStatement)>,
     pub(super) messages: Vec<(NodeId, Message)>,
     pub(super) shared_end: ShareCursor,
+    /// Whether the store has lost its content since the previous response.
+    pub(super) is_store_reset: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -108,7 +112,7 @@ pub fn handle_archive_request(
     ledger: &dyn CommittedBlocks,
     request: ArchiveRequest,
 ) -> ArchiveResponse {
-    let ArchiveRequest { epochs, view, statements, pages, ready_peers } = request;
+    let ArchiveRequest { epochs, view, statements, pages, ready_peers, shared_end } = request;
     let tables = Tables(store);
     let mut archive = Archive {
         response: build_empty_response(&tables),
@@ -119,6 +123,7 @@ pub fn handle_archive_request(
         committed_headers: BTreeMap::new(),
         searched_signers: BTreeSet::new(),
     };
+    archive.response.is_store_reset = archive.response.shared_end != shared_end;
     archive.insert_statements(statements);
     for (peer, page) in pages {
         archive.accept_page(peer, page);
@@ -134,6 +139,7 @@ fn build_empty_response(tables: &Tables) -> ArchiveResponse {
         verified_statements: Vec::new(),
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
+        is_store_reset: false,
     }
 }
 
