@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use nuvale_enclave::{Counter, Request};
+use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::fixtures::{Branch, ChainBuilder};
 use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::fixtures::{
@@ -14,7 +14,7 @@ use super::{Chain, Core, PendingBlock, SigningPermission, ValidatedBlock};
 use crate::epoch_config::EpochConfig;
 use crate::fixtures::*;
 use crate::output::Outbox;
-use crate::{Output, Vote};
+use crate::{EnclaveChannel, Output, Vote};
 
 const PERMISSION: SigningPermission =
     SigningPermission { must_declare_loss: false, may_sign: true, may_report: true };
@@ -71,6 +71,23 @@ fn a_vote_is_requested_only_once_its_block_is_durable() {
         outbox.pop(),
         Some(Output::CallEnclave(_, Request::Vote { vote_count: 1, .. }))
     ));
+}
+
+#[test]
+fn a_vote_that_a_proposal_of_the_next_epoch_overtakes_is_not_that_epochs_last_vote() {
+    let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
+    validate_block(&mut core, &block, false, &mut outbox).unwrap();
+    core.queue_vote(&block, START_TIME);
+    core.set_durable_record_count(1);
+    core.request_signatures(PERMISSION, &mut outbox);
+    for (channel, epoch, statement) in [
+        (EnclaveChannel::Proposal, Epoch(1), Statement::Proposal(block.id)),
+        (EnclaveChannel::Counter, Epoch(0), Statement::Vote(block.id)),
+    ] {
+        let statements = vec![(statement, Signature::ZERO)];
+        core.handle_enclave_response(channel, Response::Signed { epoch, statements });
+    }
+    assert_eq!((core.counter().epoch, core.counter().last_vote), (Epoch(1), None));
 }
 
 #[test]
