@@ -32,6 +32,20 @@ a view in any case, so waiting for their replies is free, and protects it from `
 A wiped node also forgets its own timeouts, which a peer's later bound may rely on. Restoring them fails, because one can
 still be in flight. R4 counts the node as a fault until it votes above them. The model shows the need (`FaultEndsBelowTimeout`).
 
+### Across epochs
+
+The poll bounds the views of one epoch, and the model has only one. A second review found what that misses. A node alone commits
+the end of epoch 0, signs in epoch 1 and is wiped. The others are still in epoch 0, so it rejoins there, and its first vote clears
+`has_lost_state`. In epoch 1 it then resumes from a counter that lacks its statements. No random seed had produced this.
+
+| Option | Verdict |
+|---|---|
+| Keep a flag in the host until its record commits | A restart loses it |
+| Let the enclave keep the flag after a vote | Changes E2 and the enclave's protocol |
+| **With lost state, sign nothing until the record has committed** | Chosen. That commit shows that no later epoch had begun. The node is one of the `f` faults, so the others commit without it |
+
+The rule only removes executions, so the model's results still hold.
+
 ## When a node serves
 
 The model refutes both the highest certificate and a commit of the current view: an older block of that view satisfies the
@@ -85,4 +99,4 @@ Wrong guesses:
 - The process test of an idle cluster passes without the wait for the committer, because the record's commit usually gives the
   committer enough time. That wait has a unit test.
 - Recording a timeout refreshes the host's copy of the counter. That masks a stale last vote from an ended epoch, so the
-  scripted test of that case now passes without its guard.
+  scripted test of that case passes without its guard. A unit test of the core fails without it.

@@ -279,8 +279,7 @@ impl Rejoin {
         }
         if matches!(self.phase, Phase::Waiting { .. } | Phase::Resumed) {
             self.detect_lost_state(context, list_own_statements());
-            let polled_bound = self.poll.find_view_bound(context, self.has_lost_state(context));
-            self.view_bound = polled_bound.map(|view| view.max(self.lost_view.unwrap_or_default()));
+            self.view_bound = self.find_view_bound(context);
             self.try_resume(context);
         }
         if !matches!(self.phase, Phase::Polling | Phase::CatchingUp { .. }) {
@@ -323,6 +322,17 @@ impl Rejoin {
             self.phase = Phase::Waiting { last_commit_at: context.now };
         }
         self.lost_view = self.lost_view.max(lost_view);
+    }
+
+    /// R3: a vote clears the counter's `has_lost_state`, so a node with lost state has no bound until
+    /// its record has committed. Until then it may have signed in an epoch that it does not know.
+    fn find_view_bound(&self, context: &Context) -> Option<View> {
+        let has_lost_state = self.has_lost_state(context);
+        if has_lost_state && !self.is_ledger_current {
+            return None;
+        }
+        let polled_bound = self.poll.find_view_bound(context, has_lost_state)?;
+        Some(polled_bound.max(self.lost_view.unwrap_or_default()))
     }
 
     /// R3: a node that has not lost state resumes from its own counter once the others need it.

@@ -248,9 +248,10 @@ fn a_node_resumes_at_once_if_the_others_are_starting_too() {
 }
 
 #[test]
-fn a_node_with_lost_state_needs_a_fifth_reply_and_never_resumes() {
+fn a_node_with_lost_state_needs_a_fifth_reply_and_its_record_and_never_resumes() {
     let mut wiped = TestNode::start_with_replies();
     wiped.surroundings.counter.has_lost_state = true;
+    wiped.commit_own_record();
     wiped.advance(10 * wiped.get_rejoin_timeout());
     assert_eq!((wiped.rejoin.may_report(), wiped.find_lowest_signing_view()), (false, None));
     wiped.deliver_reply(NodeId(5), View(11), false);
@@ -262,6 +263,9 @@ fn a_node_with_lost_state_needs_a_fifth_reply_and_never_resumes() {
     restored.deliver_reply(NodeId(5), VIEW, false);
     restored.advance(10 * restored.get_rejoin_timeout());
     assert!(restored.rejoin.has_detected_lost_state() && !restored.rejoin.may_report());
+    assert_eq!(restored.find_lowest_signing_view(), None);
+    restored.commit_own_record();
+    restored.advance(Duration::ZERO);
     assert_eq!(restored.find_lowest_signing_view(), Some(13));
 }
 

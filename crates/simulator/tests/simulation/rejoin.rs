@@ -86,6 +86,38 @@ fn a_wiped_node_signs_nothing_up_to_a_view_that_it_alone_had_entered() -> Result
     Ok(())
 }
 
+#[test]
+fn a_vote_in_an_ended_epoch_does_not_let_a_wiped_node_resume_in_the_next() -> Result<(), Violation>
+{
+    let (mut simulation, [_, _, _, wiped, ..]) = start_default_cluster()?;
+    let is_vote = |packet: &Packet| matches!(packet.find_message(), Some(Message::Votes(_)));
+
+    // The node alone commits the change, and reports in epoch 1.
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        sender != wiped && (recipient == wiped || !is_vote(packet))
+    });
+    simulation.submit_change(Change::AddStandby, 0);
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(simulation.get_status(wiped).epoch, Epoch(1));
+
+    // The other nodes start further views of epoch 0, and commit nothing in them.
+    simulation.wipe_host(wiped, StatePart::Both);
+    simulation.set_packet_filter(move |_, _, packet| !is_vote(packet));
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(simulation.get_status(wiped).epoch, Epoch(0));
+
+    // Epoch 1 commits nothing for longer than `REJOIN_TIMEOUT`.
+    simulation.set_packet_filter(|_, _, packet| {
+        !matches!(
+            packet,
+            Packet::Message(Envelope { epoch: Epoch(1), message: Message::Report(_) })
+        )
+    });
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(simulation.get_status(wiped).epoch, Epoch(1));
+    simulation.run_liveness_phase()
+}
+
 /// Records the votes that `voter` sends to `recipient`.
 fn record_votes(
     simulation: &mut Simulation,
