@@ -87,9 +87,14 @@ impl LedgerCopy {
 
     /// Returns false at the end of the copy.
     fn apply_next_item(&mut self) -> Result<bool, Interruption> {
-        match self.pipeline.read_item(self.replay.state().epochs())? {
-            Some(item) => self.apply_item(item)?,
-            None => return Ok(self.check_uncertified_blocks().map(|()| false)?),
+        match self.pipeline.read_item(self.replay.state().epochs()) {
+            Ok(Some(item)) => self.apply_item(item)?,
+            Ok(None) => return Ok(self.check_uncertified_blocks().map(|()| false)?),
+            Err(AuditError::Storage(error)) if error.is_archive_damage() => {
+                let description = format!("{}: {error}", self.name);
+                Err(Finding::new(FindingKind::Damaged, self.locate_defect(None), description))?
+            }
+            Err(error) => Err(error)?,
         }
         Ok(true)
     }

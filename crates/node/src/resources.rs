@@ -142,7 +142,7 @@ impl NodeOptions {
 
     fn open_storage(&self, events: EventSender) -> anyhow::Result<Storage> {
         let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
-        let options = self.settings.get_storage_options();
+        let options = self.settings.get_storage_options(self.node_id);
         Ok(nuvale_storage::open(&self.data_directory, genesis, options, move |durable| {
             let event =
                 durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));

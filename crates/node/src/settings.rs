@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use nuvale_consensus::{Settings, SettingsOverrides, VoteRouting};
 use nuvale_flow::limits::MAX_DEFAULT_WORKER_THREADS;
-use nuvale_storage::StorageOptions;
-use nuvale_types::Committee;
+use nuvale_storage::{ArchiveOptions, StorageOptions};
+use nuvale_types::{Committee, NodeId};
 use serde::Deserialize;
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -22,6 +22,9 @@ pub struct NodeSettings {
     pub worker_threads: Option<NonZeroUsize>,
     #[serde(default)]
     pub storage: StorageSettings,
+    /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
+    /// before the ledger outgrows the disk: see `journal/archive.md`.
+    pub archive: Option<ArchiveSettings>,
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -33,6 +36,32 @@ pub struct StorageSettings {
     pub segment_bytes: Option<u32>,
     pub scrub_bytes_per_second: Option<u64>,
     pub scrub_pause_ms: Option<NonZeroU64>,
+}
+
+/// Replaces the defaults of [`ArchiveOptions`].
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveSettings {
+    pub url: String,
+    pub max_local_bytes: Option<u64>,
+    pub max_bytes_per_second: Option<NonZeroU64>,
+    pub scrub_bytes_per_second: Option<u64>,
+    pub timeout_ms: Option<NonZeroU64>,
+}
+
+impl ArchiveSettings {
+    fn get_options(&self, node_id: NodeId) -> ArchiveOptions {
+        let defaults = ArchiveOptions::new(self.url.clone(), format!("node-{node_id}"));
+        ArchiveOptions {
+            max_local_bytes: self.max_local_bytes.unwrap_or(defaults.max_local_bytes),
+            max_bytes_per_second: (self.max_bytes_per_second)
+                .map_or(defaults.max_bytes_per_second, u64::from),
+            scrub_bytes_per_second: self.scrub_bytes_per_second,
+            timeout: (self.timeout_ms)
+                .map_or(defaults.timeout, |timeout| Duration::from_millis(timeout.get())),
+            ..defaults
+        }
+    }
 }
 
 /// Replaces values that derive from the number of nodes. For experiments: all nodes of a cluster
@@ -84,8 +113,9 @@ impl NodeSettings {
         }
     }
 
-    pub(crate) fn get_storage_options(&self) -> StorageOptions {
-        let defaults = StorageOptions::default();
+    pub(crate) fn get_storage_options(&self, node_id: NodeId) -> StorageOptions {
+        let archive = self.archive.as_ref().map(|archive| archive.get_options(node_id));
+        let defaults = archive.map_or_else(StorageOptions::default, StorageOptions::from_archive);
         let StorageSettings { segment_bytes, scrub_bytes_per_second, scrub_pause_ms } =
             self.storage;
         StorageOptions {

@@ -262,7 +262,7 @@ impl Wiring {
             metrics: self.metrics.clone(),
         };
         let data_directory = self.options.data_directory.clone();
-        let segment_bytes = self.settings.get_storage_options().segment_bytes;
+        let segment_bytes = self.settings.get_storage_options(self.options.node_id).segment_bytes;
         tokio::spawn(serve_monitor(Monitor { sources, data_directory, segment_bytes }, listener));
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuvale_consensus::{Envelope, MAX_PAGE_BYTES, Message, Recipients};
 use nuvale_execution::FullBlock;
 use nuvale_flow::peer::Channel;
-use nuvale_storage::{BlockPage, Ledger};
+use nuvale_storage::{BlockPage, Ledger, StorageError};
 use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
 
 use crate::events::{Event, EventSender};
@@ -108,6 +108,10 @@ impl RepairHandler for StoredBlocks {
         match self.ledger.repair_block(&FullBlock { id, block, batches }) {
             Ok(is_intact) => {
                 tracing::info!(height = %id.height, is_intact, "received a block for repair")
+            }
+            // The block stays queued, and is requested again.
+            Err(error @ (StorageError::Archive(_) | StorageError::DamagedIndex { .. })) => {
+                tracing::warn!(height = %id.height, %error, "cannot repair a block yet")
             }
             Err(error) => self.events.send_event(Event::Failure(error.into())),
         }

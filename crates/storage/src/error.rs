@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use nuvale_types::{Epoch, Height, LedgerId};
 
-use crate::{LogOffset, STORAGE_VERSION};
+use crate::{ArchiveError, LogOffset, STORAGE_VERSION};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -33,6 +33,15 @@ pub enum StorageError {
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]
     DamagedIndex { path: PathBuf, page: u64 },
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("{0} and its copy are damaged: restore one from a backup, or empty the data directory")]
+    DamagedManifest(PathBuf),
+    #[error(
+        "the archived history cannot be replayed: {0}: \
+         empty the data directory, so that the node fetches the ledger from its peers"
+    )]
+    UnusableArchive(String),
 }
 
 /// Adds the operation and the path to an I/O error.
@@ -47,6 +56,11 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
 }
 
 impl StorageError {
+    /// Whether an archived object is missing, truncated or altered.
+    pub fn is_archive_damage(&self) -> bool {
+        matches!(self, Self::Archive(error) if error.fault.is_damage())
+    }
+
     pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }

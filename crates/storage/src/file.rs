@@ -83,8 +83,19 @@ impl std::ops::DerefMut for AlignedBuffer {
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
-    let parent = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-    File::open(parent).and_then(|directory| directory.sync_all()).context("sync", parent)
+    sync_directory(path.parent().filter(|parent| *parent != "").unwrap_or(Path::new(".")))
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
+    File::open(path).and_then(|directory| directory.sync_all()).context("sync", path)
+}
+
+/// Durably removes `path`, if it exists.
+pub(crate) fn remove_file(path: &Path) -> Result<(), StorageError> {
+    match fs::remove_file(path).context("remove", path) {
+        Err(error) if error.is_not_found() => Ok(()),
+        result => result.and_then(|()| sync_parent(path)),
+    }
 }
 
 /// Creates a directory that only its owner may enter, unless it exists.

@@ -3,11 +3,13 @@
 //! [`open`] recovers a directory and returns one handle per thread that uses it. [`LogReader`]
 //! reads a directory without changing it. `docs/storage.md` specifies the files.
 
+mod archive;
 mod archive_file;
 mod disk;
 mod error;
 mod evidence;
 mod file;
+mod file_id;
 mod index;
 mod ledger;
 mod log;
@@ -15,6 +17,7 @@ mod options;
 mod recovery;
 mod replayer;
 mod snapshot;
+mod tiers;
 mod worker;
 
 use std::path::Path;
@@ -23,6 +26,7 @@ use std::sync::Arc;
 use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
+pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
 pub use archive_file::{ArchiveFile, ArchiveTable};
 pub use disk::PageIo;
 pub use error::StorageError;
@@ -66,16 +70,24 @@ pub fn open(
     options.validate()?;
     file::create_directory(directory)?;
     let lock = file::DirectoryLock::acquire(directory)?;
-    let segments =
-        log::SegmentDirectory::open(directory, genesis.ledger_id(), disk::Disk::new(&options))?;
-    let recovery = recovery::recover(directory, &segments, &genesis)?;
+    let (segments, archive_writer) =
+        log::SegmentDirectory::open(directory, genesis.ledger_id(), &options)?;
+    let recovery = recovery::recover(&segments, &genesis)?;
+    if let Some(writer) = &archive_writer {
+        writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
+    }
 
     let log = Arc::new(log::Log::open(segments, recovery.log_end, recovery.catalog, lock)?);
-    let ledger = Arc::new(Ledger::new(log.clone(), recovery.index, recovery.index_files));
+    let ledger = Arc::new(Ledger::new(
+        log.clone(),
+        recovery.index,
+        recovery.index_files,
+        recovery.snapshot_bounds,
+    ));
     for damage in &recovery.damage {
         match ledger.contain_damage(damage) {
-            // The scrubber rebuilds the page, and then finds the damage again.
-            Err(StorageError::DamagedIndex { .. }) => {}
+            // The scrubber finds the damage again once the index is readable.
+            Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => {}
             result => result?,
         }
     }
@@ -85,7 +97,13 @@ pub fn open(
         recovered: recovery.recovered,
         has_lost_records: recovery.has_lost_records,
         log: LogWriter::start(log, &options, on_durable),
-        ledger_writer: LedgerWriter::start(ledger.clone(), state, recovery.replay_cost, &options),
+        ledger_writer: LedgerWriter::start(
+            ledger.clone(),
+            state,
+            recovery.replay_cost,
+            archive_writer,
+            &options,
+        ),
         ledger,
     })
 }

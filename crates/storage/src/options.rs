@@ -2,10 +2,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::SystemPageIo;
-use crate::{PageIo, StorageError};
+use crate::{ArchiveOptions, PageIo, StorageError};
 
 const MIN_SEGMENT_BYTES: u32 = 4096;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
+const MIN_DEFAULT_SEGMENT_BYTES: u64 = 256 << 10;
+const MIN_LOCAL_SEGMENT_COUNT: u64 = 16;
 
 #[derive(Clone, Debug)]
 pub struct StorageOptions {
@@ -25,6 +27,9 @@ pub struct StorageOptions {
     /// The pause between two passes of the scrubber.
     pub scrub_pause: Duration,
     pub page_io: Arc<dyn PageIo>,
+    /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
+    /// before the ledger outgrows the disk: see `journal/archive.md`.
+    pub archive: Option<ArchiveOptions>,
 }
 
 impl Default for StorageOptions {
@@ -37,11 +42,20 @@ impl Default for StorageOptions {
             scrub_bytes_per_second: None,
             scrub_pause: Duration::from_secs(60),
             page_io: Arc::new(SystemPageIo),
+            archive: None,
         }
     }
 }
 
 impl StorageOptions {
+    /// The defaults, with segments short enough that whole ones can meet `max_local_bytes`.
+    pub fn from_archive(archive: ArchiveOptions) -> Self {
+        let defaults = Self::default();
+        let segment_bytes = (archive.max_local_bytes / MIN_LOCAL_SEGMENT_COUNT)
+            .clamp(MIN_DEFAULT_SEGMENT_BYTES, defaults.segment_bytes.into());
+        Self { segment_bytes: segment_bytes as u32, archive: Some(archive), ..defaults }
+    }
+
     pub(crate) fn validate(&self) -> Result<(), StorageError> {
         if (MIN_SEGMENT_BYTES..=MAX_SEGMENT_BYTES).contains(&self.segment_bytes) {
             return Ok(());

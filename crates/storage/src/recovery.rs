@@ -1,15 +1,16 @@
 //! Restart: replays the log from the snapshot, and decides what to do about invalid bytes (R5).
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
+use crate::file::remove_file;
+use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, SegmentDirectory};
 use crate::replayer::Replayer;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, SnapshotBounds};
 use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError};
 
 pub(crate) struct Recovery {
@@ -22,6 +23,8 @@ pub(crate) struct Recovery {
     pub index: Index,
     pub index_files: IndexFiles,
     pub replay_cost: u64,
+    /// Of the snapshot at which the replay started.
+    pub snapshot_bounds: SnapshotBounds,
 }
 
 /// A replay that reached the end of the log.
@@ -32,16 +35,16 @@ struct CompleteReplay {
 }
 
 pub(crate) fn recover(
-    data_directory: &Path,
     segments: &SegmentDirectory,
     genesis: &Committee,
 ) -> Result<Recovery, StorageError> {
-    let index_files = IndexFiles::open(data_directory, segments)?;
+    let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
-    let CompleteReplay { replayer, damage, log_end } = loop {
+    let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
         let snapshot = load_snapshot(&index_files, segments, genesis)?;
+        let bounds = snapshot.get_bounds();
         match replay_log(snapshot, segments, &index_files)? {
-            Some(replay) => break replay,
+            Some(replay) => break (replay, bounds),
             None => has_lost_records = true,
         }
     };
@@ -57,10 +60,11 @@ pub(crate) fn recover(
         index,
         index_files,
         replay_cost,
+        snapshot_bounds,
     })
 }
 
-/// Returns a snapshot that the table files match, which is that of genesis if the stored one fails.
+/// Returns a snapshot that the table files match: the local one, an archived one, or that of genesis.
 fn load_snapshot(
     files: &IndexFiles,
     segments: &SegmentDirectory,
@@ -74,14 +78,23 @@ fn load_snapshot(
             return Ok(snapshot);
         }
     }
-    tracing::info!("there is no usable snapshot: building the indexes from the whole log");
     Snapshot::remove(files)?;
+    let segment_end = segments.tiers.get_archived_files().get_segment_end();
+    let is_log_archived = |snapshot: &Snapshot| snapshot.log_end.segment < segment_end;
+    if let Some(snapshot) = Snapshot::find_archived(segments, genesis, is_log_archived)?
+        && files.truncate_to(&snapshot.index)?
+    {
+        tracing::info!(offset = %snapshot.replay_offset, "replaying from an archived snapshot");
+        return Ok(snapshot);
+    }
+    tracing::info!("there is no usable snapshot: building the indexes from the whole log");
     let snapshot = Snapshot::from_genesis(genesis);
     files.truncate_to(&snapshot.index)?;
     Ok(snapshot)
 }
 
-/// Returns `None` after removing what made the replay fail: the end of the log, or the snapshot.
+/// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the
+/// snapshot.
 fn replay_log(
     snapshot: Snapshot,
     segments: &SegmentDirectory,
@@ -96,11 +109,15 @@ fn replay_log(
             LogItem::Record(record) => {
                 if let Err(error) = replayer.push_record(&record) {
                     let offset = record.extent.offset;
+                    if offset.segment < segments.tiers.get_archived_files().get_segment_end() {
+                        return Err(StorageError::UnusableArchive(format!("{offset}: {error}")));
+                    }
                     tracing::error!(%offset, %error, "cannot replay: moving the rest to damaged/");
                     segments.set_aside_from(offset)?;
                     return Ok(None);
                 }
             }
+            LogItem::Damage(found) if evict_damaged_segment(segments, &found)? => return Ok(None),
             LogItem::Damage(found) => damage.push(found),
             LogItem::TornTail(offset) => tracing::info!(%offset, "discarding a torn last write"),
         }
@@ -116,6 +133,20 @@ fn replay_log(
         return Ok(None);
     }
     Ok(Some(CompleteReplay { replayer, damage, log_end }))
+}
+
+/// Removes the local segment with `damage` if the archive has it intact, and returns whether so.
+fn evict_damaged_segment(
+    segments: &SegmentDirectory,
+    damage: &Damage,
+) -> Result<bool, StorageError> {
+    let (tiers, file) = (&segments.tiers, FileId::Segment(damage.start.segment));
+    let Some(archive) = tiers.find_archive(file).filter(|_| !tiers.is_evicted(file)) else {
+        return Ok(false);
+    };
+    archive.open_file(file).visit_parts(|_| Ok::<_, StorageError>(()))?;
+    tracing::warn!(%damage, "using the archived copy of the segment");
+    remove_file(&tiers.get_path(file)).map(|()| true)
 }
 
 /// Removes the uncommitted blocks whose ancestors were lost.

@@ -1,16 +1,15 @@
 //! The snapshot, from which a restart replays only the end of the log.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_types::{Committee, VoteProof};
 
-use crate::error::IoContext;
-use crate::index::{IndexFiles, IndexState};
-use crate::log::LogId;
+use crate::file_id::FileId;
+use crate::index::{IndexFiles, IndexState, TableId};
+use crate::log::{LogId, SegmentDirectory};
 use crate::{LogOffset, StorageError, file};
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSNP";
@@ -67,32 +66,86 @@ impl Snapshot {
         genesis: &Committee,
     ) -> Result<Option<Self>, StorageError> {
         let path = get_path(files);
-        let bytes = match file::read_envelope_file(&path) {
-            Err(error) if error.is_not_found() => return Ok(None),
-            bytes => bytes?,
-        };
+        match file::read_envelope_file(&path) {
+            Err(error) if error.is_not_found() => Ok(None),
+            bytes => Self::decode(&bytes?, &path, log_id, genesis),
+        }
+    }
+
+    /// The newest intact snapshot in the archive that `is_early_enough`, a monotonic predicate.
+    pub fn find_archived(
+        segments: &SegmentDirectory,
+        genesis: &Committee,
+        is_early_enough: impl Fn(&Self) -> bool,
+    ) -> Result<Option<Self>, StorageError> {
+        let Some(archive) = &segments.tiers.archive else { return Ok(None) };
+        let is_snapshot = |file: &FileId| matches!(file, FileId::Snapshot(_));
+        let mut candidates: Vec<_> = archive.get_files().iter_files().filter(is_snapshot).collect();
+        let mut newest = None;
+        while !candidates.is_empty() {
+            let middle = candidates.len() / 2;
+            let file = candidates.remove(middle);
+            let bytes = match archive.open_file(file).read(0, usize::MAX) {
+                Err(error) if error.fault.is_damage() => continue,
+                bytes => bytes?,
+            };
+            match Self::decode(&bytes, &segments.tiers.get_path(file), segments.log_id, genesis)? {
+                Some(snapshot) if is_early_enough(&snapshot) => {
+                    newest = Some(snapshot);
+                    candidates.drain(..middle);
+                }
+                _ => candidates.truncate(middle),
+            }
+        }
+        Ok(newest)
+    }
+
+    fn decode(
+        bytes: &[u8],
+        path: &Path,
+        log_id: LogId,
+        genesis: &Committee,
+    ) -> Result<Option<Self>, StorageError> {
         let decoded =
-            file::decode_envelope::<(LogId, Snapshot<Vec<u8>>)>(SNAPSHOT_MAGIC, &bytes, &path)?;
+            file::decode_envelope::<(LogId, Snapshot<Vec<u8>>)>(SNAPSHOT_MAGIC, bytes, path)?;
         Ok(decoded.filter(|(actual, _)| *actual == log_id).and_then(|(_, snapshot)| {
             let state = CommittedState::decode(genesis.clone(), &snapshot.state).ok()?;
             Some(snapshot.with_state(state))
         }))
     }
 
+    pub fn encode(self, log_id: LogId) -> Vec<u8> {
+        let state = self.state.encode();
+        file::encode_envelope(SNAPSHOT_MAGIC, &(log_id, self.with_state(state)))
+    }
+
+    pub fn get_bounds(&self) -> SnapshotBounds {
+        SnapshotBounds {
+            replay_segment: self.replay_offset.segment,
+            last_segment: self.log_end.segment,
+            page_counts: TableId::iter_all().map(|id| self.index.get_page_count(id)).collect(),
+        }
+    }
+
     /// The log and the table files must be durable as far as the snapshot refers to them.
     pub fn write(self, files: &IndexFiles, log_id: LogId) -> Result<(), StorageError> {
-        let state = self.state.encode();
-        let bytes = file::encode_envelope(SNAPSHOT_MAGIC, &(log_id, self.with_state(state)));
-        file::write_atomically(&get_path(files), &bytes)
+        file::write_atomically(&get_path(files), &self.encode(log_id))
     }
 
     pub fn remove(files: &IndexFiles) -> Result<(), StorageError> {
-        let path = get_path(files);
-        match fs::remove_file(&path).context("remove", &path) {
-            Err(error) if error.is_not_found() => Ok(()),
-            result => result.and_then(|()| file::sync_parent(&path)),
-        }
+        file::remove_file(&get_path(files))
     }
+}
+
+/// How much of the log and the tables a snapshot covers.
+#[derive(Clone, PartialEq)]
+pub(crate) struct SnapshotBounds {
+    /// A restart reads no earlier segment.
+    pub replay_segment: u32,
+    /// No row refers to a later segment.
+    pub last_segment: u32,
+    /// The full pages of each table.
+    pub page_counts: Vec<u64>,
 }
 
 fn get_path(files: &IndexFiles) -> PathBuf {

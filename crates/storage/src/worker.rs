@@ -2,6 +2,18 @@ use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
 
+/// As for the threads that serve reads, so that appends get the processors first.
+const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
+
+/// Relative to the main thread. A failure only leaves the priority as it is.
+pub(crate) fn lower_thread_priority() {
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
+    // Linux applies a priority without a process ID to the calling thread alone.
+    getpriority_process(Some(getpid()))
+        .and_then(|niceness| setpriority_process(None, niceness + BACKGROUND_NICENESS_INCREMENT))
+        .ok();
+}
+
 /// A thread with an input channel. Dropping it closes the channel and joins the thread.
 pub(crate) struct Worker<T> {
     // Fields drop in order, and the thread ends only once the channel is closed.

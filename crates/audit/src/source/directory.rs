@@ -1,4 +1,4 @@
-//! The log of a data directory, whose node may be running.
+//! The log of a data directory, whose node may be running, or of an archive.
 
 use std::path::{Path, PathBuf};
 
@@ -20,7 +20,16 @@ pub struct DirectorySource {
 
 impl DirectorySource {
     pub fn open(data_directory: &Path, ledger_id: LedgerId) -> Result<Self, StorageError> {
-        let (path, log) = (data_directory.to_owned(), LogReader::open(data_directory)?);
+        Self::from_log(data_directory.to_owned(), LogReader::open(data_directory)?, ledger_id)
+    }
+
+    /// One source for each node's log in the archive at `url`.
+    pub fn open_archive(url: &str, ledger_id: LedgerId) -> Result<Vec<Self>, StorageError> {
+        let logs = LogReader::open_archive(url)?.into_iter();
+        logs.map(|(url, log)| Self::from_log(url.into(), log, ledger_id)).collect()
+    }
+
+    fn from_log(path: PathBuf, log: LogReader, ledger_id: LedgerId) -> Result<Self, StorageError> {
         match log.ledger_id() {
             actual if actual == ledger_id => Ok(Self { path, log }),
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),

@@ -17,7 +17,7 @@ use crate::{AuditCheckpoint, AuditError};
 #[derive(Clone)]
 pub enum Source {
     Directory(DirectorySource),
-    Node(NodeSource),
+    Node(Box<NodeSource>),
 }
 
 pub(crate) struct Item {
@@ -52,7 +52,9 @@ impl Source {
     /// `None` if the source is one copy, whose defects are findings.
     pub(crate) fn build_failover(&self) -> Option<Failover> {
         match self {
-            Self::Node(source) if !source.is_pinned() => Some(Failover::new(source.clone())),
+            Self::Node(source) if !source.is_pinned() => {
+                Some(Failover::new(NodeSource::clone(source)))
+            }
             Self::Node(_) | Self::Directory(_) => None,
         }
     }

@@ -202,5 +202,11 @@ fn find_role(served: &ServedLedger, caller: &Caller) -> Result<ClientRole, Statu
 /// The cause goes to the node's log. It names files, which are no concern of a client.
 fn convert_storage_error(error: StorageError) -> Status {
     tracing::warn!(%error, "cannot read the ledger");
-    Status::unavailable("the node cannot read this part of the ledger: ask another node")
+    let cause = match error {
+        StorageError::Archive(error) => format!(" from its archive ({})", error.fault),
+        _ => String::new(),
+    };
+    Status::unavailable(format!(
+        "the node cannot read this part of the ledger{cause}: ask another node"
+    ))
 }

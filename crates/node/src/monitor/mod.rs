@@ -1,5 +1,6 @@
 //! The read-only HTTP endpoints for operators. None of them reads a payload.
 
+mod archive_gauges;
 mod gauges;
 mod resources;
 mod snapshot;

@@ -5,7 +5,10 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use super::archive_gauges::register_archive;
+
 pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
+    status.archive.inspect(|archive| register_archive(registry, archive));
     let gauges = [
         (
             "storage_damaged_blocks",

@@ -51,6 +51,10 @@ impl Default for IndexState {
 }
 
 impl IndexState {
+    pub fn get_page_count(&self, id: TableId) -> u64 {
+        self.tables[id.get_index()].full_page_count
+    }
+
     /// Adds the table of entry ends to a snapshot of `size` leaves that was written without it.
     /// Returns false if it has that table.
     pub fn add_entry_ends(&mut self, size: u64) -> bool {

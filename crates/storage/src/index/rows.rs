@@ -1,6 +1,6 @@
 //! The rows of the index tables. Each has a fixed encoded length.
 
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::{Digest, MemberId, Submission};
@@ -17,7 +17,9 @@ pub(crate) const POSITION_STRIDE: u64 = 128;
 /// A shorter submission is read whole, which costs less than a second and a third read would.
 pub(crate) const MIN_INDEXED_SUBMISSION_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) enum TableId {
     /// One [`BlockRow`] per committed block.
     Blocks,
@@ -60,13 +62,19 @@ impl TableId {
         }
     }
 
-    pub fn get_file_name(self) -> String {
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::iter_all().find(|id| id.to_string() == name)
+    }
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Blocks => "blocks.table".into(),
-            Self::Submissions => "submissions.table".into(),
-            Self::Positions => "positions.table".into(),
-            Self::Tree { level } => format!("tree-{level:02}.table"),
-            Self::EntryEnds => "entry-ends.table".into(),
+            Self::Blocks => write!(formatter, "blocks"),
+            Self::Submissions => write!(formatter, "submissions"),
+            Self::Positions => write!(formatter, "positions"),
+            Self::Tree { level } => write!(formatter, "tree-{level:02}"),
+            Self::EntryEnds => write!(formatter, "entry-ends"),
         }
     }
 }

@@ -58,7 +58,7 @@ impl TableId {
         rows: &Range<u64>,
     ) -> impl Iterator<Item = Row> {
         let first_row = page * self.get_rows_per_page();
-        content
+        content[..content.len().min(PAGE_CONTENT_BYTES)]
             .chunks_exact(self.get_row_bytes())
             .take(rows.end.saturating_sub(first_row) as usize)
             .skip(rows.start.saturating_sub(first_row) as usize)

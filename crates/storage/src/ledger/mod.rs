@@ -1,10 +1,14 @@
 //! Reading and repairing the committed ledger.
 
+mod archiver;
 mod blocks;
+mod check;
 mod entries;
+mod pacer;
 mod payloads;
 mod proofs;
 mod reader;
+mod rebuild;
 mod recent_batches;
 mod repair;
 mod scrubber;
@@ -29,6 +33,8 @@ pub use writer::LedgerWriter;
 use crate::StorageError;
 use crate::index::{Index, IndexFiles, TableId};
 use crate::log::{Log, LogOffset};
+use crate::snapshot::SnapshotBounds;
+use crate::tiers::Tiers;
 
 /// The most damaged blocks, and the most damaged index pages, that await repair. The scrubber
 /// finds the others again.
@@ -43,6 +49,8 @@ pub struct Ledger {
     /// Never held during I/O.
     index: RwLock<Index>,
     files: IndexFiles,
+    /// Of the snapshot from which a restart would replay.
+    snapshot_bounds: Mutex<SnapshotBounds>,
     /// Pages that were read and checked. A page never changes.
     page_cache: Cache<(TableId, u64), Arc<[u8]>>,
     recent_batches: RwLock<RecentBatches>,
@@ -53,11 +61,17 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn new(log: Arc<Log>, index: Index, files: IndexFiles) -> Self {
+    pub(crate) fn new(
+        log: Arc<Log>,
+        index: Index,
+        files: IndexFiles,
+        snapshot_bounds: SnapshotBounds,
+    ) -> Self {
         Self {
             log,
             index: RwLock::new(index),
             files,
+            snapshot_bounds: Mutex::new(snapshot_bounds),
             page_cache: Cache::new(CACHED_PAGE_COUNT),
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
@@ -80,12 +94,16 @@ impl Ledger {
         self.log.get_durable_end()
     }
 
+    fn tiers(&self) -> &Tiers {
+        &self.log.segments.tiers
+    }
+
     fn get_row_count(&self, id: TableId) -> u64 {
         self.index.read().get_table(id).get_row_count()
     }
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {
-        let error = StorageError::DamagedIndex { path: self.files.get_path(id).into(), page };
+        let error = StorageError::DamagedIndex { path: self.files.get_path(id, page), page };
         self.queue_repair(&self.damaged_pages, (id, page), error)
     }
 

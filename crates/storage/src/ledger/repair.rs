@@ -7,6 +7,7 @@ use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::{Epoch, Height, VerifyError};
 
 use super::Ledger;
+use crate::file_id::{FileId, get_file_pages};
 use crate::index::{BlockRow, TableId};
 use crate::log::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent};
 use crate::{Damage, LogOffset, StorageError};
@@ -23,6 +24,28 @@ impl Ledger {
         let above =
             blocks.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         above.chain(&*blocks).take(max_count.min(blocks.len())).copied().collect()
+    }
+
+    /// Whether a block or a page of `file` is known to be damaged, or is not yet committed and
+    /// written again after a loss.
+    pub(super) fn is_repair_pending(&self, file: FileId) -> Result<bool, StorageError> {
+        match file {
+            FileId::Table { id, first_page } => {
+                let end = get_file_pages(first_page).end;
+                let is_written = end <= self.index.read().get_table(id).written_page_count;
+                let pages = (id, first_page)..(id, end);
+                Ok(!is_written || self.damaged_pages.lock().range(pages).next().is_some())
+            }
+            FileId::Segment(index) if index >= self.get_checkable_end().segment => Ok(true),
+            FileId::Segment(index) if !self.damaged_blocks.lock().is_empty() => {
+                let [start, end] = [index, index + 1].map(|index| {
+                    let row = self.count_blocks_before(LogOffset::from_segment(index));
+                    row.map(|row| self.index.read().get_block_height(row))
+                });
+                Ok(self.damaged_blocks.lock().range(start?..end?).next().is_some())
+            }
+            FileId::Segment(_) | FileId::Snapshot(_) => Ok(false),
+        }
     }
 
     /// Rewrites the stored copy of `block` if that is damaged. Returns whether it is now intact,
@@ -73,6 +96,10 @@ impl Ledger {
     pub(crate) fn contain_damage(&self, damage: &Damage) -> Result<(), StorageError> {
         tracing::warn!(%damage, "found damage");
         let Damage { start, end, .. } = *damage;
+        // The archiver has meanwhile verified the archived copy, and deleted the damaged one.
+        if self.tiers().is_evicted(FileId::Segment(start.segment)) {
+            return Ok(());
+        }
         if start.byte == 0 {
             self.status.lock().found_damage_total += 1;
             self.log.segments.save_damaged_bytes(start, end)?;

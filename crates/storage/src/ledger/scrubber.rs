@@ -1,129 +1,143 @@
-//! Finds damage that no read has touched, and rebuilds damaged index pages from the log.
+//! Finds damage that no read has touched. Each tier has a thread, so a slow archive delays no
+//! check of the disk.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError};
-use nuvale_types::Epoch;
-
 use super::Ledger;
-use crate::file::PAGE_BYTES;
-use crate::index::{PageRun, TableId};
-use crate::replayer::Replayer;
-use crate::snapshot::Snapshot;
+use super::pacer::{Interruption, Pacer, StopSignal};
+use crate::StorageOptions;
+use crate::archive::Archive;
+use crate::file_id::{FileId, split_by_file};
+use crate::index::TableId;
 use crate::worker::Worker;
-use crate::{LogItem, LogOffset, LogScanner, StorageError, StorageOptions};
 
-/// Short enough not to delay a log append that queues behind the read in the device.
-const READ_BYTES: usize = 256 << 10;
 /// How soon a rebuild starts after a read has found a damaged index page.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// By default a pass takes this long, at a rate within the two limits.
-const TARGET_PASS_SECONDS: u64 = 7 * 24 * 3600;
+const LOCAL_PASS_DAYS: u64 = 7;
+const ARCHIVE_PASS_DAYS: u64 = 90;
 const MIN_DEFAULT_BYTES_PER_SECOND: u64 = 8 << 20;
 const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 256 << 20;
 
-enum Interruption {
-    Stopped,
-    Failed(StorageError),
+fn compute_default_rate(total_bytes: u64, pass_days: u64) -> u64 {
+    (total_bytes.div_ceil(pass_days * 24 * 3600))
+        .clamp(MIN_DEFAULT_BYTES_PER_SECOND, MAX_DEFAULT_BYTES_PER_SECOND)
 }
 
-impl From<StorageError> for Interruption {
-    fn from(error: StorageError) -> Self {
-        Self::Failed(error)
+fn compute_progress(pacer: &Pacer, total_bytes: u64) -> f64 {
+    (pacer.total_bytes as f64 / total_bytes as f64).min(1.0)
+}
+
+/// Starts at a random file, so that frequent restarts leave no part unchecked.
+fn rotate_randomly<Files: Iterator<Item = FileId>>(
+    iter_files: impl Fn() -> Files,
+) -> impl Iterator<Item = FileId> {
+    let first_index = rand::random_range(0..=iter_files().count());
+    iter_files().skip(first_index).chain(iter_files().take(first_index))
+}
+
+pub(super) fn start_scrubbers(
+    ledger: &Arc<Ledger>,
+    options: &StorageOptions,
+) -> Vec<Worker<Infallible>> {
+    let (rate, pause, mut workers) = (options.scrub_bytes_per_second, options.scrub_pause, vec![]);
+    if rate != Some(0) {
+        let ledger = ledger.clone();
+        workers.push(Worker::spawn("scrub", crossbeam_channel::bounded(0), move |stop| {
+            let (stop, next_rebuild_time) = (StopSignal(stop), Instant::now());
+            let mut scrubber = Scrubber { ledger: &ledger, stop, pause, next_rebuild_time };
+            while scrubber.run_pass(rate).is_ok() {}
+        }));
     }
+    let rate = options.archive.as_ref().and_then(|archive| archive.scrub_bytes_per_second).or(rate);
+    if let Some(archive) = ledger.tiers().archive.clone().filter(|_| rate != Some(0)) {
+        workers.push(Worker::spawn("archive-scrub", crossbeam_channel::bounded(0), move |stop| {
+            let stop = StopSignal(stop);
+            while scrub_archive(&archive, rate, pause, &stop).is_ok() {}
+        }));
+    }
+    workers
 }
 
-/// Paces one pass over all files.
-struct Pass {
-    total_bytes: u64,
-    bytes_per_second: u64,
-    scrubbed_bytes: u64,
-    bytes_since_sleep: usize,
-    sleep_end: Instant,
-}
-
-impl Pass {
-    fn new(total_bytes: u64, options: &StorageOptions) -> Self {
-        let default_rate = (total_bytes.div_ceil(TARGET_PASS_SECONDS))
-            .clamp(MIN_DEFAULT_BYTES_PER_SECOND, MAX_DEFAULT_BYTES_PER_SECOND);
-        Self {
-            total_bytes,
-            bytes_per_second: options.scrub_bytes_per_second.unwrap_or(default_rate),
-            scrubbed_bytes: 0,
-            bytes_since_sleep: 0,
-            sleep_end: Instant::now(),
+/// Runs one pass. Reading a damaged file queues it for the archiver to restore.
+fn scrub_archive(
+    archive: &Arc<Archive>,
+    bytes_per_second: Option<u64>,
+    pause: Duration,
+    stop: &StopSignal,
+) -> Result<(), Interruption> {
+    let (files, total_bytes) = (archive.get_files(), archive.get_status().archived_bytes);
+    let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, ARCHIVE_PASS_DAYS));
+    let mut pacer = Pacer::new(rate, Instant::now());
+    let mut limit_rate = |bytes: &[u8]| {
+        archive.status.lock().scrub_progress = compute_progress(&pacer, total_bytes);
+        pacer.limit_rate(bytes.len(), stop)
+    };
+    for file in rotate_randomly(|| files.iter_files()) {
+        loop {
+            match archive.open_file(file).visit_parts(&mut limit_rate) {
+                // During an outage the next file would fail too, so the pass waits for this one.
+                Err(Interruption::Failed(error)) if !error.is_archive_damage() => {
+                    tracing::warn!(%error, "the scrubber cannot read the archive");
+                    stop.sleep(pause)?;
+                }
+                _ => break stop.sleep(Duration::ZERO)?,
+            }
         }
     }
-
-    /// Returns how long to sleep, once per `READ_BYTES`. The time of the reads counts toward that,
-    /// and a slow read earns no burst afterward.
-    fn record_read(&mut self, read_bytes: usize, now: Instant) -> Option<Duration> {
-        self.scrubbed_bytes += read_bytes as u64;
-        self.bytes_since_sleep += read_bytes;
-        if self.bytes_since_sleep < READ_BYTES {
-            return None;
-        }
-        let bytes = std::mem::take(&mut self.bytes_since_sleep) as f64;
-        let interval = Duration::from_secs_f64(bytes / self.bytes_per_second as f64);
-        self.sleep_end = now.max(self.sleep_end + interval);
-        Some(self.sleep_end - now)
-    }
+    let mut status = archive.status.lock();
+    (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
+    drop(status);
+    stop.sleep(pause)
 }
 
-pub(super) struct Scrubber {
-    ledger: Arc<Ledger>,
-    /// Closed to stop the scrubber.
-    stop_signal: Receiver<Infallible>,
-    options: StorageOptions,
-    pass: Pass,
+/// Checks the data directory, and rebuilds damaged index pages meanwhile.
+struct Scrubber<'ledger> {
+    ledger: &'ledger Ledger,
+    stop: StopSignal,
+    pause: Duration,
     /// After a rebuild fails, the next one waits for the pause between passes.
     next_rebuild_time: Instant,
 }
 
-impl Scrubber {
-    pub fn start(ledger: Arc<Ledger>, options: StorageOptions) -> Worker<Infallible> {
-        Worker::spawn("scrub", crossbeam_channel::bounded(0), move |stop_signal| {
-            let (pass, next_rebuild_time) = (Pass::new(0, &options), Instant::now());
-            let mut scrubber = Self { ledger, stop_signal, options, pass, next_rebuild_time };
-            while scrubber.run_pass().is_ok() {}
-        })
-    }
-
-    /// Starts at a random segment, so that frequent restarts leave no part unchecked. Fails only
-    /// with [`Interruption::Stopped`].
-    fn run_pass(&mut self) -> Result<(), Interruption> {
-        let committed_end = self.ledger.index.read().committed_end;
-        let end = committed_end.min(self.ledger.log.get_durable_end());
-        self.pass = Pass::new(self.estimate_stored_bytes(end), &self.options);
-        self.ledger.status.lock().scrub_bytes_per_second = self.pass.bytes_per_second;
-        for id in TableId::iter_all() {
-            let result = self.scrub_table(id);
+impl Scrubber<'_> {
+    /// Fails only with [`Interruption::Stopped`].
+    fn run_pass(&mut self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
+        let (ledger, tiers) = (self.ledger, self.ledger.tiers());
+        let files = self.list_files();
+        let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file)).sum();
+        let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
+        let mut pacer = Pacer::new(rate, Instant::now());
+        ledger.status.lock().scrub_bytes_per_second = rate;
+        for file in files.into_iter().filter(|file| !tiers.is_evicted(*file)) {
+            let result = ledger.check_file(file, &mut |bytes| {
+                let duration = pacer.record_read(bytes.len(), Instant::now());
+                let mut status = ledger.status.lock();
+                status.scrubbed_bytes_total += bytes.len() as u64;
+                status.scrub_progress = compute_progress(&pacer, total_bytes);
+                drop(status);
+                duration.map_or(Ok(()), |duration| self.sleep_and_rebuild(duration))
+            });
             self.skip_failure(result)?;
         }
-        let first = rand::random_range(0..=end.segment);
-        for index in (first..=end.segment).chain(0..first) {
-            let result = self.scrub_segment(index, end);
-            self.skip_failure(result)?;
-        }
-        let mut status = self.ledger.status.lock();
-        status.scrub_pass_total += 1;
-        status.scrub_progress = 1.0;
+        let mut status = ledger.status.lock();
+        (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
         drop(status);
-        self.sleep_and_rebuild(self.options.scrub_pause)
+        self.sleep_and_rebuild(self.pause)
     }
 
-    fn estimate_stored_bytes(&self, end: LogOffset) -> u64 {
-        let get_length =
-            |index| self.ledger.log.segments.get_path(index).metadata().map(|it| it.len());
-        let sealed_bytes: u64 = (0..end.segment).flat_map(get_length).sum();
-        let index = self.ledger.index.read();
-        let page_count: u64 =
-            TableId::iter_all().map(|id| index.get_table(id).written_page_count).sum();
-        sealed_bytes + u64::from(end.byte) + page_count * PAGE_BYTES as u64
+    /// The files that should be local. The tables come first, because a segment's repair uses them.
+    fn list_files(&self) -> Vec<FileId> {
+        let table_files = TableId::iter_all().flat_map(|id| {
+            let page_count = self.ledger.index.read().get_table(id).written_page_count;
+            split_by_file(0..page_count).map(move |pages| FileId::from_page(id, pages.start))
+        });
+        let last_segment = self.ledger.get_checkable_end().segment;
+        let segments = rotate_randomly(|| (0..=last_segment).map(FileId::Segment));
+        table_files.chain(segments).filter(|file| !self.ledger.tiers().is_evicted(*file)).collect()
     }
 
     /// One file that cannot be checked must not keep the others from being checked.
@@ -138,61 +152,14 @@ impl Scrubber {
         }
     }
 
-    fn scrub_table(&mut self, id: TableId) -> Result<(), Interruption> {
-        let page_count = self.ledger.index.read().get_table(id).written_page_count;
-        let pages_per_read = READ_BYTES / PAGE_BYTES;
-        for start in (0..page_count).step_by(pages_per_read) {
-            let pages = start..page_count.min(start + pages_per_read as u64);
-            let contents = self.ledger.files.read_pages(id, pages.clone())?;
-            for (page, _) in pages.zip(&contents).filter(|(_, content)| content.is_none()) {
-                self.ledger.report_damaged_page(id, page);
-            }
-            self.limit_rate(contents.len() * PAGE_BYTES)?;
-        }
-        Ok(())
-    }
-
-    /// Checks the records of segment `index` below `end`, which is committed and durable.
-    fn scrub_segment(&mut self, index: u32, end: LogOffset) -> Result<(), Interruption> {
-        let scanner =
-            LogScanner::new(self.ledger.log.segments.clone(), LogOffset::from_segment(index))
-                .stop_at(end.min(LogOffset::from_segment(index + 1)))
-                .with_durable_end(end)
-                .with_read_bytes(READ_BYTES);
-        for item in scanner {
-            match item? {
-                LogItem::Record(record) => self.limit_rate(record.extent.length as usize)?,
-                LogItem::Damage(mut damage) => {
-                    // What follows `end` may still commit, and the segment may not be complete.
-                    if index == end.segment {
-                        damage.end = Some(damage.end.map_or(end.byte, |byte| byte.min(end.byte)));
-                    }
-                    self.ledger.contain_damage(&damage)?;
-                }
-                LogItem::TornTail(_) => unreachable!("the scanned bytes are durable"),
-            }
-        }
-        Ok(())
-    }
-
-    fn limit_rate(&mut self, read_bytes: usize) -> Result<(), Interruption> {
-        let duration = self.pass.record_read(read_bytes, Instant::now());
-        let mut status = self.ledger.status.lock();
-        status.scrubbed_bytes_total += read_bytes as u64;
-        status.scrub_progress =
-            (self.pass.scrubbed_bytes as f64 / self.pass.total_bytes as f64).min(1.0);
-        drop(status);
-        duration.map_or(Ok(()), |duration| self.sleep_and_rebuild(duration))
-    }
-
     fn sleep_and_rebuild(&mut self, mut duration: Duration) -> Result<(), Interruption> {
         loop {
             let interval = duration.min(POLL_INTERVAL);
-            self.sleep(interval)?;
+            self.stop.sleep(interval)?;
             if Instant::now() >= self.next_rebuild_time
-                && self.skip_failure(self.rebuild_damaged_pages())? != Some(true)
+                && self.skip_failure(self.ledger.rebuild_damaged_pages(&self.stop))? != Some(true)
             {
-                self.next_rebuild_time = Instant::now() + self.options.scrub_pause;
+                self.next_rebuild_time = Instant::now() + self.pause;
             }
             duration -= interval;
             if duration.is_zero() {
@@ -200,85 +167,25 @@ impl Scrubber {
             }
         }
     }
-
-    fn sleep(&self, duration: Duration) -> Result<(), Interruption> {
-        match self.stop_signal.recv_timeout(duration) {
-            Err(RecvTimeoutError::Timeout) => Ok(()),
-            Err(RecvTimeoutError::Disconnected) => Err(Interruption::Stopped),
-        }
-    }
-
-    /// Derives the index again from the start of the log, as far as the last damaged page. Returns
-    /// false if the log does not get that far, for example until a damaged block is repaired.
-    fn rebuild_damaged_pages(&self) -> Result<bool, Interruption> {
-        let mut pending = self.ledger.damaged_pages.lock().clone();
-        if pending.is_empty() {
-            return Ok(true);
-        }
-        let (log, epochs) = (&self.ledger.log, self.ledger.get_epochs());
-        let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
-        let mut replayer = Replayer::new(Snapshot::from_genesis(genesis));
-        for item in
-            LogScanner::new(log.segments.clone(), LogOffset::START).stop_at(log.get_durable_end())
-        {
-            self.sleep(Duration::ZERO)?;
-            let LogItem::Record(record) = item? else { continue };
-            // Block rows are interchangeable only if both indexes end each epoch at one block.
-            let is_consistent = replayer.push_record(&record).is_ok()
-                && self
-                    .ledger
-                    .index
-                    .read()
-                    .first_block_rows
-                    .starts_with(&replayer.index.first_block_rows);
-            if !is_consistent {
-                break;
-            }
-            replayer.flush_pages(|run| self.rewrite_pages(run, &mut pending))?;
-            if pending.is_empty() {
-                return Ok(true);
-            }
-        }
-        tracing::error!(page_count = pending.len(), "cannot yet rebuild index pages from the log");
-        Ok(false)
-    }
-
-    /// Writes the pages of `run` that are in `pending`, and removes them from it.
-    fn rewrite_pages(
-        &self,
-        run: &PageRun,
-        pending: &mut BTreeSet<(TableId, u64)>,
-    ) -> Result<(), StorageError> {
-        let (files, id) = (&self.ledger.files, run.table_id);
-        for (page, content) in (run.first_page..).zip(&run.pages) {
-            if pending.remove(&(id, page)) {
-                files.write_pages(id, page, std::slice::from_ref(content))?;
-                files.sync(id)?;
-                self.ledger.status.lock().rebuilt_page_total += 1;
-                self.ledger.damaged_pages.lock().remove(&(id, page));
-                tracing::info!(path = ?files.get_path(id), page, "rebuilt an index page");
-            }
-        }
-        Ok(())
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ledger::pacer::BACKGROUND_READ_BYTES;
 
     #[test]
     fn the_default_rate_finishes_a_large_ledger_in_a_week_although_reads_take_time() {
-        let get_rate = |bytes| Pass::new(bytes, &StorageOptions::default()).bytes_per_second;
+        let get_rate = |bytes| compute_default_rate(bytes, LOCAL_PASS_DAYS);
         assert_eq!((get_rate(1 << 30), get_rate(1 << 50)), (8 << 20, 256 << 20));
 
-        let mut pass = Pass::new(50_000_000_000_000, &StorageOptions::default());
-        let (start, mut now) = (pass.sleep_end, pass.sleep_end);
+        let (total_bytes, start) = (50_000_000_000_000, Instant::now());
+        let (mut pacer, mut now) = (Pacer::new(get_rate(total_bytes), start), start);
         for _ in 0..1000 {
             now += Duration::from_millis(2);
-            now += pass.record_read(READ_BYTES, now).unwrap();
+            now += pacer.record_read(BACKGROUND_READ_BYTES, now).unwrap();
         }
-        let fraction = pass.scrubbed_bytes as f64 / pass.total_bytes as f64;
+        let fraction = compute_progress(&pacer, total_bytes);
         let pass_days = (now - start).as_secs_f64() / fraction / 86_400.0;
         assert!((6.99..7.01).contains(&pass_days), "{pass_days}");
     }

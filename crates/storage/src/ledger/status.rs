@@ -1,6 +1,7 @@
 //! The progress of repairs and of the scrubber, for monitoring.
 
 use super::Ledger;
+use crate::ArchiveStatus;
 
 /// The totals count from the opening of the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -23,6 +24,7 @@ pub struct StorageStatus {
     pub scrub_progress: f64,
     /// 0 if the scrubber is off.
     pub scrub_bytes_per_second: u64,
+    pub archive: Option<ArchiveStatus>,
 }
 
 impl Ledger {
@@ -32,7 +34,8 @@ impl Ledger {
         StorageStatus {
             damaged_block_count,
             damaged_page_count: self.damaged_pages.lock().len() as u64,
-            unreadable_page_total: self.log.segments.disk.get_unreadable_page_count(),
+            unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
+            archive: self.tiers().archive.as_ref().map(|archive| archive.get_status()),
             ..totals
         }
     }

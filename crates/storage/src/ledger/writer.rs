@@ -1,6 +1,5 @@
 //! Adds commits to the ledger, and writes index pages and snapshots in the background.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -9,8 +8,9 @@ use crossbeam_channel::{Receiver, bounded};
 use nuvale_execution::{Commit, CommittedState};
 
 use super::Ledger;
-use super::scrubber::Scrubber;
-use crate::index::TableId;
+use super::archiver::Archiver;
+use super::scrubber::start_scrubbers;
+use crate::archive::ArchiveWriter;
 use crate::log::locate_batches;
 use crate::snapshot::{Snapshot, estimate_replay_cost};
 use crate::worker::Worker;
@@ -25,10 +25,13 @@ pub struct LedgerWriter {
     state: CommittedState,
     /// Of the commits since the last snapshot.
     replay_cost: u64,
+    /// The segment at which the replay of the last captured snapshot starts.
+    replay_segment: u32,
     snapshot_interval_bytes: u64,
     flusher: Worker<Flush>,
     flusher_error: Receiver<StorageError>,
-    _scrubber: Option<Worker<Infallible>>,
+    _scrubbers: Vec<Worker<Infallible>>,
+    archiver: Option<Worker<Infallible>>,
 }
 
 impl LedgerWriter {
@@ -36,6 +39,7 @@ impl LedgerWriter {
         ledger: Arc<Ledger>,
         state: CommittedState,
         replay_cost: u64,
+        archive_writer: Option<ArchiveWriter>,
         options: &StorageOptions,
     ) -> Self {
         let (error_sender, flusher_error) = bounded(1);
@@ -45,9 +49,11 @@ impl LedgerWriter {
                 error_sender.send(error).ok();
             }
         });
-        let is_scrubbed = options.scrub_bytes_per_second != Some(0);
+        let replay_segment = ledger.snapshot_bounds.lock().replay_segment;
         let mut writer = Self {
-            _scrubber: is_scrubbed.then(|| Scrubber::start(ledger.clone(), options.clone())),
+            _scrubbers: start_scrubbers(&ledger, options),
+            archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
+            replay_segment,
             ledger,
             state,
             replay_cost,
@@ -90,12 +96,20 @@ impl LedgerWriter {
 
     /// Does nothing while a request is queued: the next commit tries again.
     fn request_flush(&mut self, is_flush_due: bool) {
-        let is_snapshot_due = self.replay_cost > self.snapshot_interval_bytes;
+        let is_snapshot_due =
+            self.replay_cost > self.snapshot_interval_bytes || self.can_release_segment();
         if (is_flush_due || is_snapshot_due) && !self.flusher.sender.is_full() {
             let snapshot = is_snapshot_due.then(|| Box::new(self.capture_snapshot()));
             // The channel closes only after the flusher has failed, which the next commit reports.
             self.flusher.sender.send(snapshot).ok();
         }
+    }
+
+    /// Whether a new snapshot would let the archiver take another segment.
+    fn can_release_segment(&self) -> bool {
+        self.archiver.is_some()
+            && self.ledger.index.read().committed_end.segment > self.replay_segment
+            && self.ledger.log.catalog.lock().is_after_segment(self.replay_segment)
     }
 
     fn capture_snapshot(&mut self) -> Snapshot {
@@ -106,29 +120,27 @@ impl LedgerWriter {
             catalog.get_lowest_offset().unwrap_or(index.committed_end).min(index.committed_end);
         let (log_end, last_vote) =
             (catalog.log_end.max(index.committed_end), catalog.last_vote.clone());
+        self.replay_segment = replay_offset.segment;
         Snapshot { replay_offset, log_end, last_vote, index, state }
     }
 }
 
 fn run_flusher(ledger: &Ledger, requests: &Receiver<Flush>) -> Result<(), StorageError> {
-    // Recovery may have written to any table.
-    let mut unsynced_tables: BTreeSet<_> = TableId::iter_all().collect();
     for snapshot in requests {
         let runs = ledger.index.read().get_unwritten_pages();
         for run in runs {
             ledger.files.write_run(&run)?;
             ledger.index.write().mark_written(&run);
-            unsynced_tables.insert(run.table_id);
         }
         let Some(snapshot) = snapshot else { continue };
         if let Err(error) = ledger.log.wait_until_durable(snapshot.log_end) {
             tracing::warn!(%error, "skipping a snapshot");
             continue;
         }
-        std::mem::take(&mut unsynced_tables)
-            .into_iter()
-            .try_for_each(|id| ledger.files.sync(id))?;
+        let bounds = snapshot.get_bounds();
+        ledger.files.sync()?;
         snapshot.write(&ledger.files, ledger.log.segments.log_id)?;
+        *ledger.snapshot_bounds.lock() = bounds;
     }
     Ok(())
 }

@@ -48,6 +48,10 @@ impl Catalog {
         extents
     }
 
+    pub fn is_after_segment(&self, segment: u32) -> bool {
+        self.blocks.values().all(|extent| extent.offset.segment > segment)
+    }
+
     pub fn get_lowest_offset(&self) -> Option<LogOffset> {
         self.blocks.values().map(|extent| extent.offset).min()
     }

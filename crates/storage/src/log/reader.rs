@@ -3,18 +3,22 @@
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use nuvale_types::LedgerId;
 
 use super::record::{RECORD_HEADER_BYTES, RecordHeader};
 use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory};
+use crate::archive::{Archive, Manifest, SequentialReader};
 use crate::disk::Disk;
+use crate::file_id::FileId;
+use crate::tiers::{Tier, Tiers};
 use crate::{StorageError, StorageOptions};
 
 const DEFAULT_READ_BYTES: usize = 4 << 20;
 
-/// Reads the log of a data directory without locking or changing it. The node may be running.
+/// Reads a log in both tiers without locking or changing it. The node may be running.
 #[derive(Clone, Debug)]
 pub struct LogReader {
     segments: SegmentDirectory,
@@ -23,7 +27,25 @@ pub struct LogReader {
 impl LogReader {
     pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
         let disk = Disk::new(&StorageOptions::default());
-        Ok(Self { segments: SegmentDirectory::open_existing(data_directory, disk)? })
+        let manifest = Manifest::read(data_directory)?;
+        let archive = manifest.as_ref().map(Archive::open_for_reading).transpose()?;
+        let tiers = Tiers::new(Some(data_directory), disk, archive).into_shared();
+        let segments = SegmentDirectory::open_existing(tiers, manifest.as_ref())?;
+        Ok(Self { segments: segments.ok_or_else(|| StorageError::NoLog(data_directory.into()))? })
+    }
+
+    /// Opens each node's log in the archive at `url`, and returns it with its own URL. Records are
+    /// checked against their checksums only, which whoever can write to the archive can recompute.
+    pub fn open_archive(url: &str) -> Result<Vec<(String, Self)>, StorageError> {
+        let disk = Disk::new(&StorageOptions::default());
+        let open_copy = |archive: Arc<Archive>| {
+            let (url, tiers) = (archive.get_url(), Tiers::new(None, disk.clone(), Some(archive)));
+            match SegmentDirectory::open_existing(tiers, None)? {
+                Some(segments) => Ok((url, Self { segments })),
+                None => Err(StorageError::NoLog(url.into())),
+            }
+        };
+        Archive::discover_copies(url)?.into_iter().map(open_copy).collect()
     }
 
     pub fn ledger_id(&self) -> LedgerId {
@@ -37,18 +59,19 @@ impl LogReader {
 
     /// From 0 up to and including the highest segment. A segment in between may be missing.
     pub fn get_segment_range(&self) -> Result<Range<u32>, StorageError> {
-        Ok(0..self.segments.list_segments()?.last().map_or(0, |last| last.saturating_add(1)))
+        let end = self.segments.list_segments()?.last().map_or(0, |last| last.saturating_add(1));
+        Ok(0..end.max(self.segments.tiers.get_archived_files().get_segment_end()))
     }
 
-    /// The total length of the segment files, with preallocated space.
+    /// The total length of the local segment files, with preallocated space.
     pub fn get_total_bytes(&self) -> Result<u64, StorageError> {
         let indexes = self.segments.list_segments()?.into_iter();
         Ok(indexes.filter_map(|index| self.find_segment_bytes(index)).sum())
     }
 
-    /// The length of one segment file, with preallocated space.
+    /// The length of one local segment file, with preallocated space.
     pub fn find_segment_bytes(&self, index: u32) -> Option<u64> {
-        Some(self.segments.get_path(index).metadata().ok()?.len())
+        self.segments.tiers.find_local_bytes(FileId::Segment(index))
     }
 
     /// Scans to the end of the log from `start`: [`LogOffset::START`], the offset of a record, or
@@ -204,7 +227,7 @@ impl LogScanner {
         let start = self.offset;
         self.window.has_skipped_nonzero_bytes = false;
         self.window.clear();
-        let disk = self.window.segments.disk.clone();
+        let disk = self.window.segments.tiers.disk.clone();
         let unreadable_count = disk.get_unreadable_page_count();
         let next_record = self.window.find_record(start)?;
         let end = next_record.as_ref().map(|record| record.extent.offset.byte);
@@ -241,9 +264,13 @@ impl LogScanner {
         Ok(false)
     }
 
-    /// Whether a later segment is more than a valid header and preallocated space.
+    /// Whether a later segment is more than a valid header and preallocated space. That was so
+    /// for each segment that is archived.
     fn has_later_records(&self) -> Result<bool, StorageError> {
         let segments = &self.window.segments;
+        if self.offset.segment < segments.tiers.get_archived_files().get_segment_end() {
+            return Ok(true);
+        }
         for index in segments.list_segments()? {
             let mut window = Window::new(segments.clone(), self.window.read_bytes);
             if index > self.offset.segment
@@ -277,12 +304,21 @@ struct Window {
     start: LogOffset,
     bytes: Bytes,
     has_skipped_nonzero_bytes: bool,
+    /// Of the last archived segment that was read.
+    archived: Option<SequentialReader>,
 }
 
 impl Window {
     fn new(segments: SegmentDirectory, read_bytes: usize) -> Self {
         let (start, bytes) = (LogOffset::START, Bytes::new());
-        Self { segments, read_bytes, start, bytes, has_skipped_nonzero_bytes: false }
+        Self {
+            segments,
+            read_bytes,
+            start,
+            bytes,
+            has_skipped_nonzero_bytes: false,
+            archived: None,
+        }
     }
 
     fn clear(&mut self) {
@@ -297,7 +333,17 @@ impl Window {
         {
             return Ok(self.bytes.slice(skipped as usize..));
         }
-        self.bytes = self.segments.read(offset, length.max(self.read_bytes))?;
+        let file = FileId::Segment(offset.segment);
+        self.archived.take_if(|reader| reader.file != file);
+        self.bytes = match self.segments.tiers.locate_file(file) {
+            Tier::Archived(archive) => {
+                let open = || SequentialReader::new(archive.clone(), file, self.read_bytes);
+                self.archived.get_or_insert_with(open).read(offset.byte.into(), length)?
+            }
+            Tier::Local | Tier::Missing => {
+                self.segments.read(offset, length.max(self.read_bytes))?
+            }
+        };
         self.start = offset;
         Ok(self.bytes.clone())
     }

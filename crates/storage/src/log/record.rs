@@ -204,6 +204,8 @@ pub struct RawRecord {
     pub extent: Extent,
     pub kind: RecordKind,
     pub body: Bytes,
+    /// The header and the body.
+    pub(crate) encoded: Bytes,
     /// The byte of the segment at which the write of this record started.
     pub(crate) write_start: u32,
 }
@@ -218,6 +220,7 @@ impl RawRecord {
             extent,
             kind,
             body: bytes.slice_ref(body),
+            encoded: bytes.slice(..extent.length as usize),
             write_start,
         })
     }

@@ -11,16 +11,16 @@ use nuvale_types::LedgerId;
 use rustix::fs::OFlags;
 
 use super::{DamageCause, LogOffset};
-use crate::StorageError;
+use crate::archive::{Archive, ArchiveWriter, Manifest};
 use crate::disk::{Disk, PagedFile};
 use crate::error::IoContext;
-use crate::file;
+use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::tiers::{Tier, Tiers};
+use crate::{StorageError, StorageOptions, file};
 
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
 const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
-const LOG_DIRECTORY: &str = "log";
 const DAMAGED_DIRECTORY: &str = "damaged";
-const SEGMENT_EXTENSION: &str = "segment";
 
 /// Chosen at random for each data directory, because offsets differ between the nodes of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,10 +35,9 @@ struct SegmentHeader {
 
 #[derive(Clone, Debug)]
 pub(crate) struct SegmentDirectory {
-    path: PathBuf,
     pub ledger_id: LedgerId,
     pub log_id: LogId,
-    pub disk: Arc<Disk>,
+    pub tiers: Arc<Tiers>,
 }
 
 impl SegmentDirectory {
@@ -46,69 +45,79 @@ impl SegmentDirectory {
     pub fn open(
         data_directory: &Path,
         ledger_id: LedgerId,
-        disk: Arc<Disk>,
-    ) -> Result<Self, StorageError> {
-        let path = data_directory.join(LOG_DIRECTORY);
-        file::create_directory(&path)?;
-        match Self::open_existing(data_directory, disk.clone()) {
-            Ok(existing) if existing.ledger_id != ledger_id => Err(StorageError::WrongLedger {
-                path: data_directory.into(),
-                actual: existing.ledger_id,
-                expected: ledger_id,
-            }),
-            Err(StorageError::NoLog(_)) => Ok(Self {
-                path,
-                ledger_id,
-                log_id: LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes())),
-                disk,
-            }),
-            result => result,
-        }
+        options: &StorageOptions,
+    ) -> Result<(Self, Option<ArchiveWriter>), StorageError> {
+        file::create_directory(&data_directory.join(LOG_DIRECTORY))?;
+        let (manifest, disk) = (Manifest::read(data_directory)?, Disk::new(options));
+        let manifest = manifest.filter(|manifest| manifest.archived_bytes > 0);
+        let build_tiers = |archive| Tiers::new(Some(data_directory), disk.clone(), archive);
+        let log_id = match Self::open_existing(build_tiers(None), manifest.as_ref())? {
+            Some(existing) if existing.ledger_id != ledger_id => {
+                let (path, actual) = (data_directory.into(), existing.ledger_id);
+                return Err(StorageError::WrongLedger { path, actual, expected: ledger_id });
+            }
+            Some(existing) => existing.log_id,
+            None => LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes())),
+        };
+        let (archive, writer) = match (&options.archive, manifest) {
+            (Some(options), manifest) => {
+                let writer =
+                    ArchiveWriter::open(data_directory, manifest, (ledger_id, log_id), options)?;
+                (Some(writer.archive.clone()), Some(writer))
+            }
+            (None, Some(manifest)) => {
+                tracing::warn!(url = manifest.url, "archiving is off: the archive is only read");
+                (Some(Archive::open_for_reading(&manifest)?), None)
+            }
+            (None, None) => (None, None),
+        };
+        Ok((Self { ledger_id, log_id, tiers: Arc::new(build_tiers(archive)) }, writer))
     }
 
-    /// Takes the ledger ID and the log ID from the majority of the first three valid headers.
-    pub fn open_existing(data_directory: &Path, disk: Arc<Disk>) -> Result<Self, StorageError> {
-        let path = data_directory.join(LOG_DIRECTORY);
-        let unknown = Self { path, ledger_id: LedgerId::ZERO, log_id: LogId(0), disk };
-        let indexes = if unknown.path.is_dir() { unknown.list_segments()? } else { Vec::new() };
-        let headers = indexes.iter().filter_map(|index| unknown.read_header(*index).transpose());
+    /// Takes the ledger ID and the log ID from `manifest`, or else from the majority of the first
+    /// three valid headers. Returns `None` if there is neither.
+    pub fn open_existing(
+        tiers: Tiers,
+        manifest: Option<&Manifest>,
+    ) -> Result<Option<Self>, StorageError> {
+        let unknown = Self { ledger_id: LedgerId::ZERO, log_id: LogId(0), tiers: Arc::new(tiers) };
+        if let Some(&Manifest { ledger_id, log_id, .. }) = manifest {
+            return Ok(Some(Self { ledger_id, log_id, ..unknown }));
+        }
+        let archived = unknown.tiers.get_archived_files();
+        let indexes = archived.iter_files().map_while(FileId::as_segment);
+        let headers = (indexes.chain(unknown.list_segments()?))
+            .filter_map(|index| unknown.read_header(index).transpose());
         let headers: Vec<_> = headers.take(3).collect::<Result<_, _>>()?;
         let SegmentHeader { ledger_id, log_id, .. } = match headers[..] {
             [_, second, third] if second.log_id == third.log_id => second,
             [first, ..] => first,
-            [] => return Err(StorageError::NoLog(data_directory.into())),
+            [] => return Ok(None),
         };
-        Ok(Self { ledger_id, log_id, ..unknown })
+        Ok(Some(Self { ledger_id, log_id, ..unknown }))
     }
 
     pub fn get_path(&self, index: u32) -> PathBuf {
-        self.path.join(format!("{index:010}.{SEGMENT_EXTENSION}"))
+        self.tiers.get_path(FileId::Segment(index))
     }
 
-    /// The indexes of the segment files, in ascending order.
+    /// The indexes of the local segment files, in ascending order.
     pub fn list_segments(&self) -> Result<Vec<u32>, StorageError> {
-        let parse_index = |path: &PathBuf| {
-            let index = path.file_stem()?.to_str()?.parse().ok()?;
-            (*path == self.get_path(index)).then_some(index)
-        };
-        let paths = file::list_directory(&self.path)?;
-        let mut indexes: Vec<u32> = paths.iter().filter_map(parse_index).collect();
-        indexes.sort_unstable();
-        Ok(indexes)
+        let files = self.tiers.list_local(LOG_DIRECTORY)?;
+        Ok(files.into_iter().filter_map(FileId::as_segment).collect())
     }
 
     /// Whether the files extend to `end`.
     pub fn contains(&self, end: LogOffset) -> bool {
-        let metadata = fs::metadata(self.get_path(end.segment));
-        end == LogOffset::START || metadata.is_ok_and(|metadata| metadata.len() >= end.byte.into())
+        let file = FileId::Segment(end.segment);
+        end == LogOffset::START
+            || self.tiers.find_local_bytes(file) >= Some(end.byte.into())
+            || self.tiers.find_archive(file).is_some()
     }
 
     /// Reads `length` bytes, or fewer if the segment is shorter or missing.
     pub fn read(&self, offset: LogOffset, length: usize) -> Result<Bytes, StorageError> {
-        match PagedFile::open(self.get_path(offset.segment), OFlags::RDONLY, &self.disk) {
-            Err(error) if error.is_not_found() => Ok(Bytes::new()),
-            file => file?.read(offset.byte.into(), length),
-        }
+        self.tiers.read(FileId::Segment(offset.segment), offset.byte.into(), length)
     }
 
     fn read_header(&self, index: u32) -> Result<Option<SegmentHeader>, StorageError> {
@@ -119,7 +128,9 @@ impl SegmentDirectory {
     /// Returns what is wrong with the header of segment `index`, if anything.
     pub fn check_header(&self, index: u32) -> Result<Option<DamageCause>, StorageError> {
         Ok(match self.read_header(index)? {
-            None if !self.get_path(index).exists() => Some(DamageCause::MissingSegment),
+            None if matches!(self.tiers.locate_file(FileId::Segment(index)), Tier::Missing) => {
+                Some(DamageCause::MissingSegment)
+            }
             None => Some(DamageCause::InvalidSegmentHeader),
             Some(header) if (header.ledger_id, header.log_id) != (self.ledger_id, self.log_id) => {
                 Some(DamageCause::ForeignSegment)
@@ -142,18 +153,18 @@ impl SegmentDirectory {
         if !path.exists() {
             file::write_atomically(&path, &self.encode_header(index))?;
         }
-        PagedFile::open(path, OFlags::RDWR | OFlags::DSYNC, &self.disk)
+        self.tiers.open_local(FileId::Segment(index), OFlags::RDWR | OFlags::DSYNC)
     }
 
     /// Durably removes all bytes from `end` on, so that none can be read as a record later.
     pub fn truncate(&self, end: LogOffset) -> Result<(), StorageError> {
         for index in self.list_segments_after(end.segment)? {
-            let path = self.get_path(index);
-            fs::remove_file(&path).context("remove", &path)?;
-            file::sync_parent(&path)?;
+            file::remove_file(&self.get_path(index))?;
         }
         // A killed process may have left its last write, which can be a seal, in a volatile cache.
-        if let Some(previous) = end.segment.checked_sub(1) {
+        if let Some(previous) = end.segment.checked_sub(1)
+            && !self.tiers.is_evicted(FileId::Segment(previous))
+        {
             self.open_for_writing(previous)?.sync()?;
         }
         let segment = self.open_for_writing(end.segment)?;
@@ -192,7 +203,7 @@ impl SegmentDirectory {
     }
 
     fn prepare_damaged_path(&self, start: LogOffset) -> Result<PathBuf, StorageError> {
-        let directory = self.path.with_file_name(DAMAGED_DIRECTORY);
+        let directory = self.tiers.get_path(DAMAGED_DIRECTORY);
         file::create_directory(&directory)?;
         let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         Ok(directory.join(format!("{:010}-{:010}-{time_us}.bytes", start.segment, start.byte)))

@@ -288,13 +288,20 @@ pub fn damage_record(directory: &Path, record: &RawRecord) {
 
 pub fn copy_directory(source: &Path) -> tempfile::TempDir {
     let target = tempfile::tempdir().unwrap();
-    for name in ["log", "index"] {
-        fs::create_dir(target.path().join(name)).unwrap();
-        for file in fs::read_dir(source.join(name)).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), target.path().join(name).join(file.file_name())).unwrap();
+    copy_entries(source, target.path());
+    target
+}
+
+fn copy_entries(source: &Path, target: &Path) {
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = target.join(entry.file_name());
+        if entry.path().is_dir() {
+            fs::create_dir(&target).unwrap();
+            copy_entries(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), target).unwrap();
         }
     }
-    target
 }
 
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {

@@ -1,8 +1,10 @@
 //! Tests of data directories on real files.
 
+mod archive;
 mod crashes;
 mod damage;
 mod directory;
 mod disk_faults;
+mod faulty_store;
 mod harness;
 mod reads;

@@ -16,11 +16,12 @@ use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, DirectorySource, NodeSource, Report, Source,
 };
 use nuvale_client::ClientOptions;
+use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
 use self::summary::{ProgressDisplay, print_summary};
 
-use crate::exit::{ClassifyError, UnavailableError};
+use crate::exit::{ClassifyError, UnavailableError, UsageError};
 use crate::options::{ClusterOption, TimeoutOption};
 use crate::output::print_progress;
 use crate::proof_printer::format_proof;
@@ -33,6 +34,7 @@ Trusts only the cluster file. Exits 1 with the first bad position.
 Examples:
   nuvale audit --key ledger/auditor.key
   nuvale audit --data-dir ledger/nodes/0/data --resume audit.checkpoint
+  nuvale audit --archive s3://bucket/prefix
   nuvale audit --data-dir copy-a --data-dir copy-b --receipts bank-7.jsonl")]
 pub struct Arguments {
     #[command(flatten)]
@@ -40,9 +42,12 @@ pub struct Arguments {
     /// A node's data directory, or a copy of it; repeat it to compare several
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directories: Vec<PathBuf>,
+    /// An archive, as s3://bucket/prefix or file:///directory; repeatable
+    #[arg(long = "archive", value_name = "URL")]
+    archive_urls: Vec<String>,
     /// The auditor's key, to read from running nodes
     #[arg(long, env = "NUVALE_KEY", value_name = "FILE")]
-    #[arg(required_unless_present = "data_directories")]
+    #[arg(required_unless_present_any = ["data_directories", "archive_urls"])]
     key: Option<PathBuf>,
     /// Audit this node's copy; repeat it to compare several
     #[arg(long = "node", value_name = "I", requires = "key")]
@@ -99,9 +104,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 impl Arguments {
-    /// `None` stands for any node. `NUVALE_KEY` alone does not add the cluster to `--data-dir`.
+    /// `None` stands for any node. `NUVALE_KEY` alone does not add the cluster to other sources.
     fn list_pinned_nodes(&self) -> Vec<Option<NodeId>> {
-        match self.nodes.is_empty() && self.data_directories.is_empty() {
+        match self.nodes.is_empty()
+            && self.data_directories.is_empty()
+            && self.archive_urls.is_empty()
+        {
             true => vec![None],
             false => self.nodes.iter().copied().map(Some).collect(),
         }
@@ -115,7 +123,13 @@ impl Arguments {
         let mut sources = Vec::new();
         for path in &self.data_directories {
             fs::read_dir(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
-            sources.push(Source::Directory(DirectorySource::open(path, genesis.ledger_id())?));
+            let source =
+                DirectorySource::open(path, genesis.ledger_id()).map_err(classify_error)?;
+            sources.push(Source::Directory(source));
+        }
+        for url in &self.archive_urls {
+            let copies = DirectorySource::open_archive(url, genesis.ledger_id());
+            sources.extend(copies.map_err(classify_error)?.into_iter().map(Source::Directory));
         }
         let connect = |pinned_node| self.connect_node(pinned_node, min_size);
         sources.extend(try_join_all(self.list_pinned_nodes().into_iter().map(connect)).await?);
@@ -132,7 +146,7 @@ impl Arguments {
         let options =
             ClientOptions { pinned_node, timeout: self.timeout.duration, ..Default::default() };
         Ok(Source::Node(
-            NodeSource::connect(self.cluster.load_epochs()?, &key, options, min_size).await?,
+            NodeSource::connect(self.cluster.load_epochs()?, &key, options, min_size).await?.into(),
         ))
     }
 }
@@ -161,8 +175,14 @@ fn load_checkpoint(path: &Path, genesis: &Committee) -> anyhow::Result<Option<Au
     }
 }
 
-fn classify_error(error: AuditError) -> anyhow::Error {
+fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
+    let error = error.into();
     match error {
+        AuditError::Storage(StorageError::Archive(ArchiveError { fault, .. })) => match fault {
+            ArchiveFault::Misconfigured | ArchiveFault::Denied => UsageError(error.into()).into(),
+            _ if fault.is_damage() => error.into(),
+            _ => UnavailableError(error.into()).into(),
+        },
         AuditError::Client(error) => error.into(),
         AuditError::MissingBlock { .. } => UnavailableError(error.into()).into(),
         _ => error.into(),

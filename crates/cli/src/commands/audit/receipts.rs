@@ -49,7 +49,7 @@ async fn add_epochs_of_copies(
     audit: &Audit,
     epochs: &mut EpochChain,
 ) -> anyhow::Result<()> {
-    if !arguments.data_directories.is_empty() {
+    if arguments.list_pinned_nodes().is_empty() {
         print_progress(
             "a receipt lacks its epoch proofs, so the audit first reads them from the ledger; \
              cluster.epochs.json beside cluster.toml saves that pass",

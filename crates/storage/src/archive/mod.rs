@@ -1,0 +1,214 @@
+//! The archive: one log's sealed files in an object store that is not trusted.
+//!
+//! An object has exactly the bytes of its file. A second object has the file's tags.
+
+mod bucket;
+mod error;
+mod manifest;
+mod read;
+mod sequential;
+mod tags;
+mod write;
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::ObjectStore;
+use parking_lot::{Mutex, RwLock};
+
+use bucket::Bucket;
+pub use error::{ArchiveError, ArchiveFault};
+pub(crate) use manifest::{FileSet, Manifest};
+use read::{ChunkCache, ReadGate};
+pub(crate) use sequential::SequentialReader;
+pub(crate) use tags::CHUNK_BYTES;
+use tags::TagKey;
+pub(crate) use write::ArchiveWriter;
+
+use crate::file_id::{FileId, LOG_DIRECTORY};
+
+/// The scrubber finds further damaged files again.
+const MAX_DAMAGED_FILES: usize = 1 << 16;
+/// Of a request by a command, which has no other node to try.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct ArchiveOptions {
+    /// `s3://bucket/prefix` or `file:///directory`.
+    pub url: String,
+    /// Starts the prefix of this node's objects, so that nodes can share a URL.
+    pub node_name: String,
+    /// The oldest archived files are deleted to keep the local log and index below this size.
+    pub max_local_bytes: u64,
+    /// The archiver's rate of uploading and reading back, together.
+    pub max_bytes_per_second: u64,
+    /// Like the option of the data directory, for the scrubber of the archive.
+    pub scrub_bytes_per_second: Option<u64>,
+    /// Of one request, which transfers up to 16 MiB, with its retries.
+    pub timeout: Duration,
+    /// The pause after a failure, and between the checks of a file that is being restored.
+    pub retry_interval: Duration,
+    /// Replaces the store that `url` selects. Tests inject faults through it.
+    pub store: Option<Arc<dyn ObjectStore>>,
+}
+
+impl ArchiveOptions {
+    pub fn new(url: String, node_name: String) -> Self {
+        Self {
+            url,
+            node_name,
+            max_local_bytes: 1_000_000_000_000,
+            max_bytes_per_second: 400_000_000,
+            scrub_bytes_per_second: None,
+            timeout: Duration::from_secs(10),
+            retry_interval: Duration::from_secs(2),
+            store: None,
+        }
+    }
+}
+
+/// The totals count from the opening of the directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ArchiveStatus {
+    /// Whether the archiver's last round ended with an error.
+    pub is_failing: bool,
+    pub archived_bytes: u64,
+    /// Of the segments and table files in the data directory.
+    pub local_bytes: u64,
+    pub max_local_bytes: u64,
+    /// Of the sealed files that are not yet uploaded.
+    pub backlog_bytes: u64,
+    /// Archived files that await their restoration.
+    pub damaged_file_count: u64,
+    pub uploaded_file_total: u64,
+    pub evicted_file_total: u64,
+    pub restored_file_total: u64,
+    pub downloaded_bytes_total: u64,
+    pub scrub_pass_total: u64,
+    /// From 0 to 1, of the current pass.
+    pub scrub_progress: f64,
+    error_totals: [u64; ArchiveFault::ALL.len()],
+}
+
+impl ArchiveStatus {
+    pub fn get_error_total(&self, fault: ArchiveFault) -> u64 {
+        self.error_totals[fault as usize]
+    }
+}
+
+pub(crate) struct Archive {
+    bucket: Arc<Bucket>,
+    /// The prefix of this log's objects.
+    copy_name: String,
+    /// Absent for an auditor, who verifies the ledger's own hashes and signatures.
+    tag_key: Option<TagKey>,
+    files: RwLock<Arc<FileSet>>,
+    chunk_cache: ChunkCache,
+    read_gate: ReadGate,
+    pub damaged_files: Mutex<BTreeSet<FileId>>,
+    /// Without `damaged_file_count`.
+    pub status: Mutex<ArchiveStatus>,
+}
+
+impl Archive {
+    fn new(bucket: Arc<Bucket>, copy_name: String, files: FileSet, key: Option<TagKey>) -> Self {
+        Self {
+            bucket,
+            copy_name,
+            tag_key: key,
+            files: RwLock::new(Arc::new(files)),
+            chunk_cache: read::build_chunk_cache(),
+            read_gate: ReadGate::default(),
+            damaged_files: Mutex::default(),
+            status: Mutex::default(),
+        }
+    }
+
+    fn from_manifest(bucket: Arc<Bucket>, manifest: &Manifest) -> Arc<Self> {
+        let key = Some(TagKey::new(&manifest.tag_secret));
+        Arc::new(Self::new(bucket, manifest.copy_name.clone(), manifest.files.clone(), key))
+    }
+
+    /// The archive of a data directory, for a command that only reads.
+    pub fn open_for_reading(manifest: &Manifest) -> Result<Arc<Self>, ArchiveError> {
+        Ok(Self::from_manifest(Bucket::new(&manifest.url, COMMAND_TIMEOUT, None)?, manifest))
+    }
+
+    /// The log whose prefix is `url`, or else each log directly below `url`. Reads are unchecked.
+    pub fn discover_copies(url: &str) -> Result<Vec<Arc<Self>>, ArchiveError> {
+        let bucket = Bucket::new(url, COMMAND_TIMEOUT, None)?;
+        let list_children = |name: String| {
+            let owned = bucket.clone();
+            bucket.spawn_request(async move { owned.list_children(&name).await }).wait_for_result()
+        };
+        let mut copy_names = list_children(String::new())?;
+        if copy_names.iter().any(|name| name == LOG_DIRECTORY) {
+            copy_names = vec![String::new()];
+        }
+        copy_names.retain(|name| name != write::LEDGER_ID_OBJECT);
+        copy_names.sort();
+        let mut copies = Vec::new();
+        for copy_name in copy_names {
+            let names = list_children(format!("{copy_name}/{LOG_DIRECTORY}"))?;
+            let indexes: BTreeSet<_> =
+                names.iter().filter_map(|name| FileId::parse_segment_name(name)).collect();
+            if !indexes.is_empty() {
+                let files = indexes.into_iter().map(FileId::Segment).collect();
+                copies.push(Arc::new(Self::new(bucket.clone(), copy_name, files, None)));
+            }
+        }
+        if copies.is_empty() {
+            return Err(bucket.build_error(ArchiveFault::Misconfigured, "", "it has no segment"));
+        }
+        Ok(copies)
+    }
+
+    pub fn get_url(&self) -> String {
+        self.bucket.get_url(&self.copy_name)
+    }
+
+    pub fn contains(&self, file: FileId) -> bool {
+        self.files.read().contains(file)
+    }
+
+    pub fn get_files(&self) -> Arc<FileSet> {
+        self.files.read().clone()
+    }
+
+    pub fn set_files(&self, files: FileSet) {
+        *self.files.write() = Arc::new(files);
+    }
+
+    pub fn get_status(&self) -> ArchiveStatus {
+        let damaged_file_count = self.damaged_files.lock().len() as u64;
+        ArchiveStatus { damaged_file_count, ..*self.status.lock() }
+    }
+
+    /// The names of the objects with the bytes and with the tags of `file`.
+    fn get_object_names(&self, file: FileId) -> [String; 2] {
+        let name = format!("{}/{file}", self.copy_name);
+        let name = name.trim_start_matches('/');
+        [name.into(), format!("{name}.tags")]
+    }
+
+    fn count_error(&self, error: &ArchiveError) {
+        self.status.lock().error_totals[error.fault as usize] += 1;
+    }
+
+    /// Counts `error`, from a read of `file`, and queues a damaged file for restoration.
+    fn report_read_error(&self, file: FileId, error: &ArchiveError) {
+        self.count_error(error);
+        let mut damaged = self.damaged_files.lock();
+        if error.fault.is_damage() && damaged.len() < MAX_DAMAGED_FILES && damaged.insert(file) {
+            tracing::warn!(%error, "found damage");
+        }
+    }
+}
+
+impl fmt::Debug for Archive {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.get_url())
+    }
+}

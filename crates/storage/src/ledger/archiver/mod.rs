@@ -1,0 +1,258 @@
+//! Moves sealed files to the archive.
+//!
+//! A file is uploaded, then recorded in the manifest, and much later read back and deleted. A crash
+//! between any two steps only repeats one of them.
+
+mod restore;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nuvale_types::Epoch;
+
+use super::Ledger;
+use super::pacer::{Interruption, Pacer, StopSignal};
+use crate::archive::{Archive, ArchiveWriter};
+use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
+use crate::index::TableId;
+use crate::snapshot::{Snapshot, SnapshotBounds};
+use crate::worker::{Worker, lower_thread_priority};
+use crate::{ArchiveOptions, StorageError, StorageOptions, file};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A round without work still checks that the archive is reachable.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(15);
+/// Rebuilding an index page replays at most this many segments before the page's first row.
+const SEGMENTS_PER_SNAPSHOT: u32 = 16;
+/// The log grows by up to this many segments while the archiver frees one.
+const HEADROOM_SEGMENT_COUNT: u64 = 2;
+/// Uploads alternate with evictions at this count, so that a backlog frees space early.
+const MAX_FILES_PER_ROUND: usize = 8;
+
+pub(super) struct Archiver {
+    ledger: Arc<Ledger>,
+    archive: Arc<Archive>,
+    writer: ArchiveWriter,
+    stop: StopSignal,
+    pacer: Pacer,
+    retry_interval: Duration,
+    /// Files are evicted down to this size.
+    target_local_bytes: u64,
+    /// Of a snapshot whose rows all refer to archived segments. Later rows would get other offsets
+    /// if the end of the log were lost and fetched again.
+    final_bounds: Option<SnapshotBounds>,
+    /// Replaces `final_bounds` once its last segment is archived.
+    next_bounds: SnapshotBounds,
+}
+
+impl Archiver {
+    pub fn start(
+        ledger: Arc<Ledger>,
+        writer: ArchiveWriter,
+        options: &StorageOptions,
+    ) -> Worker<Infallible> {
+        let ArchiveOptions { max_local_bytes, max_bytes_per_second, retry_interval, .. } =
+            *options.archive.as_ref().expect("an archive writer has options");
+        let headroom_bytes = HEADROOM_SEGMENT_COUNT * u64::from(options.segment_bytes);
+        let next_bounds = ledger.snapshot_bounds.lock().clone();
+        Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
+            lower_thread_priority();
+            let mut archiver = Self {
+                ledger,
+                archive: writer.archive.clone(),
+                writer,
+                stop: StopSignal(stop),
+                pacer: Pacer::new(max_bytes_per_second, Instant::now()),
+                retry_interval,
+                target_local_bytes: max_local_bytes.saturating_sub(headroom_bytes),
+                final_bounds: None,
+                next_bounds,
+            };
+            // This saves a changed URL, and replaces a damaged copy of the manifest.
+            if let Err(error) = archiver.writer.update_manifest(|_| {}) {
+                tracing::error!(%error, "cannot write the archive's manifest");
+            }
+            while archiver.run_round_and_wait().is_ok() {}
+        })
+    }
+
+    /// Fails only with [`Interruption::Stopped`].
+    fn run_round_and_wait(&mut self) -> Result<(), Interruption> {
+        let bounds = self.ledger.snapshot_bounds.lock().clone();
+        let result = self.run_round(&bounds);
+        self.archive.status.lock().is_failing = result.is_err();
+        match result {
+            Ok(true) => return self.stop.sleep(Duration::ZERO),
+            Ok(false) => {}
+            Err(Interruption::Stopped) => return Err(Interruption::Stopped),
+            Err(Interruption::Failed(error)) => {
+                tracing::error!(%error, "archiving failed: the files stay local until a retry");
+                return self.stop.sleep(self.retry_interval);
+            }
+        }
+        let start = Instant::now();
+        while self.ledger.snapshot_bounds.lock().replay_segment == bounds.replay_segment {
+            let is_intact = self.archive.damaged_files.lock().is_empty();
+            if start.elapsed() >= if is_intact { MAX_ROUND_INTERVAL } else { self.retry_interval } {
+                break;
+            }
+            self.stop.sleep(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has moved a file, so that more may be due.
+    fn run_round(&mut self, bounds: &SnapshotBounds) -> Result<bool, Interruption> {
+        if self.archive.contains(FileId::Segment(self.next_bounds.last_segment)) {
+            self.final_bounds = Some(std::mem::replace(&mut self.next_bounds, bounds.clone()));
+        }
+        let local_files = self.list_local_files(bounds)?;
+        let local_bytes = local_files.iter().map(|(_, bytes)| bytes).sum();
+        let (archived, mut backlog): (Vec<_>, Vec<_>) =
+            local_files.into_iter().partition(|(file, _)| self.archive.contains(*file));
+        backlog.retain(|(file, _)| self.is_final(*file, bounds));
+        let mut status = self.archive.status.lock();
+        status.local_bytes = local_bytes;
+        status.backlog_bytes = backlog.iter().map(|(_, bytes)| bytes).sum();
+        drop(status);
+
+        self.writer.check_identity()?;
+        // Eviction is first because it alone works on a full disk.
+        let mut has_moved_file = self.evict_files(&archived, local_bytes)?;
+        for (file, _) in backlog.into_iter().take(MAX_FILES_PER_ROUND) {
+            // Skipping a file would leave a gap, which an auditor could not tell from a loss.
+            if !self.upload_file(file)? {
+                break;
+            }
+            has_moved_file = true;
+        }
+        self.upload_snapshot(bounds)?;
+        Ok(self.restore_files()? || has_moved_file)
+    }
+
+    /// With their lengths, oldest first. A file's age is the share of its series that precedes it.
+    fn list_local_files(
+        &self,
+        bounds: &SnapshotBounds,
+    ) -> Result<Vec<(FileId, u64)>, StorageError> {
+        let tiers = self.ledger.tiers();
+        let mut files = tiers.list_local(LOG_DIRECTORY)?;
+        // The upload of a missing segment starts its repair.
+        let unarchived = self.archive.get_files().get_segment_end()..bounds.replay_segment;
+        let missing = unarchived.map(FileId::Segment).filter(|it| files.binary_search(it).is_err());
+        files.extend(missing.collect::<Vec<_>>());
+        files.extend(tiers.list_local(INDEX_DIRECTORY)?);
+        let get_share = |file: &FileId| match *file {
+            FileId::Table { id, first_page } => {
+                get_file_pages(first_page).end as f64 / bounds.page_counts[id.get_index()] as f64
+            }
+            FileId::Segment(index) | FileId::Snapshot(index) => {
+                f64::from(index) / f64::from(bounds.last_segment.max(1))
+            }
+        };
+        files.sort_by(|left, right| get_share(left).total_cmp(&get_share(right)));
+        let add_length = |file| (file, tiers.find_local_bytes(file).unwrap_or(0));
+        Ok(files.into_iter().map(add_length).collect())
+    }
+
+    /// Whether only a repair can change `file`, and a restart does not read it.
+    fn is_final(&self, file: FileId, bounds: &SnapshotBounds) -> bool {
+        match (file, &self.final_bounds) {
+            (FileId::Segment(index), _) => index < bounds.replay_segment,
+            (FileId::Table { id, first_page }, Some(bounds)) => {
+                get_file_pages(first_page).end <= bounds.page_counts[id.get_index()]
+            }
+            _ => false,
+        }
+    }
+
+    /// Uploads exactly the bytes whose checksums it has verified. Returns false if the local file
+    /// has to be repaired first.
+    fn upload_file(&mut self, file: FileId) -> Result<bool, Interruption> {
+        let file_bytes = match self.transfer_file(file) {
+            Ok(Some(file_bytes)) => file_bytes,
+            Ok(None) => return Ok(false),
+            // Locating the damage needs a table file, which is repaired first.
+            Err(Interruption::Failed(StorageError::DamagedIndex { .. })) => return Ok(false),
+            Err(Interruption::Failed(error)) if error.is_archive_damage() => return Ok(false),
+            Err(interruption) => return Err(interruption),
+        };
+        if !self.archive.contains(file) {
+            self.record_upload(file, file_bytes)?;
+        }
+        Ok(true)
+    }
+
+    fn transfer_file(&mut self, file: FileId) -> Result<Option<u64>, Interruption> {
+        if self.ledger.is_repair_pending(file)? {
+            return Ok(None);
+        }
+        let mut upload = self.writer.start_upload(file)?;
+        let is_intact = self.ledger.check_file(file, &mut |bytes| {
+            upload.write(bytes)?;
+            self.pacer.limit_rate(bytes.len(), &self.stop)
+        })?;
+        Ok(is_intact.then(|| upload.finish()).transpose()?)
+    }
+
+    fn record_upload(&mut self, file: FileId, file_bytes: u64) -> Result<(), StorageError> {
+        let first_block_rows = self.ledger.index.read().first_block_rows.clone();
+        tracing::debug!(%file, file_bytes, "archived a file");
+        self.writer.update_manifest(|manifest| {
+            manifest.files.insert(file);
+            manifest.archived_bytes += file_bytes;
+            if let FileId::Table { id: id @ TableId::Blocks, first_page } = file {
+                let row_count = get_file_pages(first_page).end * id.get_rows_per_page();
+                manifest.first_block_rows = first_block_rows;
+                manifest.first_block_rows.retain(|row| *row < row_count);
+            }
+        })
+    }
+
+    fn upload_snapshot(&mut self, bounds: &SnapshotBounds) -> Result<(), Interruption> {
+        let file = FileId::Snapshot(bounds.replay_segment / SEGMENTS_PER_SNAPSHOT);
+        if file == FileId::Snapshot(0) || self.archive.contains(file) {
+            return Ok(());
+        }
+        let (epochs, log_id) = (self.ledger.get_epochs(), self.ledger.log.segments.log_id);
+        let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
+        let Some(mut snapshot) = Snapshot::read(&self.ledger.files, log_id, genesis)? else {
+            return Ok(());
+        };
+        snapshot.index.add_entry_ends(snapshot.state.frontier().size());
+        let mut upload = self.writer.start_upload(file)?;
+        upload.write(&snapshot.encode(log_id))?;
+        Ok(self.record_upload(file, upload.finish()?)?)
+    }
+
+    /// Deletes the first of `archived` that exceed the target. Returns whether there was one.
+    fn evict_files(
+        &mut self,
+        archived: &[(FileId, u64)],
+        mut local_bytes: u64,
+    ) -> Result<bool, Interruption> {
+        let mut evicted_count = 0;
+        for &(file, file_bytes) in archived {
+            if local_bytes <= self.target_local_bytes || evicted_count == MAX_FILES_PER_ROUND {
+                break;
+            }
+            let is_damaged = self.archive.damaged_files.lock().contains(&file);
+            if !is_damaged && self.verify_archived_file(file)? {
+                file::remove_file(&self.ledger.tiers().get_path(file))?;
+                (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);
+                self.archive.status.lock().evicted_file_total += 1;
+            }
+        }
+        Ok(evicted_count > 0)
+    }
+
+    /// Reads all of `file` from the archive, and returns whether it is what was uploaded.
+    fn verify_archived_file(&mut self, file: FileId) -> Result<bool, Interruption> {
+        let limit_rate = |bytes: &[u8]| self.pacer.limit_rate(bytes.len(), &self.stop);
+        match self.archive.open_file(file).visit_parts(limit_rate) {
+            Err(Interruption::Failed(error)) if error.is_archive_damage() => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+}

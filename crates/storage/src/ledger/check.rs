@@ -1,0 +1,74 @@
+//! Checks a whole local file, for the scrubber and the archiver.
+
+use super::Ledger;
+use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
+use crate::file::PAGE_BYTES;
+use crate::file_id::{FileId, get_file_pages};
+use crate::index::TableId;
+use crate::{LogItem, LogOffset, LogScanner};
+
+type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
+
+impl Ledger {
+    /// The end of the records that are both committed and durable.
+    pub(super) fn get_checkable_end(&self) -> LogOffset {
+        let committed_end = self.index.read().committed_end;
+        committed_end.min(self.log.get_durable_end())
+    }
+
+    /// Passes the valid bytes of `file` to `accept` in order, and starts the repair of the others.
+    /// Returns whether all were valid.
+    pub(super) fn check_file(&self, file: FileId, accept: Sink) -> Result<bool, Interruption> {
+        match file {
+            FileId::Segment(index) => self.check_segment(index, accept),
+            FileId::Table { id, first_page } => self.check_table_file(id, first_page, accept),
+            FileId::Snapshot(_) => unreachable!("{file} is never local"),
+        }
+    }
+
+    fn check_table_file(
+        &self,
+        id: TableId,
+        first_page: u64,
+        accept: Sink,
+    ) -> Result<bool, Interruption> {
+        let page_count = self.index.read().get_table(id).written_page_count;
+        let end = page_count.min(get_file_pages(first_page).end);
+        let (pages_per_read, mut is_intact) = (BACKGROUND_READ_BYTES / PAGE_BYTES, true);
+        for start in (first_page..end).step_by(pages_per_read) {
+            let pages = start..end.min(start + pages_per_read as u64);
+            for (page, bytes) in pages.clone().zip(self.files.read_pages(id, pages)?) {
+                is_intact &= bytes.is_some();
+                match bytes {
+                    Some(bytes) => accept(&bytes)?,
+                    None => drop(self.report_damaged_page(id, page)),
+                }
+            }
+        }
+        Ok(is_intact)
+    }
+
+    fn check_segment(&self, index: u32, accept: Sink) -> Result<bool, Interruption> {
+        let (end, mut is_intact) = (self.get_checkable_end(), true);
+        let scanner = LogScanner::new(self.log.segments.clone(), LogOffset::from_segment(index))
+            .stop_at(end.min(LogOffset::from_segment(index + 1)))
+            .with_durable_end(end)
+            .with_read_bytes(BACKGROUND_READ_BYTES);
+        accept(&self.log.segments.encode_header(index))?;
+        for item in scanner {
+            match item? {
+                LogItem::Record(record) => accept(&record.encoded)?,
+                LogItem::Damage(mut damage) => {
+                    // What follows `end` may still commit, and the segment may not be complete.
+                    if index == end.segment {
+                        damage.end = Some(damage.end.map_or(end.byte, |byte| byte.min(end.byte)));
+                    }
+                    is_intact = false;
+                    self.contain_damage(&damage)?;
+                }
+                LogItem::TornTail(_) => unreachable!("the scanned bytes are durable"),
+            }
+        }
+        Ok(is_intact)
+    }
+}

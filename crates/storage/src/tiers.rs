@@ -1,0 +1,103 @@
+//! Finds a file in the data directory, or else in the archive.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustix::fs::OFlags;
+
+use crate::StorageError;
+use crate::archive::{Archive, FileSet, Manifest};
+use crate::disk::{Disk, PagedFile};
+use crate::file_id::FileId;
+
+/// From where a file is read.
+pub(crate) enum Tier<'tiers> {
+    /// The archive may have a copy too.
+    Local,
+    Archived(&'tiers Arc<Archive>),
+    Missing,
+}
+
+#[derive(Debug)]
+pub(crate) struct Tiers {
+    /// Absent for a reader of an archive alone.
+    data_directory: Option<PathBuf>,
+    pub disk: Arc<Disk>,
+    pub archive: Option<Arc<Archive>>,
+    /// Whether another process may archive and evict files meanwhile.
+    is_shared: bool,
+}
+
+impl Tiers {
+    pub fn new(directory: Option<&Path>, disk: Arc<Disk>, archive: Option<Arc<Archive>>) -> Self {
+        Self { data_directory: directory.map(Path::to_owned), disk, archive, is_shared: false }
+    }
+
+    /// For a reader that does not hold the directory's lock.
+    pub fn into_shared(self) -> Self {
+        Self { is_shared: true, ..self }
+    }
+
+    pub fn get_archived_files(&self) -> Arc<FileSet> {
+        self.archive.as_ref().map(|archive| archive.get_files()).unwrap_or_default()
+    }
+
+    /// The local path of a [`FileId`] or of a subdirectory.
+    pub fn get_path(&self, name: impl ToString) -> PathBuf {
+        self.data_directory.clone().unwrap_or_default().join(name.to_string())
+    }
+
+    pub fn find_local_bytes(&self, file: FileId) -> Option<u64> {
+        self.data_directory.as_ref()?;
+        Some(self.get_path(file).metadata().ok()?.len())
+    }
+
+    pub fn list_local(&self, directory: &str) -> Result<Vec<FileId>, StorageError> {
+        match &self.data_directory {
+            Some(path) if path.join(directory).is_dir() => FileId::list_local(path, directory),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The archive, if `file` was uploaded to it.
+    pub fn find_archive(&self, file: FileId) -> Option<&Arc<Archive>> {
+        let archive = self.archive.as_ref()?;
+        if self.is_shared
+            && !archive.contains(file)
+            && let Ok(Some(manifest)) = Manifest::read(self.data_directory.as_ref()?)
+        {
+            archive.set_files(manifest.files);
+        }
+        archive.contains(file).then_some(archive)
+    }
+
+    pub fn locate_file(&self, file: FileId) -> Tier<'_> {
+        match self.find_local_bytes(file) {
+            Some(_) => Tier::Local,
+            None => self.find_archive(file).map_or(Tier::Missing, Tier::Archived),
+        }
+    }
+
+    pub fn is_evicted(&self, file: FileId) -> bool {
+        self.find_archive(file).is_some() && self.find_local_bytes(file).is_none()
+    }
+
+    pub fn open_local(&self, file: FileId, flags: OFlags) -> Result<PagedFile, StorageError> {
+        PagedFile::open(self.get_path(file), flags, &self.disk)
+    }
+
+    /// Reads `length` bytes, or fewer if the file is shorter or missing.
+    pub fn read(&self, file: FileId, offset: u64, length: usize) -> Result<Bytes, StorageError> {
+        if self.data_directory.is_some() {
+            match self.open_local(file, OFlags::RDONLY) {
+                Err(error) if error.is_not_found() => {}
+                local => return local?.read(offset, length),
+            }
+        }
+        match self.find_archive(file) {
+            Some(archive) => Ok(archive.read(file, offset, length)?),
+            None => Ok(Bytes::new()),
+        }
+    }
+}
