@@ -32,8 +32,14 @@ impl Archiver {
     /// The replica has at most one request in flight.
     pub fn run(mut self, requests: &Receiver<ArchiveRequest>) -> anyhow::Result<()> {
         for request in requests {
-            let response = self.file.run_transaction(|table| {
-                handle_archive_request(&mut Store(table), &Blocks(&self.ledger), request.clone())
+            let response = self.ledger.space().retry_write(|| {
+                self.file.run_transaction(|table| {
+                    handle_archive_request(
+                        &mut Store(table),
+                        &Blocks(&self.ledger),
+                        request.clone(),
+                    )
+                })
             })?;
             self.events.send_input(Input::Archived(response));
         }

@@ -160,7 +160,8 @@ impl Driver {
                     drop(self.commits.send(BatchOutcome::Discard(batch)))
                 }
                 Output::StoreEvidence(evidence) => {
-                    self.evidence.lock().insert(&evidence)?;
+                    let space = self.stored_blocks.ledger.space();
+                    space.retry_write(|| self.evidence.lock().insert(&evidence))?;
                 }
                 Output::StoreEpochs(epochs) => {
                     replace_json_file(&self.received_epoch_file, &epochs.proofs())?;

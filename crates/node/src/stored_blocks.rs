@@ -109,11 +109,11 @@ impl RepairHandler for StoredBlocks {
             Ok(is_intact) => {
                 tracing::info!(height = %id.height, is_intact, "received a block for repair")
             }
-            // The block stays queued, and is requested again.
-            Err(error @ (StorageError::Archive(_) | StorageError::DamagedIndex { .. })) => {
-                tracing::warn!(height = %id.height, %error, "cannot repair a block yet")
+            Err(error @ StorageError::Io { .. }) if !error.is_out_of_space() => {
+                self.events.send_event(Event::Failure(error.into()))
             }
-            Err(error) => self.events.send_event(Event::Failure(error.into())),
+            // The block stays queued, and is requested again.
+            Err(error) => tracing::warn!(height = %id.height, %error, "cannot repair a block yet"),
         }
         Ok(())
     }

@@ -49,7 +49,11 @@ impl ArchiveFile {
         // redb verifies its checksums only in a repair, and may otherwise panic on a damaged page.
         let cause = match catch_unwind(AssertUnwindSafe(|| self.try_transaction(&mut body))) {
             Ok(Ok(output)) => return Ok(output),
-            Ok(Err(error)) if !is_damage(&error) => return self.convert_error(Err(error)),
+            Ok(Err(error)) if !is_damage(&error) => {
+                // redb refuses every transaction after an I/O error until it is opened again.
+                self.database = None;
+                return self.convert_error(Err(error));
+            }
             Ok(Err(error)) => error.to_string(),
             Err(_) => "a page is invalid".to_owned(),
         };
@@ -104,7 +108,7 @@ impl ArchiveFile {
     }
 }
 
-/// Any other error is a failed write, which stops the node (R5).
+/// Any other error is a failed write, which the caller handles (R5).
 fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {

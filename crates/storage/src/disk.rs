@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use crate::error::IoContext;
 use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, is_media_error};
-use crate::{StorageError, StorageOptions};
+use crate::{DiskUsage, StorageError, StorageOptions};
 
 #[cfg(target_os = "linux")]
 const DIRECT_FLAG: OFlags = OFlags::DIRECT;
@@ -32,6 +32,13 @@ pub trait PageIo: Debug + Send + Sync {
 
     fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
         file.write_all_at(pages, offset)
+    }
+
+    fn measure_usage(&self, directory: &Path) -> io::Result<DiskUsage> {
+        let status = rustix::fs::statvfs(directory)?;
+        let [free_bytes, total_bytes] =
+            [status.f_bavail, status.f_blocks].map(|count| count.saturating_mul(status.f_frsize));
+        Ok(DiskUsage { free_bytes, total_bytes })
     }
 }
 

@@ -17,6 +17,7 @@ mod options;
 mod recovery;
 mod replayer;
 mod snapshot;
+mod space;
 mod tiers;
 mod worker;
 
@@ -41,6 +42,7 @@ pub use log::{
     LogWriter, RawRecord, RecordKind, StoredBlock,
 };
 pub use options::StorageOptions;
+pub use space::{DiskSpace, DiskUsage};
 
 /// The version of every file in a data directory.
 pub const STORAGE_VERSION: u32 = 1;
@@ -77,7 +79,8 @@ pub fn open(
         writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
     }
 
-    let log = Arc::new(log::Log::open(segments, recovery.log_end, recovery.catalog, lock)?);
+    let space = DiskSpace::new(directory, &options);
+    let log = Arc::new(log::Log::open(segments, recovery.log_end, recovery.catalog, space, lock)?);
     let ledger = Arc::new(Ledger::new(
         log.clone(),
         recovery.index,

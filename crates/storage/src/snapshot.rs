@@ -128,8 +128,8 @@ impl Snapshot {
     }
 
     /// The log and the table files must be durable as far as the snapshot refers to them.
-    pub fn write(self, files: &IndexFiles, log_id: LogId) -> Result<(), StorageError> {
-        file::write_atomically(&get_path(files), &self.encode(log_id))
+    pub fn write(files: &IndexFiles, encoded: &[u8]) -> Result<(), StorageError> {
+        file::write_atomically(&get_path(files), encoded)
     }
 
     pub fn remove(files: &IndexFiles) -> Result<(), StorageError> {

@@ -7,6 +7,7 @@ use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, read_key_file, read_toml_file};
 use nuvale_node::{EnclaveSource, MismatchError, NodeOptions, NodeSettings, run_node};
+use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
 
@@ -77,10 +78,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .build()?;
     let outcome = runtime.block_on(async { run_node(options, listen_for_shutdown()?).await });
     runtime.shutdown_background();
-    outcome.map_err(|error| match error.is::<MismatchError>() {
-        true => UsageError(error).into(),
-        false => error,
-    })
+    outcome.map_err(|error| if is_usage_error(&error) { UsageError(error).into() } else { error })
+}
+
+fn is_usage_error(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(StorageError::Archive(error)) => {
+            matches!(error.fault, ArchiveFault::Misconfigured | ArchiveFault::Foreign)
+        }
+        _ => error.is::<MismatchError>(),
+    }
 }
 
 fn load_options(

@@ -4,6 +4,7 @@
 
 mod append;
 mod arbitrary_input;
+mod archive;
 mod audit;
 mod bad_input;
 mod bench;

@@ -1,4 +1,4 @@
-//! Damage, repair, backups and a full disk, on nodes whose segments are small.
+//! Damage, repair, backups and a failed write, on nodes whose segments are small.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -154,9 +154,9 @@ async fn sealed_segments_copied_under_load_restore_another_node() {
     cluster.invoke_offline_audit(restored).read_json().await;
 }
 
-/// A file size limit makes writes fail as a full disk does.
+/// A file size limit makes writes fail.
 #[tokio::test]
-async fn a_full_disk_stops_the_node_and_loses_nothing() {
+async fn a_failed_write_stops_the_node_and_loses_nothing() {
     let mut cluster = TestCluster::start(4).await;
     let load = Load::start(&cluster).await;
     cluster.kill_nodes(&[NODE, NodeId(3)]).unwrap();

@@ -1,9 +1,11 @@
-// Preloaded into the processes of system_faults.rs: a slow name server and a wrong wall clock.
+// Preloaded into the processes of system_faults.rs: a slow name server, a wrong wall clock and a full disk.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <netdb.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,4 +27,15 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         time->tv_sec += 30 * 86400;
     }
     return result;
+}
+
+// No file longer than the enclave's counter is written while the file that TEST_FULL_DISK_FILE names exists.
+ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    const char *file = getenv("TEST_FULL_DISK_FILE");
+    struct stat status;
+    if (file && access(file, F_OK) == 0 && fstat(descriptor, &status) == 0 && status.st_size > 65536) {
+        errno = ENOSPC;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
 }

@@ -1,4 +1,4 @@
-//! Faults of the machine around a node: its name server, its clock and the reader of its log.
+//! Faults of the machine around a node: its name server, its clock, its disk and the reader of its log.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -10,7 +10,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 use tokio::process::Child;
 
-use crate::support::{Invocation, Outcome, TestCluster};
+use crate::support::{Invocation, Load, Outcome, TestCluster, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -68,6 +68,33 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     assert_eq!(get_days_ahead().await, 0);
     fs::write(&clock_file, "").unwrap();
     assert_eq!(get_days_ahead().await, 30);
+}
+
+#[tokio::test]
+async fn a_node_with_a_full_disk_serves_reads_and_votes_again_once_it_has_space() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let full_disk_file = cluster.get_directory().path().join("full-disk");
+    cluster.node_variables =
+        [("LD_PRELOAD", &build_fault_library(&cluster)), ("TEST_FULL_DISK_FILE", &full_disk_file)]
+            .map(|(name, path)| (name.into(), Some(path.display().to_string())))
+            .into();
+    cluster.start_node(node_id).unwrap();
+    cluster.node_variables.clear();
+    cluster.start_and_wait().await;
+    let load = Load::start(&cluster).await;
+
+    fs::write(&full_disk_file, "").unwrap();
+    let is_waiting = async || cluster.read_metric(node_id, "nuvale_storage_disk_full").await == 1.0;
+    wait_until("the node waits for space", is_waiting).await;
+    load.wait_for_progress().await;
+    let read = cluster.invoke_as_auditor(&format!("read --node {node_id} --timeout 60s"));
+    assert!(read.read_json().await.len() > 3);
+
+    fs::remove_file(&full_disk_file).unwrap();
+    // Every commit now needs the vote of the node whose disk was full.
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    load.finish_and_check(&cluster).await;
+    cluster.invoke_offline_audit(node_id).read_json().await;
 }
 
 /// Returns both ends of a pipe that has no room for another byte.

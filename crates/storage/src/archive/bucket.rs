@@ -238,6 +238,7 @@ fn classify_error(error: &object_store::Error, detail: &str) -> ArchiveFault {
         _ if detail.contains("NoSuchBucket") => ArchiveFault::Misconfigured,
         NotFound { .. } => ArchiveFault::Missing,
         PermissionDenied { .. } | Unauthenticated { .. } => ArchiveFault::Denied,
+        _ if detail.contains("403 Forbidden") => ArchiveFault::Denied,
         _ if is_throttled => ArchiveFault::Throttled,
         _ => ArchiveFault::Unavailable,
     }

@@ -30,11 +30,11 @@ use recent_batches::RecentBatches;
 pub use status::StorageStatus;
 pub use writer::LedgerWriter;
 
-use crate::StorageError;
 use crate::index::{Index, IndexFiles, TableId};
 use crate::log::{Log, LogOffset};
 use crate::snapshot::SnapshotBounds;
 use crate::tiers::Tiers;
+use crate::{DiskSpace, StorageError};
 
 /// The most damaged blocks, and the most damaged index pages, that await repair. The scrubber
 /// finds the others again.
@@ -92,6 +92,10 @@ impl Ledger {
     /// The end of the durable log, uncommitted blocks included.
     pub fn get_log_end(&self) -> LogOffset {
         self.log.get_durable_end()
+    }
+
+    pub fn space(&self) -> &DiskSpace {
+        &self.log.space
     }
 
     fn tiers(&self) -> &Tiers {

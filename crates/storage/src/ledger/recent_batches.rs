@@ -19,12 +19,14 @@ pub(super) struct RecentBatches {
 }
 
 impl RecentBatches {
-    /// `encoded` must have a buffer of its own, or the limit would not bound the memory.
-    pub fn push(&mut self, offset: LogOffset, encoded: Bytes) {
+    /// `encoded` must have a buffer of its own, or the limit would not bound the memory. Batches
+    /// from `durable_end` on stay regardless, because a full disk may never get them.
+    pub fn push(&mut self, offset: LogOffset, encoded: Bytes, durable_end: LogOffset) {
         self.total_bytes += BATCH_OVERHEAD_BYTES + encoded.len();
         self.batches.push_back((offset, encoded));
-        while self.total_bytes > MAX_TOTAL_BYTES {
-            let (_, oldest) = self.batches.pop_front().expect("total_bytes is positive");
+        while self.total_bytes > MAX_TOTAL_BYTES
+            && let Some((_, oldest)) = self.batches.pop_front_if(|(start, _)| *start < durable_end)
+        {
             self.total_bytes -= BATCH_OVERHEAD_BYTES + oldest.len();
         }
     }
@@ -43,10 +45,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_batch_stays_until_it_is_durable() {
+        let mut recent = RecentBatches::default();
+        for segment in 0..40 {
+            recent.push(
+                LogOffset::from_segment(segment),
+                vec![0; 1 << 20].into(),
+                LogOffset::START,
+            );
+        }
+        assert!(recent.find_bytes(Extent { offset: LogOffset::START, length: 1 }).is_some());
+    }
+
+    #[test]
     fn only_extents_within_a_retained_batch_are_found() {
         let mut recent = RecentBatches::default();
         for segment in 0..40 {
-            recent.push(LogOffset { segment, byte: 100 }, vec![segment as u8; 1 << 20].into());
+            let offset = LogOffset { segment, byte: 100 };
+            recent.push(offset, vec![segment as u8; 1 << 20].into(), offset);
         }
         let find = |segment, byte, length| {
             recent.find_bytes(Extent { offset: LogOffset { segment, byte }, length })

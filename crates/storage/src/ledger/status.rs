@@ -24,6 +24,8 @@ pub struct StorageStatus {
     pub scrub_progress: f64,
     /// 0 if the scrubber is off.
     pub scrub_bytes_per_second: u64,
+    /// Whether a write is waiting for disk space.
+    pub is_disk_full: bool,
     pub archive: Option<ArchiveStatus>,
 }
 
@@ -35,6 +37,7 @@ impl Ledger {
             damaged_block_count,
             damaged_page_count: self.damaged_pages.lock().len() as u64,
             unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
+            is_disk_full: self.space().is_exhausted(),
             archive: self.tiers().archive.as_ref().map(|archive| archive.get_status()),
             ..totals
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, bounded};
 use nuvale_execution::{Commit, CommittedState};
+use parking_lot::Mutex;
 
 use super::Ledger;
 use super::archiver::Archiver;
@@ -16,9 +17,6 @@ use crate::snapshot::{Snapshot, estimate_replay_cost};
 use crate::worker::Worker;
 use crate::{Extent, StorageError, StorageOptions};
 
-/// A request to write the full index pages, and then the snapshot if there is one.
-type Flush = Option<Box<Snapshot>>;
-
 /// Makes commits readable. Dropping it stops the ledger's background threads.
 pub struct LedgerWriter {
     ledger: Arc<Ledger>,
@@ -28,7 +26,9 @@ pub struct LedgerWriter {
     /// The segment at which the replay of the last captured snapshot starts.
     replay_segment: u32,
     snapshot_interval_bytes: u64,
-    flusher: Worker<Flush>,
+    next_snapshot: Arc<Mutex<Option<Snapshot>>>,
+    /// Writes the full index pages, and then `next_snapshot` if there is one.
+    flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
     archiver: Option<Worker<Infallible>>,
@@ -43,9 +43,10 @@ impl LedgerWriter {
         options: &StorageOptions,
     ) -> Self {
         let (error_sender, flusher_error) = bounded(1);
-        let flusher_ledger = ledger.clone();
+        let next_snapshot = Arc::default();
+        let (flusher_ledger, snapshot) = (ledger.clone(), Arc::clone(&next_snapshot));
         let flusher = Worker::spawn("index-flush", bounded(1), move |requests| {
-            if let Err(error) = run_flusher(&flusher_ledger, &requests) {
+            if let Err(error) = run_flusher(&flusher_ledger, &snapshot, &requests) {
                 error_sender.send(error).ok();
             }
         });
@@ -58,6 +59,7 @@ impl LedgerWriter {
             state,
             replay_cost,
             snapshot_interval_bytes: options.snapshot_interval_bytes,
+            next_snapshot,
             flusher,
             flusher_error,
         };
@@ -85,23 +87,26 @@ impl LedgerWriter {
 
     /// Copies each batch, because it may be a slice of a much longer network buffer.
     fn retain_batches(&self, commit: &Commit, extents: &[Extent]) {
+        let durable_end = self.ledger.log.get_durable_end();
         for (block, extent) in commit.blocks.iter().zip(extents) {
             let offsets = locate_batches(&block.full_block, extent.offset);
             for (batch, offset) in block.full_block.batches.iter().zip(offsets) {
                 let encoded = Bytes::copy_from_slice(batch.encoded());
-                self.ledger.recent_batches.write().push(offset, encoded);
+                self.ledger.recent_batches.write().push(offset, encoded, durable_end);
             }
         }
     }
 
-    /// Does nothing while a request is queued: the next commit tries again.
     fn request_flush(&mut self, is_flush_due: bool) {
         let is_snapshot_due =
             self.replay_cost > self.snapshot_interval_bytes || self.can_release_segment();
-        if (is_flush_due || is_snapshot_due) && !self.flusher.sender.is_full() {
-            let snapshot = is_snapshot_due.then(|| Box::new(self.capture_snapshot()));
-            // The channel closes only after the flusher has failed, which the next commit reports.
-            self.flusher.sender.send(snapshot).ok();
+        if is_snapshot_due {
+            let snapshot = self.capture_snapshot();
+            *self.next_snapshot.lock() = Some(snapshot);
+        }
+        if is_flush_due || is_snapshot_due {
+            // A queued request covers this one. The next commit reports a flusher that has failed.
+            self.flusher.sender.try_send(()).ok();
         }
     }
 
@@ -125,21 +130,35 @@ impl LedgerWriter {
     }
 }
 
-fn run_flusher(ledger: &Ledger, requests: &Receiver<Flush>) -> Result<(), StorageError> {
-    for snapshot in requests {
+impl Drop for LedgerWriter {
+    fn drop(&mut self) {
+        self.ledger.space().cancel_waits();
+    }
+}
+
+fn run_flusher(
+    ledger: &Ledger,
+    next_snapshot: &Mutex<Option<Snapshot>>,
+    requests: &Receiver<()>,
+) -> Result<(), StorageError> {
+    for () in requests {
+        let snapshot = next_snapshot.lock().take();
         let runs = ledger.index.read().get_unwritten_pages();
         for run in runs {
-            ledger.files.write_run(&run)?;
+            ledger.space().retry_write(|| ledger.files.write_run(&run))?;
             ledger.index.write().mark_written(&run);
         }
         let Some(snapshot) = snapshot else { continue };
         if let Err(error) = ledger.log.wait_until_durable(snapshot.log_end) {
-            tracing::warn!(%error, "skipping a snapshot");
+            tracing::warn!(%error, "postponing a snapshot");
+            next_snapshot.lock().get_or_insert(snapshot);
             continue;
         }
-        let bounds = snapshot.get_bounds();
+        let (bounds, encoded) =
+            (snapshot.get_bounds(), snapshot.encode(ledger.log.segments.log_id));
+        // A failed sync may have dropped pages from the cache, so it is never repeated.
         ledger.files.sync()?;
-        snapshot.write(&ledger.files, ledger.log.segments.log_id)?;
+        ledger.space().retry_write(|| Snapshot::write(&ledger.files, &encoded))?;
         *ledger.snapshot_bounds.lock() = bounds;
     }
     Ok(())

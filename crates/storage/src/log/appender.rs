@@ -76,6 +76,7 @@ impl OpenSegments {
 }
 
 /// Collects records and writes them with the last partial page, so that the log needs no padding.
+/// A call that has failed can be repeated.
 pub(super) struct Appender {
     segments: Arc<OpenSegments>,
     segment: Arc<OpenSegment>,
@@ -123,7 +124,8 @@ impl Appender {
         let (start, length) = (self.get_buffer_start(), self.buffer.len());
         if start.advance(length) > self.durable_end {
             self.buffer.resize(length.next_multiple_of(PAGE_BYTES));
-            self.segment.write_pages(start.byte.into(), &self.buffer)?;
+            let result = self.segment.write_pages(start.byte.into(), &self.buffer);
+            result.inspect_err(|_| self.buffer.resize(length))?;
             self.buffer.copy_within(length - length % PAGE_BYTES..length, 0);
             self.buffer.resize(length % PAGE_BYTES);
             self.durable_end = start.advance(length);

@@ -24,8 +24,8 @@ pub use salvage::DamagedBlock;
 pub(crate) use segment::{LogId, SegmentDirectory};
 pub use writer::LogWriter;
 
-use crate::StorageError;
 use crate::file::{DirectoryLock, PAGE_BYTES};
+use crate::{DiskSpace, StorageError};
 
 /// How long a read waits for committed bytes to reach this node's disk.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,6 +36,7 @@ pub(crate) const MAX_READ_GAP_BYTES: usize = PAGE_BYTES;
 pub(crate) struct Log {
     pub segments: SegmentDirectory,
     pub catalog: Mutex<Catalog>,
+    pub space: DiskSpace,
     open_segments: Arc<OpenSegments>,
     appender: Mutex<Appender>,
     durable_end: Mutex<LogOffset>,
@@ -49,6 +50,7 @@ impl Log {
         segments: SegmentDirectory,
         end: LogOffset,
         catalog: Catalog,
+        space: DiskSpace,
         directory_lock: DirectoryLock,
     ) -> Result<Self, StorageError> {
         segments.truncate(end)?;
@@ -56,6 +58,7 @@ impl Log {
         Ok(Self {
             segments,
             catalog: Mutex::new(catalog),
+            space,
             appender: Mutex::new(Appender::new(open_segments.clone(), end)?),
             open_segments,
             durable_end: Mutex::new(end),

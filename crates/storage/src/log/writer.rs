@@ -13,7 +13,7 @@ use crate::{StorageError, StorageOptions};
 /// The records of one call of [`LogWriter::append`], and the seals between them.
 type Append = Vec<(Extent, RecordContent)>;
 
-/// Appends records to the log. Dropping it waits until they are written.
+/// Appends records to the log. Dropping it waits until they are written, unless the disk is full.
 pub struct LogWriter {
     log: Arc<Log>,
     end: LogOffset,
@@ -65,6 +65,12 @@ impl LogWriter {
     }
 }
 
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.log.space.cancel_waits();
+    }
+}
+
 /// S3: one synchronous write covers all the records that were queued during the previous one.
 fn write_appends(
     log: &Log,
@@ -79,6 +85,7 @@ fn write_appends(
             let Ok(append) = appends.recv() else { return Ok(()) };
             pending = append.into_iter();
         }
+        log.space.wait_for_reserve()?;
         let mut appender = log.appender.lock();
         let mut written_bytes = 0;
         while !appender.is_full() {
@@ -87,11 +94,11 @@ fn write_appends(
                 pending = append.into_iter();
                 continue;
             };
-            appender.push(extent.offset, &content)?;
+            log.space.retry_write(|| appender.push(extent.offset, &content))?;
             record_count += u64::from(matches!(content, RecordContent::Record(_)));
             written_bytes += u64::from(extent.length);
         }
-        let end = appender.flush()?;
+        let end = log.space.retry_write(|| appender.flush())?;
         drop(appender);
         log.set_durable_end(end);
         on_durable(Ok(record_count));

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::faulty_store::{FaultyStore, Request, Response};
+use crate::full_disk::SmallDisk;
 use crate::harness::*;
 
 /// A table file of 8,128 leaf hashes.
@@ -171,6 +172,19 @@ fn only_files_beyond_the_limit_are_evicted_and_the_oldest_first() {
     wait_until("the limit is met", || (1..=limit).contains(&get_status(&node).local_bytes));
     assert!(get_status(&node).local_bytes > limit - 300_000);
     assert!(!tiers.get_data_path(SEGMENT).exists());
+}
+
+#[test]
+fn a_node_that_is_short_of_space_evicts_files_below_its_limit_and_resumes() {
+    let (tiers, mut history) = (Tiers::new(), HISTORY.clone());
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let page_io = SmallDisk::new(tiers.get_data_path(SEGMENT), false);
+    let options = tiers.change_options(|archive| archive.max_local_bytes = u64::MAX);
+    let mut node = tiers.open(StorageOptions { page_io, ..options });
+    history.add_blocks(1);
+    node.commit(node.get_missing(&history));
+    assert!(!tiers.get_data_path(SEGMENT).exists());
+    history.assert_matches(&node.storage.ledger);
 }
 
 #[test]
@@ -364,6 +378,23 @@ fn the_objects_are_the_files_of_a_data_directory() {
     let mut node = TestNode::open(restored.path(), build_options());
     assert!(node.get_size() > 17_000);
     node.commit(node.get_missing(&HISTORY));
+    HISTORY.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn a_table_that_is_stored_as_one_file_is_split_without_a_rebuild() {
+    let tiers = Tiers::new();
+    let mut history = HISTORY.clone();
+    history.commits.truncate(600);
+    history.write_to(&tiers.get_data_path(""), 600);
+    let paths = [FIRST_TABLE_FILE, SECOND_TABLE_FILE, "index/tree-00.0000000000128.table"]
+        .map(|name| tiers.get_data_path(name));
+    fs::write(&paths[0], paths.each_ref().map(|path| fs::read(path).unwrap()).concat()).unwrap();
+    // A crash during an earlier conversion has left the last file.
+    fs::remove_file(&paths[1]).unwrap();
+    let mut node = tiers.open(tiers.build_options());
+    assert!(tiers.get_data_path("index/snapshot").exists());
+    commit_and_archive(&mut node, &tiers);
     HISTORY.assert_matches(&node.storage.ledger);
 }
 

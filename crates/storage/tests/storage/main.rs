@@ -6,5 +6,6 @@ mod damage;
 mod directory;
 mod disk_faults;
 mod faulty_store;
+mod full_disk;
 mod harness;
 mod reads;

@@ -23,7 +23,7 @@ use tempfile::TempDir;
 
 pub use self::clients::WaitError;
 pub use self::control::{ControlClient, ControlServer, ProcessAction};
-use self::ports::PortReservation;
+pub use self::ports::PortReservation;
 use self::process::NodeProcess;
 pub use self::process::exit_with_supervisor;
 pub use self::state::{StateBackup, StatePart, copy_directory};
@@ -45,6 +45,8 @@ pub struct LocalCluster {
     _directory_lock: File,
     _temporary_resources: Option<(TempDir, PortReservation)>,
     added_ports: Vec<PortReservation>,
+    /// Set, or removed if `None`, in the environment of each node that starts from now on.
+    pub node_variables: Vec<(String, Option<String>)>,
 }
 
 /// A node process that ended although the supervisor did not stop it.
@@ -82,6 +84,7 @@ impl LocalCluster {
             _directory_lock: lock,
             _temporary_resources: None,
             added_ports: Vec::new(),
+            node_variables: Vec::new(),
         })
     }
 
@@ -227,6 +230,9 @@ impl LocalCluster {
         command.arg("--node").arg(node_id.to_string());
         if let Some(state_directory) = &self.state_directory {
             command.arg("--state-dir").arg(state_directory);
+        }
+        for (name, value) in &self.node_variables {
+            command.env_remove(name).envs(value.iter().map(|value| (name, value)));
         }
         command
     }

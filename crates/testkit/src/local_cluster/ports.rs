@@ -14,13 +14,13 @@ const MAX_ATTEMPT_COUNT: usize = 1000;
 ///
 /// It binds the same port numbers for UDP, which nodes do not use. The kernel releases them when
 /// the process dies.
-pub(super) struct PortReservation {
-    pub(super) base_port: u16,
+pub struct PortReservation {
+    pub base_port: u16,
     _sockets: Vec<UdpSocket>,
 }
 
 impl PortReservation {
-    pub(super) fn acquire(node_count: u16) -> anyhow::Result<Self> {
+    pub fn acquire(node_count: u16) -> anyhow::Result<Self> {
         let port_count = node_count.saturating_mul(PORTS_PER_NODE);
         let try_reserve = |base_port: u16| {
             let reserve_port = |port| {

@@ -77,7 +77,9 @@ impl TestCluster {
     pub fn invoke_offline_audit(&self, node_id: NodeId) -> Invocation {
         let audit =
             Invocation::new("audit --json").with_path("--cluster", self.get_directory().path());
-        audit.with_path("--data-dir", self.get_state_path(node_id, StatePart::Data))
+        audit
+            .with_variables(&self.node_variables)
+            .with_path("--data-dir", self.get_state_path(node_id, StatePart::Data))
     }
 
     /// The running nodes other than the leader.

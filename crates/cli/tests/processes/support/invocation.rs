@@ -49,6 +49,14 @@ impl Invocation {
         self
     }
 
+    /// `None` removes a variable.
+    pub fn with_variables(mut self, variables: &[(String, Option<String>)]) -> Self {
+        for (name, value) in variables {
+            self.command.env_remove(name).envs(value.iter().map(|value| (name, value)));
+        }
+        self
+    }
+
     pub fn with_working_directory(mut self, path: &Path) -> Self {
         self.command.current_dir(path);
         self

@@ -27,6 +27,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(15);
 const SEGMENTS_PER_SNAPSHOT: u32 = 16;
 /// The log grows by up to this many segments while the archiver frees one.
 const HEADROOM_SEGMENT_COUNT: u64 = 2;
+/// Whatever `max_local_bytes` says, files are evicted to keep this many of the disk's reserves free.
+const FREE_RESERVE_COUNT: u64 = 4;
 /// Uploads alternate with evictions at this count, so that a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 
@@ -93,8 +95,9 @@ impl Archiver {
         }
         let start = Instant::now();
         while self.ledger.snapshot_bounds.lock().replay_segment == bounds.replay_segment {
-            let is_intact = self.archive.damaged_files.lock().is_empty();
-            if start.elapsed() >= if is_intact { MAX_ROUND_INTERVAL } else { self.retry_interval } {
+            let is_idle =
+                self.archive.damaged_files.lock().is_empty() && !self.ledger.space().is_exhausted();
+            if start.elapsed() >= if is_idle { MAX_ROUND_INTERVAL } else { self.retry_interval } {
                 break;
             }
             self.stop.sleep(POLL_INTERVAL)?;
@@ -232,9 +235,11 @@ impl Archiver {
         archived: &[(FileId, u64)],
         mut local_bytes: u64,
     ) -> Result<bool, Interruption> {
+        let shortfall_bytes = self.ledger.space().measure_shortfall_bytes(FREE_RESERVE_COUNT);
+        let target_bytes = self.target_local_bytes.min(local_bytes.saturating_sub(shortfall_bytes));
         let mut evicted_count = 0;
         for &(file, file_bytes) in archived {
-            if local_bytes <= self.target_local_bytes || evicted_count == MAX_FILES_PER_ROUND {
+            if local_bytes <= target_bytes || evicted_count == MAX_FILES_PER_ROUND {
                 break;
             }
             let is_damaged = self.archive.damaged_files.lock().contains(&file);

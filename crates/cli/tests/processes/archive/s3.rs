@@ -1,0 +1,87 @@
+//! An archive on a real S3 server.
+
+use std::fs;
+
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use super::s3_server::{BUCKET, S3Server, SECRET_KEY};
+use super::*;
+
+async fn create_cluster() -> Option<(TestCluster, S3Server, String)> {
+    let mut cluster = TestCluster::create(4).await;
+    let server = S3Server::start().await?;
+    cluster.node_variables = server.list_variables();
+    Some((cluster, server, format!("s3://{BUCKET}/prefix")))
+}
+
+async fn wait_for_fault(cluster: &TestCluster, fault: &str) {
+    wait_for_metric(cluster, NODE, &format!("errors_total{{fault={fault:?}}}"), 1.0).await;
+}
+
+async fn throttle_requests(listener: TcpListener) {
+    let response = "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\n\
+                    <Error><Code>SlowDown</Code></Error>";
+    while let Ok((mut socket, _)) = listener.accept().await {
+        tokio::spawn(async move {
+            let _ = socket.read(&mut [0; 8192]).await;
+            socket.write_all(response.as_bytes()).await.ok();
+        });
+    }
+}
+
+#[tokio::test]
+async fn history_in_s3_serves_reads_receipts_catch_up_and_audits() {
+    let Some((mut cluster, _server, url)) = create_cluster().await else { return };
+    check_archived_history(&mut cluster, &url).await;
+
+    let audit = invoke_archive_audit(&cluster, &url).with_variable("AWS_SECRET_ACCESS_KEY", "x");
+    audit.expect_error(2, "SignatureDoesNotMatch").await;
+    invoke_archive_audit(&cluster, "s3://absent").expect_error(2, "NoSuchBucket").await;
+}
+
+#[tokio::test]
+async fn appends_continue_while_the_server_is_down_or_throttles() {
+    let Some((mut cluster, mut server, url)) = create_cluster().await else { return };
+    write_settings(&cluster, &url, "");
+    let load = start_archiving(&mut cluster).await;
+    server.kill().await;
+    restart_nodes(&mut cluster, &[NODE]).await;
+    wait_for_fault(&cluster, "unavailable").await;
+    wait_for_metric(&cluster, NODE, "failing", 1.0).await;
+    let read = cluster.invoke_as_auditor(&format!("read --node {NODE} --count 1 --timeout 8s"));
+    read.expect_error(3, "from its archive").await;
+    invoke_archive_audit(&cluster, &url).expect_error(3, "Connection refused").await;
+
+    let listener = TcpListener::bind(server.get_address()).await.unwrap();
+    tokio::select! {
+        () = throttle_requests(listener) => panic!("the listener has failed"),
+        () = wait_for_fault(&cluster, "throttled") => {}
+    }
+    load.wait_for_progress().await;
+
+    server.restart().await;
+    wait_for_metric(&cluster, NODE, "evicted_files_total", 1.0).await;
+    load.finish_and_check(&cluster).await;
+    assert!(!fs::read_to_string(cluster.get_log_file(NODE)).unwrap().contains(SECRET_KEY));
+}
+
+#[tokio::test]
+async fn the_scrubber_restores_a_deleted_object_from_peers() {
+    let Some((mut cluster, server, url)) = create_cluster().await else { return };
+    write_settings(&cluster, &url, "scrub_pause_ms = 500");
+    let receipts = start_archiving(&mut cluster).await.finish().await;
+    let client = server.build_client();
+    let mut copies =
+        client.list_with_delimiter(Some(&"prefix".into())).await.unwrap().common_prefixes;
+    copies.sort();
+    let object = format!("{}/{FIRST_SEGMENT}", copies[usize::from(NODE.0)]);
+    client.delete(&object.into()).await.unwrap();
+
+    wait_for_fault(&cluster, "missing").await;
+    wait_for_metric(&cluster, NODE, "restored_files_total", 1.0).await;
+    invoke_archive_audit(&cluster, &url).read_json().await;
+    restart_nodes(&mut cluster, &[NODE]).await;
+    cluster.assert_ledger_equals(&receipts).await;
+}

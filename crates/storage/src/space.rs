@@ -1,0 +1,102 @@
+//! R5: a node that is short of disk space waits for it, instead of stopping.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::error::IoContext;
+use crate::{PageIo, StorageError, StorageOptions};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The log leaves this much for the tables, snapshots, evidence and the archive's manifest.
+const MAX_RESERVED_BYTES: u64 = 512 << 20;
+/// On a small disk, the reserve is its size divided by this.
+const RESERVE_DIVISOR: u64 = 50;
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskUsage {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// The free space of a data directory's file system.
+#[derive(Debug)]
+pub struct DiskSpace {
+    directory: PathBuf,
+    io: Arc<dyn PageIo>,
+    next_check_time: Mutex<Instant>,
+    waiting_count: AtomicUsize,
+    is_closed: AtomicBool,
+}
+
+impl DiskSpace {
+    pub(crate) fn new(directory: &Path, options: &StorageOptions) -> Self {
+        Self {
+            directory: directory.into(),
+            io: options.page_io.clone(),
+            next_check_time: Mutex::new(Instant::now()),
+            waiting_count: AtomicUsize::new(0),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether a write is waiting for space.
+    pub fn is_exhausted(&self) -> bool {
+        self.waiting_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// Repeats `write`, which must be idempotent, for as long as it fails for lack of space.
+    pub fn retry_write<T>(
+        &self,
+        mut write: impl FnMut() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let mut result = write();
+        let Some(error) = result.as_ref().err().filter(|error| error.is_out_of_space()) else {
+            return result;
+        };
+        tracing::error!(%error, "the disk is full: writes wait for space, and reads continue");
+        self.waiting_count.fetch_add(1, Ordering::Relaxed);
+        while result.as_ref().is_err_and(StorageError::is_out_of_space)
+            && !self.is_closed.load(Ordering::Relaxed)
+        {
+            std::thread::sleep(POLL_INTERVAL);
+            result = write();
+        }
+        self.waiting_count.fetch_sub(1, Ordering::Relaxed);
+        result.inspect(|_| tracing::info!("the disk has space again: writes continue"))
+    }
+
+    /// Blocks the log while less than the reserve is free, and then until twice the reserve is, so
+    /// that a node does not alternate between voting and waiting.
+    pub(crate) fn wait_for_reserve(&self) -> Result<(), StorageError> {
+        let (mut next_check_time, now) = (self.next_check_time.lock(), Instant::now());
+        if now < *next_check_time {
+            return Ok(());
+        }
+        *next_check_time = now + POLL_INTERVAL;
+        let mut reserve_count = 1;
+        self.retry_write(|| {
+            match self.measure_shortfall_bytes(std::mem::replace(&mut reserve_count, 2)) {
+                0 => Ok(()),
+                _ => Err(ErrorKind::StorageFull).context("keep a reserve in", &self.directory),
+            }
+        })
+    }
+
+    /// How much must be deleted to have `reserve_count` times the reserve free.
+    pub(crate) fn measure_shortfall_bytes(&self, reserve_count: u64) -> u64 {
+        // Without a measurement, a failed write still shows that the disk is full.
+        let Ok(usage) = self.io.measure_usage(&self.directory) else { return 0 };
+        let reserved_bytes = MAX_RESERVED_BYTES.min(usage.total_bytes / RESERVE_DIVISOR);
+        (reserve_count * reserved_bytes).saturating_sub(usage.free_bytes)
+    }
+
+    /// Makes waiting writes fail, so that their threads can be joined.
+    pub(crate) fn cancel_waits(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,81 @@
+//! A disk that runs out of space.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use nuvale_storage::{DiskUsage, PageIo, StorageOptions};
+use tempfile::{TempDir, tempdir};
+
+use crate::harness::*;
+
+/// Has no space while the file `filler` exists.
+#[derive(Debug)]
+pub struct SmallDisk {
+    filler: PathBuf,
+    /// Writes fail halfway although the file system reports free space, as under a quota.
+    fails_writes: bool,
+}
+
+impl SmallDisk {
+    pub fn new(filler: PathBuf, fails_writes: bool) -> Arc<Self> {
+        Arc::new(Self { filler, fails_writes })
+    }
+}
+
+impl PageIo for SmallDisk {
+    fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
+        if !self.fails_writes || !self.filler.exists() {
+            return file.write_all_at(pages, offset);
+        }
+        file.write_all_at(&pages[..4096], offset)?;
+        Err(rustix::io::Errno::DQUOT.into())
+    }
+
+    fn measure_usage(&self, _: &Path) -> io::Result<DiskUsage> {
+        let free_bytes = if self.filler.exists() && !self.fails_writes { 1 << 20 } else { 1 << 29 };
+        Ok(DiskUsage { free_bytes, total_bytes: 1 << 30 })
+    }
+}
+
+/// Returns a node that has applied `history` and cannot write it.
+fn commit_to_full_disk(history: &History, fails_writes: bool) -> (TempDir, TestNode) {
+    let directory = tempdir().unwrap();
+    let page_io = SmallDisk::new(directory.path().join("filler"), fails_writes);
+    fs::write(&page_io.filler, "").unwrap();
+    let mut node = TestNode::open(directory.path(), StorageOptions { page_io, ..build_options() });
+    node.storage.log.append(history.commits.iter().flat_map(build_records).collect());
+    for commit in &history.commits {
+        node.storage.ledger_writer.apply_commit(commit).unwrap();
+    }
+    wait_until("the log waits for space", || node.storage.ledger.get_status().is_disk_full);
+    (directory, node)
+}
+
+#[test]
+fn writes_wait_for_space_while_reads_continue() {
+    let history = History::with_blocks(100);
+    for fails_writes in [false, true] {
+        let (directory, node) = commit_to_full_disk(&history, fails_writes);
+        assert_eq!(read_all_leaves(&node.storage.ledger).unwrap(), history.leaves);
+        assert!(node.durable_counts.try_recv().is_err(), "no record may count as durable");
+
+        fs::remove_file(directory.path().join("filler")).unwrap();
+        assert!(node.durable_counts.iter().any(|count| count.unwrap() == 200));
+        assert!(!node.storage.ledger.get_status().is_disk_full);
+        drop(node);
+        read_records(directory.path());
+        history.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
+    }
+}
+
+#[test]
+fn a_node_stops_while_it_waits_for_space_and_has_lost_nothing() {
+    for fails_writes in [false, true] {
+        let (directory, node) = commit_to_full_disk(&History::with_blocks(100), fails_writes);
+        drop(node);
+        assert!(!TestNode::open(directory.path(), build_options()).storage.has_lost_records);
+    }
+}
