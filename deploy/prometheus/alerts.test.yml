@@ -24,9 +24,9 @@ tests:
   - name: one isolated node is tolerated, two are a risk, and three stop appends
     interval: 1m
     input_series:
-      - series: 'nuvale_connected_voters{job="nuvale", instance="a"}'
+      - series: 'nuvale_available_voters{job="nuvale", instance="a"}'
         values: 6x4 5x4 4x4
-      - series: 'nuvale_connected_voters{job="nuvale", instance="b"}'
+      - series: 'nuvale_available_voters{job="nuvale", instance="b"}'
         values: 1x14
       - series: 'nuvale_quorum{job="nuvale", instance="a"}'
         values: 5x14
@@ -47,24 +47,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, job: nuvale }
             exp_annotations:
-              summary: No node reaches a quorum, so appends have stopped.
+              summary: Fewer nodes than a quorum can vote, so appends have stopped.
 
-  - name: an idle or busy ledger is not stalled
-    interval: 15s
+  - name: a stall alerts once it lasts
+    interval: 1m
     input_series:
-      - series: 'nuvale_committed_size{job="nuvale", instance="a"}'
-        values: 0x19 25+25x19 500x19
-      - series: 'nuvale_uncommitted_entries{job="nuvale", instance="a"}'
-        values: 0x19 7x39
+      - series: 'nuvale_commits_stalled{job="nuvale", instance="a"}'
+        values: 0x4 1x4
+      - series: 'nuvale_commits_stalled{job="nuvale", instance="b"}'
+        values: 0x9
     alert_rule_test:
-      - { eval_time: 4m, alertname: NuvaleCommitsStalled }
-      - { eval_time: 9m, alertname: NuvaleCommitsStalled }
-      - eval_time: 12m
+      - { eval_time: 5m, alertname: NuvaleCommitsStalled }
+      - eval_time: 6m
         alertname: NuvaleCommitsStalled
         exp_alerts:
           - exp_labels: { severity: critical, job: nuvale }
             exp_annotations:
-              summary: Entries are pending, and nothing has committed for a minute.
+              summary: Entries are waiting and none commits, although a quorum can vote.
 
   - name: a restart is no outage
     interval: 1m
@@ -146,3 +145,169 @@ tests:
           - exp_labels: { severity: critical, job: nuvale, instance: a }
             exp_annotations:
               summary: The disk of a has 4% free.
+
+  - name: the last node that goes down is critical, until one has finished its start
+    interval: 1m
+    input_series:
+      - series: 'up{job="nuvale", instance="a"}'
+        values: 0x15
+      - series: 'up{job="nuvale", instance="b"}'
+        values: 1x4 0x4 1x5
+      - series: 'nuvale_available_voters{job="nuvale", instance="b"}'
+        values: 6x4 stale _x7 6x2
+    alert_rule_test:
+      - { eval_time: 4m, alertname: NuvaleAllNodesDown }
+      - eval_time: 6m
+        alertname: NuvaleAllNodesDown
+        exp_alerts:
+          - exp_labels: { severity: critical, job: nuvale }
+            exp_annotations:
+              summary: Every scraped node is down, starting or removed.
+      - eval_time: 12m
+        alertname: NuvaleAllNodesDown
+        exp_alerts:
+          - exp_labels: { severity: critical, job: nuvale }
+            exp_annotations:
+              summary: Every scraped node is down, starting or removed.
+      - { eval_time: 14m, alertname: NuvaleAllNodesDown }
+
+  - name: an operator who scrapes one node sees its lag
+    interval: 1m
+    input_series:
+      - series: 'nuvale_lag_seconds{job="nuvale", instance="a"}'
+        values: 0x4 60+60x9
+      - series: 'nuvale_committed_size{job="nuvale", instance="a"}'
+        values: 0+1000x4 4000x9
+    alert_rule_test:
+      - { eval_time: 5m, alertname: NuvaleNodeLagging }
+      - eval_time: 9m
+        alertname: NuvaleNodeLagging
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a is more than a minute behind the ledger.
+
+  - name: a peer is unavailable if most nodes say so
+    interval: 1m
+    input_series:
+      - series: 'nuvale_peer_available{job="nuvale", instance="a", peer="3"}'
+        values: 0x20
+      - series: 'nuvale_peer_available{job="nuvale", instance="b", peer="3"}'
+        values: 1x9 0x10
+      - series: 'nuvale_peer_available{job="nuvale", instance="c", peer="3"}'
+        values: 1x20
+    alert_rule_test:
+      - { eval_time: 9m, alertname: NuvalePeerUnavailable }
+      - eval_time: 16m
+        alertname: NuvalePeerUnavailable
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, peer: "3" }
+            exp_annotations:
+              summary: Most scraped nodes find node 3 unavailable.
+
+  - name: damage alerts for an hour, also if a start has found it
+    interval: 1m
+    input_series:
+      - series: 'nuvale_storage_damage_found_total{job="nuvale", instance="a"}'
+        values: 0x4 5x70
+      - series: 'nuvale_uptime_seconds{job="nuvale", instance="a"}'
+        values: 90000+60x75
+      - series: 'nuvale_storage_damage_found_total{job="nuvale", instance="b"}'
+        values: 5x75
+      - series: 'nuvale_uptime_seconds{job="nuvale", instance="b"}'
+        values: 10+60x75
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: NuvaleStorageDamaged
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a has found damaged data within an hour.
+          - exp_labels: { severity: warning, job: nuvale, instance: b }
+            exp_annotations:
+              summary: b has found damaged data within an hour.
+      - { eval_time: 70m, alertname: NuvaleStorageDamaged }
+
+  - name: a long repair is no stalled one
+    interval: 1m
+    input_series:
+      - series: 'nuvale_storage_damaged_blocks{job="nuvale", instance="a"}'
+        values: 900-10x20 700x30
+      - series: 'nuvale_storage_repaired_blocks_total{job="nuvale", instance="a"}'
+        values: 0+10x20 200x30
+    alert_rule_test:
+      - { eval_time: 25m, alertname: NuvaleRepairStalled }
+      - eval_time: 45m
+        alertname: NuvaleRepairStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a has damaged data and repairs none of it.
+
+  - name: a scrubber alerts if it stops or skips files, and not if it is off
+    interval: 1m
+    input_series:
+      - series: 'nuvale_scrub_bytes_total{job="nuvale", instance="a"}'
+        values: 0+100x10 1000x100
+      - series: 'nuvale_scrub_rate_bytes_per_second{job="nuvale", instance="a"}'
+        values: 100x110
+      - series: 'nuvale_scrub_errors_total{job="nuvale", instance="b"}'
+        values: 0x60 1x50
+      - series: 'nuvale_scrub_bytes_total{job="nuvale", instance="c"}'
+        values: 0x110
+      - series: 'nuvale_scrub_rate_bytes_per_second{job="nuvale", instance="c"}'
+        values: 0x110
+    alert_rule_test:
+      - { eval_time: 60m, alertname: NuvaleScrubIncomplete }
+      - eval_time: 105m
+        alertname: NuvaleScrubIncomplete
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: The scrubber of a has stopped or skips files.
+          - exp_labels: { severity: warning, job: nuvale, instance: b }
+            exp_annotations:
+              summary: The scrubber of b has stopped or skips files.
+
+  - name: only lasting refusals alert
+    interval: 1m
+    input_series:
+      - series: 'nuvale_budget_refusals_total{job="nuvale", instance="a"}'
+        values: 0 50x9 60+10x10
+    alert_rule_test:
+      - { eval_time: 7m, alertname: NuvaleClientsRefused }
+      - eval_time: 18m
+        alertname: NuvaleClientsRefused
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a keeps refusing clients that exceed their share.
+
+  - name: an exposed enclave key alerts at once
+    interval: 1m
+    input_series:
+      - series: 'nuvale_enclave_key_exposed{job="nuvale", instance="a"}'
+        values: 1x2
+      - series: 'nuvale_enclave_key_exposed{job="nuvale", instance="b"}'
+        values: 0x2
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: NuvaleEnclaveKeyExposed
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: The user of a can read its enclave's key.
+
+  - name: an upgrade may take some hours
+    interval: 1m
+    input_series:
+      - series: 'nuvale_peers_of_other_versions{job="nuvale", instance="a"}'
+        values: 2x420
+    alert_rule_test:
+      - { eval_time: 5h, alertname: NuvaleVersionsDiffer }
+      - eval_time: 7h
+        alertname: NuvaleVersionsDiffer
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale }
+            exp_annotations:
+              summary: The nodes run different releases.

@@ -9,17 +9,26 @@ groups:
         annotations:
           summary: The enclave of node {{ $labels.node }} has signed conflicting statements.
 
-      # The best-connected node counts, because a minority that is cut off stops nothing.
-      - alert: NuvaleQuorumLost
-        expr: max by (job) (nuvale_connected_voters - nuvale_quorum) < 0
+      # Every other critical alert needs a running node.
+      - alert: NuvaleAllNodesDown
+        expr: count by (job) (up{job=~"nuvale.*"}) unless count by (job) (nuvale_available_voters)
         for: 30s
         labels:
           severity: critical
         annotations:
-          summary: No node reaches a quorum, so appends have stopped.
+          summary: Every scraped node is down, starting or removed.
+
+      # The best-connected node counts, because a minority that is cut off stops nothing.
+      - alert: NuvaleQuorumLost
+        expr: max by (job) (nuvale_available_voters - nuvale_quorum) < 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Fewer nodes than a quorum can vote, so appends have stopped.
 
       - alert: NuvaleQuorumAtRisk
-        expr: max by (job) (nuvale_connected_voters - nuvale_quorum) == 0
+        expr: max by (job) (nuvale_available_voters - nuvale_quorum) == 0
         for: 1m
         labels:
           severity: critical
@@ -27,14 +36,12 @@ groups:
           summary: One more failed node stops appends.
 
       - alert: NuvaleCommitsStalled
-        expr: >
-          max by (job) (nuvale_uncommitted_entries) > 0
-          and max by (job) (changes(nuvale_committed_size[1m])) == 0
+        expr: max by (job) (nuvale_commits_stalled) == 1
         for: 30s
         labels:
           severity: critical
         annotations:
-          summary: Entries are pending, and nothing has committed for a minute.
+          summary: Entries are waiting and none commits, although a quorum can vote.
 
       - alert: NuvaleNodeDown
         expr: up{job=~"nuvale.*"} == 0
@@ -52,6 +59,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz has the cause."
 
+      # Notices another operator's node, and one that is wrong about itself.
+      - alert: NuvalePeerUnavailable
+        expr: avg by (job, peer) (nuvale_peer_available) < 0.5
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Most scraped nodes find node {{ $labels.peer }} unavailable.
+
       - alert: NuvaleSlowPath
         expr: >
           sum by (job) (rate(nuvale_commits_total{path="two_rounds"}[5m]))
@@ -62,11 +78,11 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of commits take two rounds."
 
-      # Compares with the past, because nodes are scraped at different instants.
+      # The second term compares with the past, because nodes are scraped at different instants.
       - alert: NuvaleNodeLagging
         expr: >
-          nuvale_committed_size
-          < on (job) group_left max by (job) (nuvale_committed_size offset 1m)
+          nuvale_lag_seconds > 60
+          or nuvale_committed_size < on (job) group_left max by (job) (nuvale_committed_size offset 1m)
         for: 2m
         labels:
           severity: warning
@@ -88,3 +104,56 @@ groups:
           severity: critical
         annotations:
           summary: The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free.
+
+      # The second term covers damage that a start finds before the first scrape.
+      - alert: NuvaleStorageDamaged
+        expr: >
+          increase(nuvale_storage_damage_found_total[1h]) > 0
+          or nuvale_storage_damage_found_total > 0 and nuvale_uptime_seconds < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data within an hour."
+
+      - alert: NuvaleRepairStalled
+        expr: >
+          nuvale_storage_damaged_blocks > 0 and increase(nuvale_storage_repaired_blocks_total[10m]) == 0
+          or nuvale_storage_damaged_index_pages > 0 and increase(nuvale_storage_rebuilt_index_pages_total[10m]) == 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data and repairs none of it."
+
+      - alert: NuvaleScrubIncomplete
+        expr: >
+          increase(nuvale_scrub_errors_total[1h]) > 0
+          or increase(nuvale_scrub_bytes_total[1h]) == 0 and nuvale_scrub_rate_bytes_per_second > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: The scrubber of {{ $labels.instance }} has stopped or skips files.
+
+      - alert: NuvaleClientsRefused
+        expr: rate(nuvale_budget_refusals_total[2m]) > 0 or rate(nuvale_overload_refusals_total[2m]) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing clients that exceed their share."
+
+      - alert: NuvaleEnclaveKeyExposed
+        expr: nuvale_enclave_key_exposed == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: The user of {{ $labels.instance }} can read its enclave's key.
+
+      - alert: NuvaleVersionsDiffer
+        expr: max by (job) (nuvale_peers_of_other_versions) > 0
+        for: 6h
+        labels:
+          severity: warning
+        annotations:
+          summary: The nodes run different releases.

@@ -6,11 +6,15 @@ import random
 import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
@@ -92,10 +96,10 @@ class LocalCluster(ExitStack):
         self.processes[name] = process
         return process
 
-    def start_nodes(self, node_ids):
+    def start_nodes(self, node_ids, *extra_options):
         for node_id in node_ids:
             options = ["--cluster-dir", self.directory, "--node", node_id, "--log-format", "json"]
-            self.start_process(node_id, [BINARY, "node", *options])
+            self.start_process(node_id, [BINARY, "node", *options, *extra_options])
 
     def start_all_nodes(self):
         self.start_nodes(self.node_ids)
@@ -139,11 +143,42 @@ class LocalCluster(ExitStack):
             f"nodes {list(node_ids)} are ready",
         )
 
+    def wait_for_metric(self, node_id: int, series: tuple[str, ...], expected: float) -> None:
+        wait_until(
+            lambda: self.get_metrics(node_id).get(series) == expected,
+            f"{series} of node {node_id} is {expected}",
+        )
+
+    def run_status(self) -> Any:
+        identity = ["--cluster", self.cluster_file, "--key", self.get_key_file()]
+        return json.loads(run_command(BINARY, "status", "--json", *identity))
+
+    def set_fault(self, node_id: int, behaviors: str) -> None:
+        run_command(BINARY, "fault", "--cluster-dir", self.directory, "--node", node_id, behaviors)
+
+    @contextmanager
+    def run_load(self, node_id: int, entry_bytes: int = 1000) -> Iterator[None]:
+        """Keeps appending through `node_id` as member 0, whether or not the entries commit."""
+        client, must_stop = self.create_client(pinned_node=node_id, timeout=2), threading.Event()
+
+        def append_until_stopped() -> None:
+            while not must_stop.is_set():
+                with suppress(nuvale.NuvaleError):
+                    writer = client.open_stream()
+                    while not must_stop.wait(0.005):
+                        writer.append(bytes(entry_bytes))
+
+        with ThreadPoolExecutor() as pool:
+            appends = pool.submit(append_until_stopped)
+            try:
+                yield
+            finally:
+                must_stop.set()
+        appends.result()
+
     def provoke_evidence(self, broken_id, witness_id):
         """Breaks the enclave of `broken_id`, and appends until `witness_id` holds the proof."""
-        run_command(
-            BINARY, "fault", "--cluster-dir", self.directory, "--node", broken_id, "equivocate"
-        )
+        self.set_fault(broken_id, "equivocate")
         writer = self.create_client().open_stream()
         wait_until(
             lambda: writer.append(b"entry") and self.get_status(witness_id)["evidence"],

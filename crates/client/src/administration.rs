@@ -34,11 +34,11 @@ pub struct NodeReport {
 /// The status with the highest epoch and view, which names the current leader.
 pub fn find_newest_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
     let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
-    statuses.max_by_key(|status| (status.epoch, status.view))
+    statuses.filter(|status| !status.is_starting()).max_by_key(|status| (status.epoch, status.view))
 }
 
 /// A node's own claims, without proof.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeStatus {
     pub state: NodeState,
     pub epoch: Epoch,
@@ -48,6 +48,38 @@ pub struct NodeStatus {
     pub uncommitted_entry_count: u64,
     pub evidence_count: u32,
     pub connected_node_ids: Vec<NodeId>,
+    pub version: String,
+    /// Why the node is not ready, or `None` if it is. Other nodes can overrule a claim to be ready.
+    pub cause: Option<String>,
+    /// In words: whether appends commit, how many more failures they survive, and the runbook.
+    pub summary: String,
+    /// `None` if the node cannot tell.
+    pub tolerated_failure_count: Option<u32>,
+    /// Nodes that are disconnected, that report a fault, or whose votes are not counted.
+    pub unavailable_node_ids: Vec<NodeId>,
+}
+
+impl NodeStatus {
+    /// Whether the node is still opening its data. It then reports only its version and its progress.
+    pub fn is_starting(&self) -> bool {
+        self.state == NodeState::Recovering && self.view == View(0)
+    }
+}
+
+/// Gives a cause to each node that claims to be ready, and that more than `max_faulty` others list as
+/// unavailable.
+fn overrule_readiness(reports: &mut [NodeReport], max_faulty: usize) {
+    for index in 0..reports.len() {
+        let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+        let node_id = reports[index].node_id;
+        let count =
+            statuses.filter(|status| status.unavailable_node_ids.contains(&node_id)).count();
+        if let Ok(status) = &mut reports[index].status
+            && count > max_faulty
+        {
+            status.cause.get_or_insert_with(|| format!("{count} nodes report it as unavailable"));
+        }
+    }
 }
 
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.
@@ -96,7 +128,9 @@ impl Client {
             }
             NodeReport { node_id, status }
         });
-        join_all(requests).await
+        let mut reports = join_all(requests).await;
+        overrule_readiness(&mut reports, committee.quorums().max_faulty);
+        reports
     }
 
     /// Returns the verified evidence of the pinned node, or else of a quorum of nodes, since a
@@ -155,7 +189,12 @@ impl Node {
             let error = |_| NodeError::from_violation(format!("node ID {id} is out of range"));
             u16::try_from(id).map(NodeId).map_err(error)
         };
-        let connected_node_ids = status.connected_node_ids.iter().copied().map(convert_node_id);
+        let convert_node_ids =
+            |ids: &[u32]| ids.iter().copied().map(convert_node_id).collect::<Result<_, _>>();
+        let (version, cause) = match status.version.as_str() {
+            "" => ("0.1.0", "version 0.1.0 does not report whether it is ready"),
+            version => (version, status.cause.as_str()),
+        };
         Ok(NodeStatus {
             state: status.state(),
             epoch: Epoch(status.epoch),
@@ -164,7 +203,12 @@ impl Node {
             committed_size: status.committed_size,
             uncommitted_entry_count: status.uncommitted_entry_count,
             evidence_count: status.evidence_count,
-            connected_node_ids: connected_node_ids.collect::<Result<_, _>>()?,
+            connected_node_ids: convert_node_ids(&status.connected_node_ids)?,
+            version: version.to_owned(),
+            cause: (!status.is_ready).then(|| cause.to_owned()),
+            tolerated_failure_count: status.tolerated_failure_count,
+            unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
+            summary: status.summary,
         })
     }
 
@@ -220,5 +264,23 @@ impl Node {
         }
         submission?;
         Err(NodeError::Unavailable("the configuration record is not committed".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_nodes_than_may_be_faulty_overrule_a_claim_to_be_ready() {
+        let build_report = |(node_id, unavailable_ids): (u16, &[u16])| {
+            let unavailable_node_ids = unavailable_ids.iter().copied().map(NodeId).collect();
+            let status = NodeStatus { unavailable_node_ids, ..Default::default() };
+            NodeReport { node_id: NodeId(node_id), status: Ok(status) }
+        };
+        let mut reports = [(0, &[1][..]), (1, &[0]), (2, &[0])].map(build_report);
+        overrule_readiness(&mut reports, 1);
+        let causes = reports.map(|report| report.status.unwrap().cause);
+        assert_eq!(causes, [Some("2 nodes report it as unavailable".to_owned()), None, None]);
     }
 }

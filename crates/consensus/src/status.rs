@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use nuvale_types::{Epoch, NodeId, View};
 
+use crate::Timestamp;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeState {
     /// R1: it answers only requests for its status and for epoch proofs.
@@ -29,6 +31,8 @@ pub struct Status {
     pub lag_entry_count: u64,
     /// The memory of the batches that wait for a commit.
     pub pool_bytes: usize,
+    /// When the oldest batch arrived whose entries wait for a commit.
+    pub oldest_batch_at: Option<Timestamp>,
     /// The time from a batch's arrival to its commit, averaged.
     pub commit_latency: Duration,
 }

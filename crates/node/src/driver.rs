@@ -9,7 +9,6 @@ use nuvale_api::files::replace_json_file;
 use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
 use nuvale_storage::{EvidenceStore, LogWriter};
-use parking_lot::Mutex;
 
 use crate::clock::Clock;
 use crate::committer::BatchOutcome;
@@ -17,7 +16,7 @@ use crate::enclave::{EnclaveClient, EnclaveEvent, OpenedSession};
 use crate::events::Event;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
-use crate::progress::{CommittedSize, SharedStatus};
+use crate::progress::{CommittedSize, SharedEvidence, SharedStatus};
 use crate::stored_blocks::StoredBlocks;
 use crate::timings::Timings;
 
@@ -33,7 +32,8 @@ pub struct Driver {
     pub enclave: EnclaveClient,
     pub peers: Arc<Peers>,
     pub commits: Sender<BatchOutcome>,
-    pub evidence: Arc<Mutex<EvidenceStore>>,
+    pub evidence_store: EvidenceStore,
+    pub evidence: SharedEvidence,
     pub received_epoch_file: PathBuf,
     pub archive_requests: Sender<ArchiveRequest>,
     pub stored_blocks: StoredBlocks,
@@ -86,7 +86,7 @@ impl Driver {
             status.state =
                 serving_gate.limit_state(status.state, status.committed_size, applied_size);
             self.status.publish_status(status);
-            self.metrics.record_step(self.clock.read_uptime());
+            self.timings.record_step(now);
             if stop_at.is_some_and(|stop_at| now >= stop_at) {
                 return Ok(());
             }
@@ -161,7 +161,8 @@ impl Driver {
                 }
                 Output::StoreEvidence(evidence) => {
                     let space = self.stored_blocks.ledger.space();
-                    space.retry_write(|| self.evidence.lock().insert(&evidence))?;
+                    space.retry_write(|| self.evidence_store.insert(&evidence))?;
+                    self.evidence.publish_evidence(self.evidence_store.list());
                 }
                 Output::StoreEpochs(epochs) => {
                     replace_json_file(&self.received_epoch_file, &epochs.proofs())?;

@@ -11,9 +11,10 @@
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //! | `archive` | Compares and stores the statements of enclaves | `archive` |
+//! | `monitor` | Samples the node's health, and serves the HTTP endpoints | `health`, `monitor` |
 //!
-//! Storage and the enclave connections have threads of their own. `startup` gives each thread and task
-//! the handles that it uses, and no two modules import each other.
+//! Storage, the enclave connections and the probes of both have threads of their own. `startup` gives
+//! each thread and task the handles that it uses, and no two modules import each other.
 
 mod api;
 mod archive;
@@ -24,12 +25,14 @@ mod descriptors;
 mod driver;
 mod enclave;
 mod events;
+mod health;
 mod identity;
 mod ingress;
 mod listener;
 mod membership;
 mod metrics;
 mod monitor;
+mod opening;
 mod peer;
 mod progress;
 mod recovery_files;

@@ -46,7 +46,10 @@ impl Membership {
 
     /// Whether the readable ledger's epoch has removed this node or replaced its keys.
     pub fn is_retired(&self) -> bool {
-        let committee = self.committee.borrow();
-        committee.find_node(self.node_id).is_none_or(|node| node.host_key != self.host_key)
+        !self.is_listed_in(&self.committee.borrow())
+    }
+
+    pub fn is_listed_in(&self, committee: &Committee) -> bool {
+        committee.find_node(self.node_id).is_some_and(|node| node.host_key == self.host_key)
     }
 }

@@ -1,6 +1,5 @@
 //! The Prometheus metrics that the node updates as it runs. `monitor` computes the others.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -51,14 +50,13 @@ pub struct Metrics {
     pub client_connections: Gauge,
     pub client_memory_bytes: Gauge,
     pub budget_refusals: Counter,
-    last_step_uptime_us: AtomicU64,
 }
 
 impl Metrics {
     pub fn new() -> Self {
         let mut registry = Registry::with_prefix("nuvale");
         let stages = Family::<Labels, _>::new_with_constructor(|| {
-            Histogram::new(exponential_buckets(25e-6, 1.5, 30))
+            Histogram::new(exponential_buckets(25e-6, 1.5, 42))
         });
         registry.register_with_unit(
             "stage_duration",
@@ -128,18 +126,8 @@ impl Metrics {
             enclave_key_exposed,
             client_connections,
             client_memory_bytes,
-            last_step_uptime_us: AtomicU64::new(0),
             registry,
         }
-    }
-
-    /// Records that the consensus thread is running.
-    pub fn record_step(&self, uptime: Duration) {
-        self.last_step_uptime_us.store(uptime.as_micros() as u64, Ordering::Relaxed);
-    }
-
-    pub fn get_last_step_uptime(&self) -> Duration {
-        Duration::from_micros(self.last_step_uptime_us.load(Ordering::Relaxed))
     }
 
     pub fn record_stage(&self, stage: Stage, duration: Duration) {

@@ -1,10 +1,14 @@
 //! How far the replica and the readable ledger have come. The consensus thread publishes the status,
-//! and the committer the size.
+//! its activity and the evidence, and the committer the size.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
-use nuvale_consensus::{NodeState, Status};
+use nuvale_consensus::{NodeState, Status, Timestamp};
+use nuvale_types::{Epoch, EpochChain, EvidenceKind, NodeId, VerifiedEvidence};
 use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::sync::watch;
 
 /// The replica's status after its last step.
@@ -49,5 +53,89 @@ impl CommittedSize {
 
     pub fn subscribe(&self) -> watch::Receiver<u64> {
         self.0.subscribe()
+    }
+}
+
+#[derive(Default)]
+pub struct Activity {
+    pub stepped_at: Option<Timestamp>,
+    /// When the oldest log record that is not durable was appended.
+    pub oldest_write_at: Option<Timestamp>,
+    /// These two cover the time since the previous [`SharedActivity::take_activity`].
+    pub has_committed: bool,
+    pub voter_ids: BTreeSet<NodeId>,
+}
+
+/// What the consensus thread has done lately.
+#[derive(Clone, Default)]
+pub struct SharedActivity(Arc<Mutex<Activity>>);
+
+impl SharedActivity {
+    pub fn record_step(&self, now: Timestamp, oldest_write_at: Option<Timestamp>) {
+        let mut activity = self.0.lock();
+        (activity.stepped_at, activity.oldest_write_at) = (Some(now), oldest_write_at);
+    }
+
+    pub fn record_vote(&self, voter_id: NodeId) {
+        self.0.lock().voter_ids.insert(voter_id);
+    }
+
+    pub fn record_commit(&self, voter_ids: impl Iterator<Item = NodeId>) {
+        let mut activity = self.0.lock();
+        activity.has_committed = true;
+        activity.voter_ids.extend(voter_ids);
+    }
+
+    pub fn get_step_time(&self) -> Option<Timestamp> {
+        self.0.lock().stepped_at
+    }
+
+    pub fn take_activity(&self) -> Activity {
+        let activity = &mut *self.0.lock();
+        let (has_committed, voter_ids) =
+            (take(&mut activity.has_committed), take(&mut activity.voter_ids));
+        Activity { has_committed, voter_ids, ..*activity }
+    }
+}
+
+#[derive(Serialize)]
+pub struct EvidenceSummary {
+    pub node_id: NodeId,
+    pub kind: EvidenceKind,
+    pub epoch: Epoch,
+    /// False once a configuration change has removed the key that the evidence names.
+    pub is_key_in_use: bool,
+}
+
+/// A copy of the durable evidence, so that no reader waits for a write of the store.
+#[derive(Clone)]
+pub struct SharedEvidence(Arc<Mutex<Arc<[VerifiedEvidence]>>>);
+
+impl SharedEvidence {
+    pub fn new(evidence: &[VerifiedEvidence]) -> Self {
+        Self(Arc::new(Mutex::new(evidence.into())))
+    }
+
+    pub fn list_evidence(&self) -> Arc<[VerifiedEvidence]> {
+        self.0.lock().clone()
+    }
+
+    pub fn publish_evidence(&self, evidence: &[VerifiedEvidence]) {
+        *self.0.lock() = evidence.into();
+    }
+
+    pub fn summarize_evidence(&self, epochs: &EpochChain) -> Vec<EvidenceSummary> {
+        let find_key = |epoch, node_id| {
+            let committee = epochs.get_committee(epoch).ok()?;
+            committee.find_node(node_id).map(|node| &node.enclave_key)
+        };
+        let summarize = |evidence: &VerifiedEvidence| EvidenceSummary {
+            node_id: evidence.node_id,
+            kind: evidence.kind,
+            epoch: evidence.epoch,
+            is_key_in_use: find_key(evidence.epoch, evidence.node_id)
+                == find_key(epochs.current().epoch(), evidence.node_id),
+        };
+        self.list_evidence().iter().map(summarize).collect()
     }
 }

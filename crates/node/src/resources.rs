@@ -10,7 +10,7 @@ use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::ClusterDirectory;
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::Counter;
-use nuvale_storage::Storage;
+use nuvale_storage::{Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
 
@@ -19,6 +19,7 @@ use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
 use crate::events::{Event, EventSender};
+use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::recovery_files::get_received_epoch_file;
@@ -50,7 +51,6 @@ pub struct NodeOptions {
 pub struct Listeners {
     pub peers: TcpListener,
     pub clients: TcpListener,
-    pub monitor: TcpListener,
     pub limits: SocketLimits,
 }
 
@@ -58,29 +58,33 @@ pub struct Resources {
     pub storage: Storage,
     /// The saved and the logged epochs together.
     pub epochs: EpochChain,
-    pub listeners: Listeners,
     pub enclave: EnclaveClient,
     pub counter: Counter,
 }
 
 impl Resources {
     /// Adds the epochs that the data directory has received to `options`. If files do not belong
-    /// together, this fails before it writes to the data directory or binds a port.
-    pub fn open(options: &mut NodeOptions, events: &EventSender) -> anyhow::Result<Self> {
+    /// together, this fails before it writes to the data directory.
+    pub fn open(
+        options: &mut NodeOptions,
+        events: &EventSender,
+        health: &SharedHealth,
+    ) -> anyhow::Result<Self> {
         options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
         let received_epoch_file = get_received_epoch_file(&options.data_directory);
         extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
         options.check_keys()?;
 
-        let storage = options.open_storage(events.clone())?;
+        health.publish_start_step(StartStep::ReplayLog);
+        let storage = options.open_storage(events.clone(), health)?;
         let mut epochs = storage.recovered.state.epochs().clone();
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
             .context("cluster.epochs.json conflicts with the epochs in the data directory")?;
         // The log may show that the keys were replaced.
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
-        let listeners = options.bind_listeners(epochs.current())?;
 
+        health.publish_start_step(StartStep::ConnectEnclave);
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter } =
             options.open_session(&epochs, options.is_restored)?;
@@ -88,7 +92,8 @@ impl Resources {
         let send_event = move |event| events.send_event(Event::Enclave(event));
         let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);
         enclave.attach_session(session)?;
-        Ok(Self { storage, epochs, listeners, enclave, counter })
+        health.publish_start_step(StartStep::LoadState);
+        Ok(Self { storage, epochs, enclave, counter })
     }
 }
 
@@ -140,9 +145,11 @@ impl NodeOptions {
         })
     }
 
-    fn open_storage(&self, events: EventSender) -> anyhow::Result<Storage> {
+    fn open_storage(&self, events: EventSender, health: &SharedHealth) -> anyhow::Result<Storage> {
         let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
-        let options = self.settings.get_storage_options(self.node_id);
+        let replay_progress = health.replay_progress.clone();
+        let options =
+            StorageOptions { replay_progress, ..self.settings.get_storage_options(self.node_id) };
         Ok(nuvale_storage::open(&self.data_directory, genesis, options, move |durable| {
             let event =
                 durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
@@ -150,23 +157,37 @@ impl NodeOptions {
         })?)
     }
 
-    fn bind_listeners(&self, committee: &Committee) -> anyhow::Result<Listeners> {
+    pub(crate) fn bind_listeners(&self, committee: &Committee) -> anyhow::Result<Listeners> {
         let node_count = committee.configuration().iter_all_nodes().count();
-        let (settings, limits) = (&self.settings, SocketLimits::from_process_limit(node_count)?);
-        let bind = |setting: Option<SocketAddr>, get_advertised: fn(&NodeIdentity) -> &String| {
-            let derive = || {
-                let identity = committee.find_node(self.node_id).context(
-                    "no known configuration lists this node: add it with `nuvale configuration propose`, then run `nuvale configuration fetch`",
-                )?;
-                derive_listen_address(get_advertised(identity))
-            };
-            bind_listener(setting.map_or_else(derive, Ok)?)
+        let peer_address = (self.settings.peer_listen_address).map_or_else(
+            || derive_listen_address(&self.find_identity(committee)?.peer_address),
+            Ok,
+        );
+        Ok(Listeners {
+            limits: SocketLimits::from_process_limit(node_count)?,
+            peers: bind_listener(peer_address?)?,
+            clients: bind_listener(self.get_client_address(committee)?)?,
+        })
+    }
+
+    pub(crate) fn get_client_address(&self, committee: &Committee) -> anyhow::Result<SocketAddr> {
+        (self.settings.client_listen_address).map_or_else(
+            || derive_listen_address(&self.find_identity(committee)?.client_address),
+            Ok,
+        )
+    }
+
+    pub(crate) fn get_monitor_address(&self, committee: &Committee) -> anyhow::Result<SocketAddr> {
+        let derive = || {
+            let port = self.get_client_address(committee)?.port().wrapping_add(1);
+            Ok((Ipv4Addr::LOCALHOST, port).into())
         };
-        let peers = bind(settings.peer_listen_address, |node| &node.peer_address)?;
-        let clients = bind(settings.client_listen_address, |node| &node.client_address)?;
-        let default_address = (Ipv4Addr::LOCALHOST, clients.local_addr()?.port().wrapping_add(1));
-        let monitor =
-            bind_listener(settings.monitor_listen_address.unwrap_or(default_address.into()))?;
-        Ok(Listeners { peers, clients, monitor, limits })
+        self.settings.monitor_listen_address.map_or_else(derive, Ok)
+    }
+
+    fn find_identity<'a>(&self, committee: &'a Committee) -> anyhow::Result<&'a NodeIdentity> {
+        committee.find_node(self.node_id).context(
+            "no known configuration lists this node: add it with `nuvale configuration propose`, then run `nuvale configuration fetch`",
+        )
     }
 }

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{ArchiveRequest, Input, Replica, ReplicaOptions, StateMachine};
-use nuvale_enclave::Counter;
+use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::count_control_threads;
 use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter, Storage};
 use nuvale_types::{Committee, Digest};
-use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -27,13 +26,15 @@ use crate::committer::{BatchOutcome, Committer};
 use crate::descriptors::SocketLimits;
 use crate::driver::Driver;
 use crate::enclave::EnclaveClient;
-use crate::events::{Event, EventSender, create_event_queue};
+use crate::events::{EventSender, create_event_queue};
+use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::{Batcher, Ingress, run_batcher};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
-use crate::monitor::{Monitor, SnapshotSources, serve_monitor};
+use crate::monitor::Monitor;
+use crate::opening::{open_resources, start_monitor};
 use crate::peer::{Connector, Inbound, Peers, run_peers};
-use crate::progress::{CommittedSize, SharedStatus};
+use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
@@ -44,19 +45,27 @@ use crate::timings::Timings;
 /// Runs a node on the current Tokio runtime until it fails, or until `shutdown` completes and it has
 /// handed over. The process should then exit.
 pub async fn run_node(
-    mut options: NodeOptions,
+    options: NodeOptions,
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<()> {
     let (events, event_receiver) = create_event_queue();
-    let Resources { storage, epochs, listeners, enclave, counter } =
-        Resources::open(&mut options, &events)?;
+    let (clock, metrics, health) =
+        (Clock::start(), Arc::new(Metrics::new()), SharedHealth::default());
+    let mut monitor = start_monitor(&options, clock, &metrics, &health)?;
+    let mut shutdown = Box::pin(shutdown);
+    let (options, Resources { storage, epochs, enclave, counter }) = tokio::select! {
+        opened = open_resources(options, &events, &health) => opened?,
+        // A start survives a crash at any point, so it need not finish.
+        () = &mut shutdown => return Ok(()),
+    };
+    let listeners = options.bind_listeners(epochs.current())?;
+    monitor.listen_on(options.get_monitor_address(epochs.current())?)?;
     let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence } = storage;
     let (node_id, committed_size) = (options.node_id, recovered.state.tip().checkpoint.size);
     let (has_lost_state, max_client_connections) =
         (counter.has_lost_state, listeners.limits.client_connections);
     tracing::info!(%node_id, committed_size, has_lost_records, has_lost_state, max_client_connections, "starting");
 
-    let (clock, metrics) = (Clock::start(), Arc::new(Metrics::new()));
     metrics.enclave_key_exposed.set(options.check_enclave_key_exposure().into());
     let (committee, committees) = watch::channel(recovered.state.committee().clone());
     let ingress = Arc::new(Ingress::new(node_id, &recovered.state, clock, metrics.clone()));
@@ -71,22 +80,25 @@ pub async fn run_node(
         settings: Arc::new(options.settings.clone()),
         status: SharedStatus::new(replica.get_status()),
         committed_size: CommittedSize::new(committed_size),
-        evidence: Arc::new(Mutex::new(evidence)),
+        activity: SharedActivity::default(),
+        evidence: SharedEvidence::new(evidence.list()),
         peers: Arc::default(),
         events: events.clone(),
         outcomes: Vec::new(),
         options,
         clock,
         metrics,
+        health,
         ledger,
         ingress,
     };
     let (archive_requests, commits) =
         (wiring.start_archiver()?, wiring.start_committer(ledger_writer, committee));
-    wiring.start_consensus(replica, log, enclave, commits, archive_requests, event_receiver);
+    wiring.start_health(&monitor, &enclave)?;
+    let driver = wiring.build_driver(replica, log, evidence, enclave, commits, archive_requests);
+    wiring.outcomes.push(spawn_thread("consensus", move || driver.run(&event_receiver)).boxed());
     wiring.start_batcher();
     wiring.start_peers(listeners.peers, listeners.limits)?;
-    wiring.start_monitor(listeners.monitor);
     wiring.start_api(listeners.clients, listeners.limits)?;
     tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     select_all(wiring.outcomes).await.0
@@ -128,7 +140,9 @@ struct Wiring {
     status: SharedStatus,
     committed_size: CommittedSize,
     ledger: Arc<Ledger>,
-    evidence: Arc<Mutex<EvidenceStore>>,
+    activity: SharedActivity,
+    evidence: SharedEvidence,
+    health: SharedHealth,
     ingress: Arc<Ingress>,
     peers: Arc<Peers>,
     events: EventSender,
@@ -187,22 +201,23 @@ impl Wiring {
         commits
     }
 
-    fn start_consensus(
-        &mut self,
+    fn build_driver(
+        &self,
         replica: Box<dyn StateMachine>,
         log: LogWriter,
+        evidence_store: EvidenceStore,
         enclave: EnclaveClient,
         commits: Sender<BatchOutcome>,
         archive_requests: Sender<ArchiveRequest>,
-        events: Receiver<Event>,
-    ) {
-        let driver = Driver {
+    ) -> Driver {
+        Driver {
             replica,
             clock: self.clock,
             log,
             enclave,
             peers: self.peers.clone(),
             commits,
+            evidence_store,
             evidence: self.evidence.clone(),
             received_epoch_file: get_received_epoch_file(&self.options.data_directory),
             archive_requests,
@@ -210,9 +225,12 @@ impl Wiring {
             status: self.status.clone(),
             committed_size: self.committed_size.clone(),
             metrics: self.metrics.clone(),
-            timings: Timings::new(self.options.node_id, self.metrics.clone()),
-        };
-        self.outcomes.push(spawn_thread("consensus", move || driver.run(&events)).boxed());
+            timings: Timings::new(
+                self.options.node_id,
+                self.metrics.clone(),
+                self.activity.clone(),
+            ),
+        }
     }
 
     fn start_batcher(&mut self) {
@@ -250,20 +268,28 @@ impl Wiring {
         Ok(())
     }
 
-    fn start_monitor(&self, listener: TcpListener) {
-        let sources = SnapshotSources {
+    fn start_health(&mut self, monitor: &Monitor, enclave: &EnclaveClient) -> anyhow::Result<()> {
+        let call_enclave = enclave.build_caller();
+        let mut disk = DiskCheck::new(self.options.data_directory.clone(), self.ledger.clone())?;
+        let sampler = monitor.attach_node(HealthSources {
             clock: self.clock,
+            settings: self.settings.clone(),
             membership: self.membership.clone(),
             status: self.status.clone(),
+            activity: self.activity.clone(),
             committed_size: self.committed_size.clone(),
             ledger: self.ledger.clone(),
             evidence: self.evidence.clone(),
             peers: self.peers.clone(),
-            metrics: self.metrics.clone(),
-        };
-        let data_directory = self.options.data_directory.clone();
-        let segment_bytes = self.settings.get_storage_options(self.options.node_id).segment_bytes;
-        tokio::spawn(serve_monitor(Monitor { sources, data_directory, segment_bytes }, listener));
+            enclave_connected: self.metrics.enclave_connected.clone(),
+            // This request waits for any write of the counter that is in progress.
+            enclave_probe: Probe::start("enclave-probe", move || {
+                drop(call_enclave(&Request::GetCounter))
+            })?,
+            disk_probe: Probe::start("disk-probe", move || disk.check_disk())?,
+        });
+        self.outcomes.push(async { sampler.await.context("the health sampler stopped") }.boxed());
+        Ok(())
     }
 
     fn start_api(&mut self, listener: TcpListener, limits: SocketLimits) -> anyhow::Result<()> {
@@ -275,6 +301,7 @@ impl Wiring {
             read_pool: ReadPool::start()?,
         });
         let admin = Admin {
+            health: self.health.clone(),
             clock: self.clock,
             evidence: self.evidence.clone(),
             peers: self.peers.clone(),

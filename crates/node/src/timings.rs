@@ -1,19 +1,22 @@
-//! Times the stages of an append by watching the replica's inputs and outputs.
+//! Watches the replica's inputs and outputs, to time the stages of an append and to publish its activity.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use nuvale_consensus::{EnclaveChannel, Input, Output, Timestamp};
+use nuvale_consensus::{EnclaveChannel, Envelope, Input, Message, Output, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_flow::get_batch_time;
-use nuvale_types::{Height, NodeId};
+use nuvale_types::{Epoch, Height, NodeId, View};
 
 use crate::metrics::{Metrics, Stage};
+use crate::progress::SharedActivity;
 
 /// When the operations in progress began.
 pub struct Timings {
     node_id: NodeId,
     metrics: Arc<Metrics>,
+    activity: SharedActivity,
+    committed_view: (Epoch, View),
     durable_count: u64,
     appends: VecDeque<Timestamp>,
     blocks: VecDeque<(Height, Timestamp)>,
@@ -22,16 +25,22 @@ pub struct Timings {
 }
 
 impl Timings {
-    pub fn new(node_id: NodeId, metrics: Arc<Metrics>) -> Self {
+    pub fn new(node_id: NodeId, metrics: Arc<Metrics>, activity: SharedActivity) -> Self {
         Self {
             node_id,
             metrics,
+            activity,
+            committed_view: Default::default(),
             durable_count: 0,
             appends: VecDeque::new(),
             blocks: VecDeque::new(),
             proposal_request: Timestamp::ZERO,
             counter_request: Timestamp::ZERO,
         }
+    }
+
+    pub fn record_step(&self, now: Timestamp) {
+        self.activity.record_step(now, self.appends.front().copied());
     }
 
     pub fn record_input(&mut self, input: &Input, now: Timestamp) {
@@ -50,6 +59,15 @@ impl Timings {
             Input::EnclaveResponse(EnclaveChannel::Counter, _) => {
                 record(Stage::SignVote, self.counter_request)
             }
+            Input::Message {
+                sender,
+                envelope: Envelope { epoch, message: Message::Votes(ref votes) },
+            } if votes
+                .last()
+                .is_some_and(|vote| (epoch, vote.block.view) >= self.committed_view) =>
+            {
+                self.activity.record_vote(sender)
+            }
             _ => {}
         }
     }
@@ -67,6 +85,9 @@ impl Timings {
                 own.for_each(|batch| record(Stage::Order, get_batch_time(batch)));
             }
             Output::Commit(commit) => {
+                let (header, votes) = (&commit.certificate.header, &commit.certificate.votes);
+                self.committed_view = (header.epoch, header.view);
+                self.activity.record_commit(votes.iter().map(|vote| vote.node_id));
                 let height = commit.certificate.committed_block().height;
                 while let Some((_, since)) =
                     self.blocks.pop_front_if(|(block, _)| *block <= height || commit.ends_epoch())

@@ -15,6 +15,7 @@ mod ledger;
 mod log;
 mod options;
 mod recovery;
+mod replay_progress;
 mod replayer;
 mod snapshot;
 mod space;
@@ -42,6 +43,7 @@ pub use log::{
     LogWriter, RawRecord, RecordKind, StoredBlock,
 };
 pub use options::StorageOptions;
+pub use replay_progress::ReplayProgress;
 pub use space::{DiskSpace, DiskUsage};
 
 /// The version of every file in a data directory.
@@ -74,7 +76,7 @@ pub fn open(
     let lock = file::DirectoryLock::acquire(directory)?;
     let (segments, archive_writer) =
         log::SegmentDirectory::open(directory, genesis.ledger_id(), &options)?;
-    let recovery = recovery::recover(&segments, &genesis)?;
+    let recovery = recovery::recover(&segments, &genesis, &options.replay_progress)?;
     if let Some(writer) = &archive_writer {
         writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
     }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::SystemPageIo;
-use crate::{ArchiveOptions, PageIo, StorageError};
+use crate::{ArchiveOptions, PageIo, ReplayProgress, StorageError};
 
 const MIN_SEGMENT_BYTES: u32 = 4096;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
@@ -30,6 +30,7 @@ pub struct StorageOptions {
     /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
     /// before the ledger outgrows the disk: see `journal/archive.md`.
     pub archive: Option<ArchiveOptions>,
+    pub replay_progress: Arc<ReplayProgress>,
 }
 
 impl Default for StorageOptions {
@@ -43,6 +44,7 @@ impl Default for StorageOptions {
             scrub_pause: Duration::from_secs(60),
             page_io: Arc::new(SystemPageIo),
             archive: None,
+            replay_progress: Arc::default(),
         }
     }
 }

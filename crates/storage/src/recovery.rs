@@ -11,7 +11,7 @@ use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, SegmentDirectory};
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds};
-use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError};
+use crate::{Damage, LogItem, LogOffset, LogScanner, ReplayProgress, StorageError};
 
 pub(crate) struct Recovery {
     pub recovered: Recovered,
@@ -37,13 +37,14 @@ struct CompleteReplay {
 pub(crate) fn recover(
     segments: &SegmentDirectory,
     genesis: &Committee,
+    progress: &ReplayProgress,
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
     let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
         let snapshot = load_snapshot(&index_files, segments, genesis)?;
         let bounds = snapshot.get_bounds();
-        match replay_log(snapshot, segments, &index_files)? {
+        match replay_log(snapshot, segments, &index_files, progress)? {
             Some(replay) => break (replay, bounds),
             None => has_lost_records = true,
         }
@@ -99,7 +100,9 @@ fn replay_log(
     snapshot: Snapshot,
     segments: &SegmentDirectory,
     files: &IndexFiles,
+    progress: &ReplayProgress,
 ) -> Result<Option<CompleteReplay>, StorageError> {
+    progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
     let expected_end = snapshot.log_end;
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     let mut replayer = Replayer::new(snapshot);
@@ -107,6 +110,7 @@ fn replay_log(
     for item in &mut scanner {
         match item? {
             LogItem::Record(record) => {
+                progress.add_bytes(record.extent.length);
                 if let Err(error) = replayer.push_record(&record) {
                     let offset = record.extent.offset;
                     if offset.segment < segments.tiers.get_archived_files().get_segment_end() {

@@ -62,11 +62,11 @@ def test_endpoints_are_read_only_and_show_no_payload(shared_cluster, stream_id, 
 
 def test_alerts_dashboard_and_manual_name_only_exported_metrics(cluster):
     cluster.provoke_evidence(broken_id=3, witness_id=0)
+    cluster.wait_for_metric(0, ("nuvale_broken_enclave", "3"), 1)
     metrics = cluster.get_metrics(0)
-    assert metrics["nuvale_broken_enclave", "3"] == 1
     assert metrics["nuvale_evidence",] >= 1
     exported_names = {name for name, *_ in metrics} | {"nuvale_stage_duration_seconds"}
-    manual_file = REPOSITORY / "docs/deployment.md"
+    manual_file = REPOSITORY / "docs/monitoring.md"
     for path in [PROMETHEUS_DIRECTORY / "alerts.yml", DASHBOARD_FILE, manual_file]:
         used_names = set(METRIC_NAME.findall(path.read_text()))
         assert used_names
@@ -76,6 +76,13 @@ def test_alerts_dashboard_and_manual_name_only_exported_metrics(cluster):
 def test_alert_rules_pass_their_unit_tests():
     run_command("promtool", "check", "config", "prometheus.yml", cwd=PROMETHEUS_DIRECTORY)
     run_command("promtool", "test", "rules", "alerts.test.yml", cwd=PROMETHEUS_DIRECTORY)
+
+
+def test_each_alert_fires_in_a_unit_test_and_has_a_runbook() -> None:
+    names = set(re.findall(r"- alert: (\w+)", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
+    tests = (PROMETHEUS_DIRECTORY / "alerts.test.yml").read_text()
+    assert set(re.findall(r"alertname: (\w+)\s+exp_alerts:\n", tests)) == names
+    assert set(re.findall(r"`(Nuvale\w+)`", (REPOSITORY / "docs/runbooks.md").read_text())) == names
 
 
 def test_dashboard_queries_are_valid(tmp_path):

@@ -155,7 +155,7 @@ def test_key_rotation_ends_the_evidence_alert(stopped_cluster, root):
     cluster.start_nodes([1, 2, 3])
     start_units()
     cluster.provoke_evidence(broken_id=0, witness_id=1)
-    assert ("nuvale_broken_enclave", "0") in cluster.get_metrics(1)
+    cluster.wait_for_metric(1, ("nuvale_broken_enclave", "0"), 1)
 
     (root / "next.toml").write_text(run_command(BINARY, "keygen", "rotate", *location))
     cluster.change_configuration("--rekey", root / "next.toml")

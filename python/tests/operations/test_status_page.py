@@ -1,76 +1,152 @@
-"""Drives the status page in headless Chromium."""
+"""What the status page shows of a cluster. `test_health.py` has the causes of a node."""
 
 import re
-import shutil
+import signal
+from pathlib import Path
 
-import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Page, expect
 
-from support import TIMEOUT_S
+from support import LocalCluster, wait_until
 
-expect.set_options(timeout=TIMEOUT_S * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable = shutil.which("chromium")
-    assert executable, "chromium is not on PATH"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
+COUNT_OVERFLOWING_ELEMENTS = """() => [...document.querySelectorAll("body *")].filter(
+    (element) => element.getBoundingClientRect().right > innerWidth).length"""
 
 
-@pytest.fixture
-def page(browser):
-    with browser.new_page() as page:
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        yield page
-    assert errors == []
+def wait_for_polls(page: Page, poll_count: int) -> None:
+    for _ in range(poll_count + 1):
+        with page.expect_request("**/status"):
+            pass
 
 
-def test_page_shows_activity_and_failures(cluster, page):
-    urls = []
+def test_first_line_counts_down_the_failures(tmp_path: Path, page: Page) -> None:
+    summary = page.locator("body > :first-child")
+    with LocalCluster(tmp_path / "ledger", node_count=7) as cluster:
+        cluster.start_all_nodes()
+        leader_id = cluster.get_status(0)["leader_id"]
+        observer_id, *follower_ids = set(cluster.node_ids) - {leader_id}
+        page.goto(cluster.get_monitor_url(observer_id))
+        for margin, action, node_id in [
+            ("and survive 2 more failures", "No action is needed", follower_ids[0]),
+            ("and survive 1 more failure", "Runbook: Node not ready", follower_ids[1]),
+            ("but one more failure stops them", "Runbook: Site lost", leader_id),
+        ]:
+            expected = f"Appends can commit, {margin}. The ledger is idle. {action}."
+            expect(summary).to_have_text(expected)
+            expect(page.locator("#nodes .leader")).to_have_count(1)
+            cluster.stop_process(node_id)
+        expected = (
+            "Appends have stopped: 4 of 7 nodes can vote, and a commit needs 5. Runbook: Site lost."
+        )
+        expect(summary).to_have_text(expected)
+        expect(summary).to_be_in_viewport(ratio=1)
+        expect(page.locator("#leader")).to_have_text("None")
+        expect(page.locator("#nodes .bad")).to_have_text(["disconnected"] * 3)
+        wait_until(lambda: cluster.run_status()["summary"] == expected, "`status` agrees")
+
+
+def test_page_shows_activity_and_keeps_it_while_the_node_is_down(
+    cluster: LocalCluster, page: Page
+) -> None:
+    urls: list[str] = []
     page.on("request", lambda request: urls.append(request.url))
     page.goto(cluster.get_monitor_url(0))
     expect(page).to_have_title("Nuvale node 0")
     expect(page.locator("#state")).to_have_text("active")
-    expect(page.locator("#nodes td:nth-child(3)")).to_have_text(["this node", *["connected"] * 3])
-    expect(page.locator("#nodes .leader")).to_have_count(1)
+    expect(page.locator("#nodes td:nth-child(3)")).to_have_text(["available"] * 4)
     expect(page.locator("#no-evidence")).to_be_visible()
 
     cluster.create_client(pinned_node=0).open_stream().append_many([b"confidential"] * 1234)
     expect(page.locator("#committed-size")).to_have_text("1,234")
-    expect(page.locator("#rate")).to_have_text(re.compile(r"^[1-9][\d,]*$"))
-    expect(page.locator("#latency")).to_have_text(re.compile(r"^[\d.]+ ms$"))
-    expect(page.locator("#path")).to_have_text(re.compile("One round|Two rounds"))
+    with cluster.run_load(node_id=0):
+        expect(page.locator("#summary")).to_have_text(
+            "Appends are committing, and survive 1 more failure. No action is needed."
+        )
+        expect(page.locator("#rate")).to_have_text(re.compile(r"^[1-9][\d,]*$"))
+        expect(page.locator("#latency")).to_have_text(re.compile(r"^[\d.]+ m?s$"))
+        expect(page.locator("#path")).to_have_text(re.compile("One round|Two rounds"))
+        expect(page.locator("#chart")).to_be_visible()
     assert "confidential" not in page.content()
     assert all(url.startswith(cluster.get_monitor_url(0)) for url in urls)
 
-    cluster.stop_process(2)
-    cluster.stop_process(3)
-    expect(page.locator("#nodes .bad")).to_have_text(["disconnected"] * 2)
-    expect(page.locator("#problem")).to_contain_text("a quorum is 3")
     cluster.stop_process(0)
-    expect(page.locator("#state")).to_have_text("unreachable")
-    cluster.start_nodes([0, 2, 3])
+    expect(page.locator("#summary")).to_contain_text("This node does not respond")
+    expect(page.locator("#problem")).to_have_text(re.compile(r"from [\d-]{10} [\d:]{8} UTC"))
+    expect(page.locator("#chart")).to_be_visible()
+    cluster.start_nodes([0])
     expect(page.locator("#state")).to_have_text("active")
     expect(page.locator("#problem")).to_be_hidden()
+    expect(page.locator("#chart-scale")).to_have_text(re.compile("peak [1-9]"))
 
 
-def test_page_shows_evidence(cluster, page):
+def test_page_shows_evidence_within_the_width_of_a_phone(cluster: LocalCluster, page: Page) -> None:
     page.goto(cluster.get_monitor_url(0))
     cluster.provoke_evidence(broken_id=3, witness_id=0)
-    expect(page.locator("#evidence-warning")).to_have_text("Evidence of a broken enclave: node 3.")
+    expect(page.locator("#summary")).to_have_text(
+        re.compile(r"one more failure .* The enclave of node 3 is broken\. .*Evidence found\.$")
+    )
     expect(page.locator("#evidence tr").first).to_have_text(re.compile("^3conflicting .*in use$"))
     expect(page.locator("#no-evidence")).to_be_hidden()
+    assert page.evaluate(COUNT_OVERFLOWING_ELEMENTS) == 0
 
 
-def test_configuration_text_stays_text(shared_cluster, page):
+def test_catch_up_counts_as_no_appends(cluster: LocalCluster, page: Page) -> None:
+    page.goto(cluster.get_monitor_url(0))
+    expect(page.locator("#committed-size")).to_have_text("0")
+    cluster.processes[0].send_signal(signal.SIGSTOP)
+    expect(page.locator("#state")).to_have_text("unreachable")
+    for node_id in [1, 2, 3]:
+        cluster.wait_for_metric(node_id, ("nuvale_peer_connected", "0"), 0)
+    cluster.create_client(pinned_node=1).open_stream().append_many([b"entry"] * 5000)
+    for node_id in [1, 2, 3]:
+        cluster.wait_for_metric(node_id, ("nuvale_committed_size",), 5000)
+    # Each failed poll takes 4 s, and a rate covers 5 s.
+    wait_for_polls(page, 2)
+    cluster.processes[0].send_signal(signal.SIGCONT)
+    expect(page.locator("#committed-size")).to_have_text("5,000")
+    wait_for_polls(page, 2)
+    expect(page.locator("#chart-scale")).to_have_text("Last 2 minutes, peak 0")
+
+
+def test_removed_node_makes_no_claim_about_the_cluster(tmp_path: Path, page: Page) -> None:
+    with LocalCluster(tmp_path / "ledger", node_count=5) as cluster:
+        cluster.start_all_nodes()
+        page.goto(cluster.get_monitor_url(4))
+        cluster.change_configuration("--remove", 4)
+        expect(page.locator("#summary")).to_contain_text("This node was removed")
+        expect(page.locator("#problem")).to_contain_text("epoch 1 does not list this node's keys")
+        expect(page.locator("#nodes")).to_be_hidden()
+        assert ("nuvale_available_voters",) not in cluster.get_metrics(4)
+
+
+def test_selection_outlasts_polls(shared_cluster: LocalCluster, page: Page) -> None:
+    page.goto(shared_cluster.get_monitor_url(0))
+    expect(page.locator("#identity")).to_contain_text("Ledger")
+    page.locator("#identity").select_text()
+    wait_for_polls(page, 2)
+    assert shared_cluster.get_status(0)["ledger_id"] in page.evaluate("getSelection().toString()")
+
+
+def test_long_commit_latency_is_shown_in_full(shared_cluster: LocalCluster, page: Page) -> None:
+    # Adds a commit that took 70 s to the node's own histogram.
+    before = shared_cluster.request_path(0, "/metrics")[1]
+    after = re.sub(
+        r'(le="(.+)",stage="commit"\}) (\d+)',
+        lambda match: f"{match[1]} {int(match[3]) + (float(match[2]) >= 70)}",
+        before,
+    )
+    bodies = iter([before])
+    page.route("**/metrics", lambda route: route.fulfill(body=next(bodies, after)))
+    page.goto(shared_cluster.get_monitor_url(0))
+    expect(page.locator("#latency")).to_have_text(re.compile(r"^[78]\d s$"))
+
+
+def test_configuration_text_stays_text(shared_cluster: LocalCluster, page: Page) -> None:
     # A node refuses such an address in its configuration, so the test substitutes the response.
-    markup = "<b>site&amp;</b>:1"
+    markup = f"<b>{'site' * 50}&amp;</b>:1"
     status = shared_cluster.get_status(0)
     status["nodes"][1]["client_address"] = markup
     page.route("**/status", lambda route: route.fulfill(json=status))
     page.goto(shared_cluster.get_monitor_url(0))
     expect(page.locator("#nodes tr:nth-child(2) td:last-child")).to_have_text(markup)
     expect(page.locator("#nodes b")).to_have_count(0)
+    assert page.evaluate(COUNT_OVERFLOWING_ELEMENTS) == 0

@@ -60,7 +60,7 @@ fn check_counters_exist(cluster: &LocalCluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns only if a node fails before all are active. After that, nodes may be killed and
+/// Returns only if a node fails before all are ready. After that, nodes may be killed and
 /// restarted by hand.
 async fn supervise_nodes(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     cluster.start_all_nodes()?;
@@ -68,7 +68,7 @@ async fn supervise_nodes(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         let (pid, log_file) = (cluster.get_pid(node_id)?, cluster.get_log_file(node_id));
         print_progress(format_args!("node {node_id}: pid {pid}, log {}", log_file.display()));
     }
-    while let Err(error) = cluster.wait_until_active(PROGRESS_INTERVAL).await {
+    while let Err(error) = cluster.wait_until_ready(PROGRESS_INTERVAL).await {
         match error {
             WaitError::Timeout { .. } => print_progress(format_args!("{error}; still waiting")),
             WaitError::Exit(exit) => return Err(exit.into()),

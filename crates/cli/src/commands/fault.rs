@@ -18,6 +18,7 @@ Behaviors:
   equivocate        As leader, send conflicting blocks to two halves; as follower, vote twice
   hide-votes        Send reports that omit the last vote
   withhold-batches  Send batches to the leader alone, and as leader to nobody
+  withhold-votes    Send no votes
   censor            As leader, leave out the submissions of member 0
   slow-leader       As leader, delay proposals
   abuse-rejoins     End views with rejoin records, and be silent as leader

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::anyhow;
-use nuvale_client::{NodeReport, NodeState, find_newest_status};
+use nuvale_client::{NodeReport, NodeState, NodeStatus, find_newest_status};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
@@ -12,7 +12,7 @@ use crate::options::ClientOptions;
 use crate::output::{print_json, print_line};
 use crate::session::Session;
 
-/// Show the leader and the state of each node
+/// Show whether appends commit, and whether each node is ready
 #[derive(clap::Args)]
 #[command(after_help = "\
 The values are the nodes' own claims, without proof. Exits 0 if any node answers, and otherwise 3.
@@ -34,6 +34,8 @@ struct ClusterSummary {
     view: Option<View>,
     epoch: Option<Epoch>,
     committed_size: Option<u64>,
+    summary: Option<String>,
+    tolerated_failure_count: Option<u32>,
     nodes: Vec<NodeSummary>,
 }
 
@@ -45,6 +47,10 @@ struct NodeSummary {
     view: Option<View>,
     uncommitted_entry_count: Option<u64>,
     evidence_count: Option<u32>,
+    version: Option<String>,
+    is_ready: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -57,7 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let summary = summarize_cluster(&reports);
     if arguments.json { print_json(&summary) } else { print_line(&summary) }?;
-    match summary.leader_id {
+    match reports.iter().find(|report| report.status.is_ok()) {
         Some(_) => Ok(()),
         None => {
             Err(UnavailableError(anyhow!("no node answered; check that the cluster is running"))
@@ -69,17 +75,32 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
     let nodes: Vec<_> = reports.iter().map(summarize_node).collect();
     let newest = find_newest_status(reports);
+    let median = find_median_status(reports);
     ClusterSummary {
         leader_id: newest.map(|status| status.leader_id),
         view: newest.map(|status| status.view),
         epoch: newest.map(|status| status.epoch),
         committed_size: nodes.iter().filter_map(|node| node.committed_size).max(),
+        summary: median.map(|status| status.summary.clone()),
+        tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         nodes,
     }
 }
 
+/// Orders the nodes by how well they find the cluster, so that no minority decides the summary.
+fn find_median_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let mut statuses: Vec<_> =
+        statuses.filter(|status| status.tolerated_failure_count.is_some()).collect();
+    statuses.sort_by_key(|status| (status.tolerated_failure_count, status.cause.is_none()));
+    statuses.get(statuses.len().saturating_sub(1) / 2).copied()
+}
+
 fn summarize_node(report: &NodeReport) -> NodeSummary {
     let status = report.status.as_ref().ok();
+    let started = status.filter(|status| !status.is_starting());
+    let error = report.status.as_ref().err().map(ToString::to_string);
+    let cause = status.map_or(error.clone(), |status| status.cause.clone());
     NodeSummary {
         node_id: report.node_id,
         state: match status.map(|status| status.state) {
@@ -88,16 +109,20 @@ fn summarize_node(report: &NodeReport) -> NodeSummary {
             Some(NodeState::Recovering | NodeState::Unspecified) => "recovering",
             None => "unreachable",
         },
-        committed_size: status.map(|status| status.committed_size),
-        view: status.map(|status| status.view),
-        uncommitted_entry_count: status.map(|status| status.uncommitted_entry_count),
-        evidence_count: status.map(|status| status.evidence_count),
-        error: report.status.as_ref().err().map(ToString::to_string),
+        committed_size: started.map(|status| status.committed_size),
+        view: started.map(|status| status.view),
+        uncommitted_entry_count: started.map(|status| status.uncommitted_entry_count),
+        evidence_count: started.map(|status| status.evidence_count),
+        version: status.map(|status| status.version.clone()),
+        is_ready: cause.is_none(),
+        cause,
+        error,
     }
 }
 
+/// A faulty node's text must not move the cursor or add a line.
 fn format_cell(value: Option<impl ToString>) -> String {
-    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string().replace(char::is_control, " "))
 }
 
 impl fmt::Display for ClusterSummary {
@@ -110,19 +135,26 @@ impl fmt::Display for ClusterSummary {
             format_cell(self.epoch),
             format_cell(self.committed_size),
         )?;
-        write!(formatter, "node  state           view      committed  evidence")?;
+        write!(formatter, "node  state           view      committed  evidence  version  ready")?;
         for node in &self.nodes {
             write!(
                 formatter,
-                "\n{:>4}  {:<11} {:>8} {:>14} {:>9}",
+                "\n{:>4}  {:<11} {:>8} {:>14} {:>9}  {:<7}  {}",
                 node.node_id,
                 node.state,
                 format_cell(node.view),
                 format_cell(node.committed_size),
                 format_cell(node.evidence_count),
+                format_cell(node.version.as_ref()),
+                if node.is_ready {
+                    "yes".to_owned()
+                } else {
+                    format!("no: {}", format_cell(node.cause.as_ref()))
+                },
             )?;
-            node.error.iter().try_for_each(|error| write!(formatter, "  {error}"))?;
         }
-        Ok(())
+        self.summary
+            .iter()
+            .try_for_each(|summary| write!(formatter, "\n{}", format_cell(Some(summary))))
     }
 }

@@ -13,6 +13,7 @@ mod crashes;
 mod dev;
 mod enclave;
 mod faults;
+mod health;
 mod identity;
 mod init;
 mod read;

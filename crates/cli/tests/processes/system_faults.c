@@ -1,4 +1,4 @@
-// Preloaded into the processes of system_faults.rs: a slow name server, a wrong wall clock and a full disk.
+// Preloaded into the processes of system_faults.rs: a slow name server, a wrong wall clock and a full or hung disk.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -9,6 +9,11 @@
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
+
+static int is_fault_active(const char *variable) {
+    const char *file = getenv(variable);
+    return file && access(file, F_OK) == 0;
+}
 
 // Every name resolves to 127.0.0.1 after TEST_LOOKUP_DELAY_MS. No name server is asked.
 int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **result) {
@@ -22,8 +27,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
 // The wall clock is 30 days ahead while the file that TEST_CLOCK_FILE names exists.
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    const char *file = getenv("TEST_CLOCK_FILE");
-    if (clock == CLOCK_REALTIME && file && access(file, F_OK) == 0) {
+    if (clock == CLOCK_REALTIME && is_fault_active("TEST_CLOCK_FILE")) {
         time->tv_sec += 30 * 86400;
     }
     return result;
@@ -31,11 +35,18 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 // No file longer than the enclave's counter is written while the file that TEST_FULL_DISK_FILE names exists.
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
-    const char *file = getenv("TEST_FULL_DISK_FILE");
     struct stat status;
-    if (file && access(file, F_OK) == 0 && fstat(descriptor, &status) == 0 && status.st_size > 65536) {
+    if (is_fault_active("TEST_FULL_DISK_FILE") && fstat(descriptor, &status) == 0 && status.st_size > 65536) {
         errno = ENOSPC;
         return -1;
     }
     return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
+}
+
+// Blocks while the file that TEST_HUNG_DISK_FILE names exists.
+int fdatasync(int descriptor) {
+    while (is_fault_active("TEST_HUNG_DISK_FILE")) {
+        usleep(10000);
+    }
+    return syscall(SYS_fdatasync, descriptor);
 }

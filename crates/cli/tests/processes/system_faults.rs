@@ -10,7 +10,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 use tokio::process::Child;
 
-use crate::support::{Invocation, Load, Outcome, TestCluster, wait_until};
+use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -95,6 +95,23 @@ async fn a_node_with_a_full_disk_serves_reads_and_votes_again_once_it_has_space(
     cluster.kill_nodes(&[NodeId(3)]).unwrap();
     load.finish_and_check(&cluster).await;
     cluster.invoke_offline_audit(node_id).read_json().await;
+}
+
+#[tokio::test]
+async fn an_idle_node_is_not_ready_while_its_disk_hangs() {
+    let mut cluster = TestCluster::create(4).await;
+    let hung_file = cluster.get_directory().path().join("hung");
+    let _node = (cluster.invoke_in_directory("node --node 0"))
+        .with_variable("LD_PRELOAD", build_fault_library(&cluster))
+        .with_variable("TEST_HUNG_DISK_FILE", &hung_file)
+        .spawn();
+    (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.wait_for_cause(NodeId(0), None).await;
+    fs::write(&hung_file, "").unwrap();
+    cluster.wait_for_cause(NodeId(0), Some("a disk write has been blocked")).await;
+    fs::remove_file(&hung_file).unwrap();
+    cluster.wait_for_cause(NodeId(0), None).await;
 }
 
 /// Returns both ends of a pipe that has no room for another byte.

@@ -51,6 +51,8 @@ pub(crate) struct Availability {
     catch_up: CatchUp,
     stale_batches: StaleBatches,
     scanned_at: Timestamp,
+    /// When the oldest useful batch with entries arrived, as of the last scan.
+    pub oldest_batch_at: Option<Timestamp>,
 }
 
 impl Availability {
@@ -61,6 +63,7 @@ impl Availability {
             catch_up: CatchUp::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             scanned_at: now,
+            oldest_batch_at: None,
             config,
         }
     }
@@ -209,6 +212,9 @@ impl Availability {
         let find_oldest =
             |source| self.discard_useless_batches(source, timeout, chain, environment);
         let oldest: Vec<_> = sources.into_iter().filter_map(find_oldest).collect();
+        let with_entries =
+            oldest.iter().filter(|(pooled, _)| !pooled.batch.submissions().is_empty());
+        self.oldest_batch_at = with_entries.map(|(pooled, _)| pooled.arrived_at).min();
         self.stale_batches.offer_batches(&oldest, timeout, &self.config, environment);
         if !oldest.is_empty() {
             self.stale_batches.offer_own_backlog(&self.pool, timeout, &self.config, environment);

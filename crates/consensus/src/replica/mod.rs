@@ -152,6 +152,7 @@ impl Replica {
             committed_size,
             uncommitted_entry_count: validated_size.unwrap_or(0).saturating_sub(committed_size),
             pool_bytes: self.availability.pool().uncommitted_bytes(),
+            oldest_batch_at: self.availability.oldest_batch_at,
             commit_latency: self.pacemaker.get_commit_latency(),
             lag_entry_count: certified_size.unwrap_or(0).saturating_sub(committed_size),
         }

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use nuvale_api::proto;
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
-use nuvale_storage::EvidenceStore;
 use nuvale_types::encoding::{decode, encode};
-use nuvale_types::{ClientRole, ControlRecord, Evidence, VerifiedBatch, VerifyError};
-use parking_lot::Mutex;
+use nuvale_types::{ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError};
 use tonic::Status;
 
 use super::call::{Call, ServedLedger};
 use crate::clock::Clock;
 use crate::events::{Event, EventSender};
+use crate::health::{SharedHealth, VERSION};
 use crate::peer::Peers;
+use crate::progress::SharedEvidence;
 
 /// Keeps a response with the largest configurations within the message limit.
 const MAX_EPOCH_PROOFS_PER_RESPONSE: usize = 16;
@@ -23,9 +23,28 @@ fn convert_invalid(error: VerifyError) -> Status {
     Status::invalid_argument(error.to_string())
 }
 
+/// The part of the status that exists during a start too.
+pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::GetStatusResponse {
+    let health = health.get_health();
+    let cluster = health.cluster.as_ref();
+    let unavailable_ids = cluster.iter().flat_map(|cluster| cluster.unavailable_nodes.keys());
+    proto::GetStatusResponse {
+        node_id: node_id.0.into(),
+        state: proto::NodeState::Recovering.into(),
+        version: VERSION.to_owned(),
+        is_ready: health.cause.is_none(),
+        cause: health.cause.as_ref().map(|cause| cause.message.clone()).unwrap_or_default(),
+        summary: health.format_summary(),
+        tolerated_failure_count: cluster.map(|cluster| cluster.tolerated_failure_count as u32),
+        unavailable_node_ids: unavailable_ids.map(|node_id| node_id.0.into()).collect(),
+        ..Default::default()
+    }
+}
+
 pub struct Admin {
     pub clock: Clock,
-    pub evidence: Arc<Mutex<EvidenceStore>>,
+    pub evidence: SharedEvidence,
+    pub health: SharedHealth,
     pub peers: Arc<Peers>,
     pub events: EventSender,
 }
@@ -39,27 +58,27 @@ impl Admin {
             NodeState::Standby => proto::NodeState::Standby,
         };
         proto::GetStatusResponse {
-            node_id: call.served.membership.node_id.0.into(),
             state: state.into(),
             epoch: status.epoch.0,
             view: status.view.0,
             leader_id: status.leader_id.0.into(),
             committed_size: call.served.committed_size.get_size(),
             uncommitted_entry_count: status.uncommitted_entry_count,
-            evidence_count: self.evidence.lock().list().len() as u32,
+            evidence_count: self.evidence.list_evidence().len() as u32,
             connected_node_ids: self
                 .peers
                 .list_connected()
                 .into_iter()
                 .map(|node_id| node_id.0.into())
                 .collect(),
+            ..build_health_status(call.served.membership.node_id, &self.health)
         }
     }
 
     pub fn get_evidence(&self) -> proto::GetEvidenceResponse {
-        let store = self.evidence.lock();
+        let stored = self.evidence.list_evidence();
         proto::GetEvidenceResponse {
-            evidence: store.list().iter().map(|evidence| encode(&**evidence).into()).collect(),
+            evidence: stored.iter().map(|evidence| encode(&**evidence).into()).collect(),
         }
     }
 

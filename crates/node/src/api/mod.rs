@@ -11,6 +11,7 @@ mod grpc_requests;
 mod message;
 mod read;
 mod read_pool;
+mod starting;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::framed_reads::FramedReadThreads;
 use self::grpc::GrpcServer;
 use self::message::MAX_REQUEST_BYTES;
 pub use self::read_pool::ReadPool;
+pub use self::starting::serve_start_status;
 use crate::ingress::Ingress;
 use crate::listener::{accept_connections, accept_tls};
 use crate::threads::DedicatedRuntime;

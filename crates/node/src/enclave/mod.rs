@@ -105,14 +105,21 @@ impl EnclaveClient {
         });
     }
 
+    /// Returns a function that waits for the current enclave's response, and delays no other request.
+    pub fn build_caller(&self) -> impl Fn(&Request) -> Option<Response> + Send + Sync + use<> {
+        let session = self.session.clone();
+        move |request| {
+            let stream = session.lock().as_ref()?.control_stream.clone();
+            stream.call_enclave(request).ok()
+        }
+    }
+
     /// E6.
     pub fn build_test_switch(&self) -> TestSwitch {
-        let session = self.session.clone();
-        Box::new(move |message| {
-            match session.lock().as_ref()?.call_enclave(&Request::SignAnything(message.to_vec())) {
-                Ok(Response::Signature(signature)) => Some(signature),
-                _ => None,
-            }
+        let call_enclave = self.build_caller();
+        Box::new(move |message| match call_enclave(&Request::SignAnything(message.to_vec()))? {
+            Response::Signature(signature) => Some(signature),
+            _ => None,
         })
     }
 }

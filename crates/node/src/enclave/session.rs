@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
@@ -14,6 +15,7 @@ use nuvale_consensus::EnclaveChannel;
 use nuvale_enclave::{
     Counter, Identity, PROTOCOL_VERSION, Request, Response, read_frame, write_frame,
 };
+use parking_lot::Mutex;
 
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// How long one attempt waits for the enclave's first frames and for its counter.
@@ -42,12 +44,23 @@ impl fmt::Display for EnclaveSource {
 #[error("the enclave process ended with {0}")]
 pub struct EnclaveExit(pub ExitStatus);
 
+/// Carries blocking calls, one at a time.
+#[derive(Clone)]
+pub struct ControlStream(Arc<Mutex<UnixStream>>);
+
+impl ControlStream {
+    pub fn call_enclave(&self, request: &Request) -> io::Result<Response> {
+        let stream = &*self.0.lock();
+        write_frame(stream, request)?;
+        read_frame(stream)
+    }
+}
+
 /// Connections to one run of the enclave process.
 pub struct EnclaveSession {
     proposal_stream: UnixStream,
     counter_stream: UnixStream,
-    /// Carries blocking calls.
-    control_stream: UnixStream,
+    pub control_stream: ControlStream,
     child: Option<Child>,
 }
 
@@ -103,20 +116,21 @@ impl EnclaveSession {
         let (control_stream, identity) = open_stream(path, options)?;
         let (proposal_stream, _) = open_stream(path, options)?;
         let (counter_stream, _) = open_stream(path, options)?;
-        let session = Self { proposal_stream, counter_stream, control_stream, child: None };
+        let control_stream = ControlStream(Arc::new(Mutex::new(control_stream)));
         // The first stream answers last, which shows that all three lead to one process.
         let request = if options.declare_lost_state {
             Request::DeclareLostState
         } else {
             Request::GetCounter
         };
-        let counter = match session.call_enclave(&request)? {
+        let counter = match control_stream.call_enclave(&request)? {
             Response::Counter(counter) => *counter,
             response => bail!("it answered {request:?} with {response:?}"),
         };
-        for stream in [&session.proposal_stream, &session.counter_stream, &session.control_stream] {
+        for stream in [&proposal_stream, &counter_stream, &control_stream.0.lock()] {
             stream.set_read_timeout(None)?;
         }
+        let session = Self { proposal_stream, counter_stream, control_stream, child: None };
         Ok(OpenedSession { session, identity, counter })
     }
 
@@ -125,11 +139,6 @@ impl EnclaveSession {
             EnclaveChannel::Proposal => &self.proposal_stream,
             EnclaveChannel::Counter => &self.counter_stream,
         }
-    }
-
-    pub fn call_enclave(&self, request: &Request) -> io::Result<Response> {
-        write_frame(&self.control_stream, request)?;
-        read_frame(&self.control_stream)
     }
 
     /// Closes the streams. Fails if the child ended by itself.

@@ -1,45 +1,57 @@
 // Polls /status and /metrics. Every value reaches the document through `textContent`, so text from
-// the configuration is never parsed as markup.
+// the configuration or from a peer is never parsed as markup.
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
-/** Rates and quantiles cover this many polls. */
+/** Quantiles and the commit path cover this many polls. */
 const WINDOW_POLL_COUNT = 10;
 /** The width of the chart's `viewBox`. */
-const CHART_POLL_COUNT = 120;
+const CHART_SECONDS = 120;
+/** The chart has a gap between two rates that are further apart. */
+const MAX_CHART_STEP_SECONDS = 1.9;
 
 const COMMIT_BUCKET = /^nuvale_stage_duration_seconds_bucket\{le="(.+)",stage="commit"\}$/;
 
 /** Recent `{status, metrics}` of one run of the node, oldest first. */
 let samples = [];
+/** The chart's `{seconds, rate}`, oldest first. They outlast failed polls and restarts. */
+let rates = [];
+let lastResponseTime;
 
 const getElement = (id) => document.getElementById(id);
+const readSeconds = () => performance.now() / 1000;
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
-const formatDuration = (seconds) => `${(seconds * 1000).toFixed(seconds < 0.1 ? 1 : 0)} ms`;
+const formatName = (name) => name.replaceAll(/[_-]/g, " ");
+const canCommit = (cluster) => ["committing", "idle"].includes(cluster?.append_state);
 
-function setText(id, text) {
-  getElement(id).textContent = text;
+function formatDuration(seconds) {
+  if (seconds >= 1) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return `${(seconds * 1000).toFixed(seconds < 0.1 ? 1 : 0)} ms`;
 }
 
-/** Hides the banner if `text` is empty. */
-function setBanner(id, text) {
-  Object.assign(getElement(id), { textContent: text, hidden: !text });
+/** Leaves equal text alone, because replacing it would clear the user's selection. */
+function updateElement(element, text, className = element.className) {
+  if (element.textContent !== `${text}`) element.textContent = text;
+  if (element.className !== className) element.className = className;
+}
+
+function setText(id, text, className) {
+  updateElement(getElement(id), text, className);
 }
 
 /** A row is an array of cells, and a cell is `[text, className]`. */
 function setRows(id, rows) {
   const body = getElement(id);
-  const content = JSON.stringify(rows);
-  // Replacing equal rows would clear the user's selection.
-  if (body.dataset.content === content) return;
-  body.dataset.content = content;
-  body.replaceChildren();
-  for (const cells of rows) {
-    const row = body.insertRow();
-    for (const [textContent, className = ""] of cells) {
-      Object.assign(row.insertCell(), { textContent, className });
-    }
-  }
+  const headers = body.parentElement.tHead.rows[0].cells;
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((cells, rowIndex) => {
+    const row = body.rows[rowIndex] ?? body.insertRow();
+    cells.forEach(([text, className = ""], index) => {
+      const cell = row.cells[index] ?? row.insertCell();
+      cell.dataset.label ??= headers[index].textContent;
+      updateElement(cell, text, className);
+    });
+  });
 }
 
 async function fetchText(path) {
@@ -55,57 +67,72 @@ function parseMetrics(text) {
   return new Map(lines.map((line) => line.split(" ")).map(([series, value]) => [series, +value]));
 }
 
-function computeRate(earlier, later) {
-  const duration = later.status.uptime_seconds - earlier.status.uptime_seconds;
-  return (later.status.committed_size - earlier.status.committed_size) / duration;
-}
-
 /** Interpolates within cumulative `{bound, count}` buckets, as `histogram_quantile` does. */
-function computeQuantile(buckets, quantile) {
+function formatQuantile(buckets, quantile) {
   const rank = quantile * buckets.at(-1).count;
   const index = buckets.findIndex(({ count }) => count >= rank);
   const [lower = { bound: 0, count: 0 }, upper] = [buckets[index - 1], buckets[index]];
-  if (!Number.isFinite(upper.bound)) return lower.bound;
+  if (!Number.isFinite(upper.bound)) return `over ${formatDuration(lower.bound)}`;
   const fraction = (rank - lower.count) / (upper.count - lower.count);
-  return lower.bound + fraction * (upper.bound - lower.bound);
+  return formatDuration(lower.bound + fraction * (upper.bound - lower.bound));
 }
 
-function renderSummary(status) {
-  document.title = `Nuvale node ${status.node_id}`;
-  setText("title", document.title);
-  setText("state", status.state.replace("_", " "));
-  getElement("state").className = `badge ${status.not_ready_reason ? "warning" : "good"}`;
+function classifyHealth({ cluster }) {
+  if (!cluster) return "warning";
+  if (!canCommit(cluster) || cluster.broken_enclave_ids.length > 0) return "bad";
+  return Object.keys(cluster.unavailable_nodes).length > 0 ? "warning" : "good";
+}
+
+function renderHeader(status) {
+  const reason = status.not_ready_reason;
+  const title = `Nuvale node ${status.node_id}`;
+  updateElement(document.querySelector("title"), title);
+  setText("summary", status.summary, classifyHealth(status.health));
+  setText("title", title);
+  setText("state", formatName(status.state), `badge ${reason ? "warning" : "good"}`);
   getElement("test-ledger").hidden = !status.is_test_ledger;
-  setBanner("problem", status.not_ready_reason && `Not ready: ${status.not_ready_reason}.`);
-  setText("leader", `Node ${status.leader_id}`);
+  setText("problem", reason ? `This node is not ready: ${reason}.` : "");
+  setText("identity", `Ledger ${status.ledger_id} · version ${status.version}`);
+}
+
+function findLeaderId({ leader_id, health: { cluster } }) {
+  return canCommit(cluster) && !cluster.unavailable_nodes[leader_id] ? leader_id : undefined;
+}
+
+function renderFigures(status) {
+  const leaderId = findLeaderId(status);
+  setText("leader", leaderId === undefined ? "None" : `Node ${leaderId}`);
   setText("view", `View ${status.view} of epoch ${status.epoch}`);
   setText("committed-size", formatCount(status.committed_size));
   const [uncommitted, lag] = [status.uncommitted_entry_count, status.lag_entry_count];
   setText("lag", `${formatCount(uncommitted)} pending, ${formatCount(lag)} behind`);
-  setText("identity", `Ledger ${status.ledger_id} · version ${status.version}`);
+  setText("rate", formatCount(status.health.cluster.append_rate));
 }
 
 function renderNodes(status) {
+  const { cluster } = status.health;
   const describeRole = (node) => {
-    if (node.node_id === status.leader_id) return ["leader", "leader"];
-    return [node.is_voter ? "follower" : "standby"];
+    if (node.node_id === findLeaderId(status)) return ["leader", "leader"];
+    return [node.is_voter ? "voter" : "standby"];
   };
-  const describeConnection = (node) => {
-    if (node.node_id === status.node_id) return ["this node"];
-    return node.is_connected ? ["connected", "good"] : ["disconnected", "bad"];
+  const describeState = (node) => {
+    const cause = cluster.unavailable_nodes[node.node_id];
+    if (cause) return [formatName(cause) + (node.mismatch ? `: ${node.mismatch}` : ""), "bad"];
+    if (cluster.broken_enclave_ids.includes(node.node_id)) return ["broken enclave", "bad"];
+    return ["available", "good"];
   };
   const rows = status.nodes.map((node) => [
-    [node.node_id],
+    [node.node_id === status.node_id ? `${node.node_id} (this node)` : node.node_id],
     describeRole(node),
-    describeConnection(node),
+    describeState(node),
+    [cluster.versions[node.node_id] ?? "–"],
     [node.peer_address],
     [node.client_address],
   ]);
   setRows("nodes", rows);
-  const voterCount = status.nodes.filter((node) => node.is_voter).length;
   setText(
     "quorum",
-    `${status.connected_voter_count} of ${voterCount} voters connected. ` +
+    `${cluster.available_voter_count} of ${cluster.voter_count} can vote. ` +
       `A commit needs ${status.quorum}, or ${status.fast_quorum} for one round.`,
   );
 }
@@ -113,30 +140,31 @@ function renderNodes(status) {
 function renderEvidence({ evidence }) {
   const rows = evidence.map((proof) => [
     [proof.node_id],
-    [proof.kind.replaceAll("-", " ")],
+    [formatName(proof.kind)],
     [proof.epoch],
     proof.is_key_in_use ? ["in use", "bad"] : ["replaced", "good"],
   ]);
   setRows("evidence", rows);
   getElement("evidence-table").hidden = evidence.length === 0;
   getElement("no-evidence").hidden = evidence.length > 0;
-  const accused = evidence.filter((proof) => proof.is_key_in_use);
-  const names = [...new Set(accused.map((proof) => `node ${proof.node_id}`))].join(", ");
-  setBanner("evidence-warning", names && `Evidence of a broken enclave: ${names}.`);
+}
+
+function describeLatency(cluster, buckets) {
+  // The histogram learns of a wait only when it ends.
+  if (cluster.wait_seconds >= 1) return [`over ${formatDuration(cluster.wait_seconds)}`, "Entries are waiting"];
+  if (buckets.at(-1).count === 0) return ["–", "No appends via this node"];
+  return [formatQuantile(buckets, 0.99), `Median ${formatQuantile(buckets, 0.5)}`];
 }
 
 function renderActivity(first, last) {
   const getIncrease = (series) => last.metrics.get(series) - first.metrics.get(series);
-  setText("rate", formatCount(computeRate(first, last)));
-
   const buckets = [...last.metrics.keys()].flatMap((series) => {
     const bound = COMMIT_BUCKET.exec(series)?.[1];
     return bound ? [{ bound: +bound, count: getIncrease(series) }] : [];
   });
-  const formatQuantile = (quantile) => formatDuration(computeQuantile(buckets, quantile));
-  const hasLatency = buckets.at(-1).count > 0;
-  setText("latency", hasLatency ? formatQuantile(0.99) : "–");
-  setText("latency-detail", hasLatency ? `Median ${formatQuantile(0.5)}` : "No appends via this node");
+  const [latency, latencyDetail] = describeLatency(last.status.health.cluster, buckets);
+  setText("latency", latency);
+  setText("latency-detail", latencyDetail);
 
   const oneRoundCount = getIncrease('nuvale_commits_total{path="one_round"}');
   const commitCount = oneRoundCount + getIncrease('nuvale_commits_total{path="two_rounds"}');
@@ -147,43 +175,51 @@ function renderActivity(first, last) {
 }
 
 function renderChart() {
-  const rates = samples.slice(1).map((sample, index) => computeRate(samples[index], sample));
-  const maxRate = Math.max(...rates);
-  const firstX = CHART_POLL_COUNT - rates.length + 1;
-  const points = rates.map((rate, index) => `${firstX + index},${100 - (100 * rate) / (maxRate || 1)}`);
-  const outline = [`${firstX},100`, ...points, `${CHART_POLL_COUNT},100`];
-  getElement("chart").setAttribute("points", outline.join(" "));
+  const startSeconds = readSeconds() - CHART_SECONDS;
+  rates = rates.filter(({ seconds }) => seconds >= startSeconds);
+  const maxRate = Math.max(0, ...rates.map(({ rate }) => rate));
+  const formatPoint = ({ seconds, rate }) => `${seconds - startSeconds},${100 - (100 * rate) / (maxRate || 1)}`;
+  const areas = rates.slice(1).flatMap((end, index) => {
+    const start = rates[index];
+    const corners = [{ ...start, rate: 0 }, start, end, { ...end, rate: 0 }];
+    return end.seconds - start.seconds > MAX_CHART_STEP_SECONDS ? [] : [`M${corners.map(formatPoint).join(" ")}Z`];
+  });
+  getElement("chart").setAttribute("d", areas.join(""));
   setText("chart-scale", `Last 2 minutes, peak ${formatCount(maxRate)}`);
 }
 
-function recordSample(sample) {
-  const hasRestarted = sample.status.uptime_seconds <= samples.at(-1)?.status.uptime_seconds;
-  samples = hasRestarted ? [sample] : [...samples.slice(-CHART_POLL_COUNT), sample];
+function renderSample(sample) {
+  const { status } = sample;
+  const { cluster } = status.health;
+  const hasRestarted = status.uptime_seconds < samples.at(-1)?.status.uptime_seconds;
+  samples = hasRestarted ? [sample] : [...samples.slice(-WINDOW_POLL_COUNT), sample];
+  lastResponseTime = new Date();
+  Object.assign(document.querySelector("main"), { hidden: !cluster, className: "" });
+  renderHeader(status);
+  if (!cluster) return;
+  rates.push({ seconds: readSeconds(), rate: cluster.append_rate });
+  renderFigures(status);
+  renderNodes(status);
+  renderEvidence(status);
+  renderActivity(samples[0], sample);
+}
+
+function renderFailure() {
+  const summary = "This node does not respond, so it cannot tell whether appends are committing.";
+  const time = lastResponseTime?.toISOString().slice(0, 19).replace("T", " ");
+  setText("summary", `${summary} Runbook: Node not ready.`, "bad");
+  setText("state", "unreachable", "badge bad");
+  setText("problem", time ? `The values below are from ${time} UTC.` : "");
+  document.querySelector("main").className = "stale";
 }
 
 async function refreshPage() {
-  let status, metrics;
+  const responses = [fetchText("status").then(JSON.parse), fetchText("metrics").then(parseMetrics)];
   try {
-    [status, metrics] = await Promise.all([
-      fetchText("status").then(JSON.parse),
-      fetchText("metrics").then(parseMetrics),
-    ]);
-  } catch (error) {
-    samples = [];
-    Object.assign(getElement("state"), { textContent: "unreachable", className: "badge bad" });
-    setBanner("problem", `The node does not respond (${error.message}). The values are outdated.`);
-    return;
-  } finally {
-    document.querySelector("main").classList.toggle("stale", !status);
-    setTimeout(refreshPage, POLL_INTERVAL_MS);
-  }
-  recordSample({ status, metrics });
-  renderSummary(status);
-  renderNodes(status);
-  renderEvidence(status);
-  if (samples.length > 1) {
-    renderActivity(samples.slice(-WINDOW_POLL_COUNT - 1)[0], samples.at(-1));
+    await Promise.all(responses).then(([status, metrics]) => renderSample({ status, metrics }), renderFailure);
     renderChart();
+  } finally {
+    setTimeout(refreshPage, POLL_INTERVAL_MS);
   }
 }
 

@@ -1,31 +1,34 @@
 //! The disk space, memory and processor time of the node's process.
 
-use std::path::Path;
 use std::time::Duration;
 
-use nuvale_storage::{Ledger, StorageStatus};
-use rustix::fs::StatVfs;
+use nuvale_storage::StorageStatus;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::health::{DiskSpace, HealthSources};
 
 /// A value is `None` if the operating system does not report it.
 pub struct Resources {
     pub log_bytes: u64,
     pub storage: StorageStatus,
-    /// The file system of the data directory.
-    pub file_system: Option<StatVfs>,
+    /// Of the data directory's file system.
+    pub disk_space: Option<DiskSpace>,
     pub resident_memory_bytes: Option<u64>,
     pub cpu_time: Option<Duration>,
 }
 
 impl Resources {
-    pub fn measure(ledger: &Ledger, segment_bytes: u32, data_directory: &Path) -> Self {
+    pub fn measure(
+        HealthSources { ledger, membership, settings, disk_probe, .. }: &HealthSources,
+    ) -> Self {
         // A sealed segment exceeds `segment_bytes` by less than one record.
-        let segment_bytes = u64::from(segment_bytes);
+        let segment_bytes =
+            u64::from(settings.get_storage_options(membership.node_id).segment_bytes);
         let log_end = ledger.get_log_end();
         Self {
             log_bytes: u64::from(log_end.segment) * segment_bytes + u64::from(log_end.byte),
             storage: ledger.get_status(),
-            file_system: rustix::fs::statvfs(data_directory).ok(),
+            disk_space: disk_probe.get_last_result().space,
             resident_memory_bytes: read_resident_memory_bytes(),
             cpu_time: clock_gettime(ClockId::ProcessCPUTime).try_into().ok(),
         }

@@ -3,33 +3,30 @@
 use std::sync::Arc;
 
 use nuvale_consensus::NodeState;
-use nuvale_storage::{EvidenceStore, Ledger};
-use nuvale_types::{Epoch, EvidenceKind, LedgerId, NodeId, View};
-use parking_lot::Mutex;
+use nuvale_types::{Committee, Epoch, LedgerId, NodeId, View};
 use serde::Serialize;
 
+use super::resources::Resources;
 use crate::clock::Clock;
-use crate::membership::Membership;
+use crate::health::{Health, HealthSources, SharedHealth, VERSION};
 use crate::metrics::Metrics;
-use crate::peer::Peers;
-use crate::progress::{CommittedSize, SharedStatus};
+use crate::progress::EvidenceSummary;
 
-pub const STATE_NAMES: [(NodeState, &str); 4] = [
-    (NodeState::CatchingUp, "catching_up"),
-    (NodeState::Rejoining, "rejoining"),
-    (NodeState::Active, "active"),
-    (NodeState::Standby, "standby"),
+pub const STATE_NAMES: [(Option<NodeState>, &str); 5] = [
+    (None, "starting"),
+    (Some(NodeState::CatchingUp), "catching_up"),
+    (Some(NodeState::Rejoining), "rejoining"),
+    (Some(NodeState::Active), "active"),
+    (Some(NodeState::Standby), "standby"),
 ];
 
-/// What a snapshot is read from.
+/// What exists from the first moment of a start.
 pub struct SnapshotSources {
+    pub node_id: NodeId,
+    pub ledger_id: LedgerId,
+    pub is_test_ledger: bool,
     pub clock: Clock,
-    pub membership: Membership,
-    pub status: SharedStatus,
-    pub committed_size: CommittedSize,
-    pub ledger: Arc<Ledger>,
-    pub evidence: Arc<Mutex<EvidenceStore>>,
-    pub peers: Arc<Peers>,
+    pub health: SharedHealth,
     pub metrics: Arc<Metrics>,
 }
 
@@ -41,8 +38,18 @@ pub struct Snapshot {
     pub node_id: NodeId,
     pub uptime_seconds: f64,
     pub state: &'static str,
+    pub summary: String,
     /// `None` if the node is ready.
     pub not_ready_reason: Option<String>,
+    pub health: Health,
+    pub replay_progress_ratio: f64,
+    /// `None` during the start.
+    #[serde(flatten)]
+    pub running: Option<RunningNode>,
+}
+
+#[derive(Serialize)]
+pub struct RunningNode {
     pub is_enclave_connected: bool,
     pub epoch: Epoch,
     pub view: View,
@@ -56,6 +63,8 @@ pub struct Snapshot {
     pub connected_voter_count: usize,
     pub nodes: Vec<NodeSummary>,
     pub evidence: Vec<EvidenceSummary>,
+    #[serde(skip)]
+    pub resources: Resources,
 }
 
 #[derive(Serialize)]
@@ -66,32 +75,38 @@ pub struct NodeSummary {
     pub is_voter: bool,
     /// True for the reporting node itself.
     pub is_connected: bool,
-}
-
-#[derive(Serialize)]
-pub struct EvidenceSummary {
-    pub node_id: NodeId,
-    pub kind: EvidenceKind,
-    pub epoch: Epoch,
-    /// False once a configuration change has removed the key that the evidence names.
-    pub is_key_in_use: bool,
+    /// How the peer disagreed about the ledger, the protocol or a key in the last handshake.
+    pub mismatch: Option<String>,
 }
 
 impl Snapshot {
-    pub fn capture(sources: &SnapshotSources) -> Self {
-        let status = sources.status.get_status();
-        let committee = sources.membership.get_committee();
-        let nodes = summarize_nodes(sources);
-        let state = STATE_NAMES.iter().find(|(state, _)| *state == status.state);
-        let mut snapshot = Self {
-            version: env!("CARGO_PKG_VERSION"),
-            ledger_id: committee.ledger_id(),
-            is_test_ledger: committee.configuration().test_ledger,
-            node_id: sources.membership.node_id,
+    pub fn capture(sources: &SnapshotSources, node: Option<&HealthSources>) -> Self {
+        let health = Health::clone(&sources.health.get_health());
+        let state = node.map(|node| node.status.get_status().state);
+        let state = STATE_NAMES.iter().find(|(named_state, _)| *named_state == state);
+        Self {
+            version: VERSION,
+            ledger_id: sources.ledger_id,
+            is_test_ledger: sources.is_test_ledger,
+            node_id: sources.node_id,
             uptime_seconds: sources.clock.read_uptime().as_secs_f64(),
             state: state.expect("every state has a name").1,
-            not_ready_reason: None,
-            is_enclave_connected: sources.metrics.enclave_connected.get() == 1,
+            summary: health.format_summary(),
+            not_ready_reason: health.cause.as_ref().map(|cause| cause.message.clone()),
+            health,
+            replay_progress_ratio: node.map_or(sources.health.replay_progress.get_ratio(), |_| 1.0),
+            running: node.map(RunningNode::capture),
+        }
+    }
+}
+
+impl RunningNode {
+    fn capture(sources: &HealthSources) -> Self {
+        let status = sources.status.get_status();
+        let committee = sources.membership.get_newest_committee();
+        let nodes = summarize_nodes(sources, &committee);
+        Self {
+            is_enclave_connected: sources.enclave_connected.get() == 1,
             epoch: status.epoch,
             view: status.view,
             leader_id: status.leader_id,
@@ -104,30 +119,13 @@ impl Snapshot {
                 .filter(|node| node.is_voter && node.is_connected)
                 .count(),
             nodes,
-            evidence: summarize_evidence(sources),
-        };
-        snapshot.not_ready_reason = snapshot.check_readiness(status.state).err();
-        snapshot
-    }
-
-    /// A node is ready if it performs its whole role, so that another node may be restarted.
-    fn check_readiness(&self, state: NodeState) -> Result<(), String> {
-        let Self { connected_voter_count, quorum, .. } = self;
-        match state {
-            _ if connected_voter_count < quorum => Err(format!(
-                "{connected_voter_count} voting nodes are connected, and a quorum is {quorum}"
-            )),
-            NodeState::CatchingUp => Err("the node is catching up".to_owned()),
-            NodeState::Standby => Ok(()),
-            _ if !self.is_enclave_connected => Err("the enclave is not connected".to_owned()),
-            NodeState::Rejoining => Err("the node has not voted since it started".to_owned()),
-            NodeState::Active => Ok(()),
+            evidence: sources.evidence.summarize_evidence(&sources.ledger.get_epochs()),
+            resources: Resources::measure(sources),
         }
     }
 }
 
-fn summarize_nodes(sources: &SnapshotSources) -> Vec<NodeSummary> {
-    let committee = sources.membership.get_committee();
+fn summarize_nodes(sources: &HealthSources, committee: &Committee) -> Vec<NodeSummary> {
     let connected_peers = sources.peers.list_connected();
     let summaries = committee.configuration().iter_all_nodes().map(|node| NodeSummary {
         node_id: node.id,
@@ -135,23 +133,7 @@ fn summarize_nodes(sources: &SnapshotSources) -> Vec<NodeSummary> {
         client_address: node.client_address.clone(),
         is_voter: committee.get_voter(node.id).is_ok(),
         is_connected: node.id == sources.membership.node_id || connected_peers.contains(&node.id),
-    });
-    summaries.collect()
-}
-
-fn summarize_evidence(sources: &SnapshotSources) -> Vec<EvidenceSummary> {
-    let epochs = sources.ledger.get_epochs();
-    let find_key = |epoch, node_id| {
-        let committee = epochs.get_committee(epoch).ok()?;
-        committee.find_node(node_id).map(|node| &node.enclave_key)
-    };
-    let store = sources.evidence.lock();
-    let summaries = store.list().iter().map(|evidence| EvidenceSummary {
-        node_id: evidence.node_id,
-        kind: evidence.kind,
-        epoch: evidence.epoch,
-        is_key_in_use: find_key(evidence.epoch, evidence.node_id)
-            == find_key(epochs.current().epoch(), evidence.node_id),
+        mismatch: sources.peers.find_mismatch(node.id),
     });
     summaries.collect()
 }

@@ -12,8 +12,10 @@ use tokio_util::codec::LengthDelimitedCodec;
 
 /// The longest frame is a repair reply.
 const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
+const MAX_HEALTH_REPORT_BYTES: usize = 1024;
 const RELAY_BATCH_KIND: u8 = 3;
 const SPREAD_BATCH_KIND: u8 = 7;
+const HEALTH_KIND: u8 = 8;
 
 /// Each body stays encoded, so that a broadcast encodes it once.
 #[derive(Clone, Debug)]
@@ -33,6 +35,8 @@ pub enum Frame {
     RepairRequest(Bytes),
     /// A [`RepairBlock`].
     RepairReply(Bytes),
+    /// The sender's `HealthReport`.
+    Health(Bytes),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -53,7 +57,7 @@ impl Frame {
     /// Keeps a faulty peer's batches and repairs off the threads of more urgent channels.
     pub fn is_allowed_on(&self, channel: Channel) -> bool {
         match self {
-            Self::Ping | Self::Message(_) | Self::RelayMessage(_) => true,
+            Self::Ping | Self::Message(_) | Self::RelayMessage(_) | Self::Health(_) => true,
             Self::Batch(_) | Self::RelayBatch(_) | Self::SpreadBatch(_) => {
                 channel != Channel::Control
             }
@@ -75,6 +79,7 @@ impl Frame {
             Self::RepairReply(body) => (5, body),
             Self::RelayMessage(body) => (6, body),
             Self::SpreadBatch(body) => (SPREAD_BATCH_KIND, body),
+            Self::Health(body) => (HEALTH_KIND, body),
         }
     }
 
@@ -107,6 +112,10 @@ impl Frame {
             Some(5) => Ok(Self::RepairReply(body)),
             Some(6) => Ok(Self::RelayMessage(body)),
             Some(SPREAD_BATCH_KIND) => Ok(Self::SpreadBatch(body)),
+            Some(HEALTH_KIND) => {
+                VerifyError::check_limit("the report's length", body.len(), MAX_HEALTH_REPORT_BYTES)
+                    .map(|()| Self::Health(body))
+            }
             _ => Err(VerifyError::Malformed(format!("unknown frame kind {kind:?}"))),
         }
     }

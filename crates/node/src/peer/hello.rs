@@ -88,6 +88,8 @@ pub async fn read_hello(
 #[derive(Default)]
 pub struct HandshakeLog {
     logged_at: Mutex<Option<Instant>>,
+    /// Why the last handshake that got an answer failed.
+    pub mismatch: Mutex<Option<String>>,
 }
 
 impl HandshakeLog {
@@ -95,8 +97,10 @@ impl HandshakeLog {
     pub fn log_error(&self, peer: impl std::fmt::Display, error: &HandshakeError) {
         let mut logged_at = self.logged_at.lock();
         if matches!(error, HandshakeError::Io(_)) {
-            tracing::debug!(%peer, %error, "cannot connect to a peer");
-        } else if logged_at.is_none_or(|time| time.elapsed() >= MIN_LOG_INTERVAL) {
+            return tracing::debug!(%peer, %error, "cannot connect to a peer");
+        }
+        *self.mismatch.lock() = Some(error.to_string());
+        if logged_at.is_none_or(|time| time.elapsed() >= MIN_LOG_INTERVAL) {
             *logged_at = Some(Instant::now());
             tracing::warn!(%peer, "cannot work with a peer: {error}");
         }

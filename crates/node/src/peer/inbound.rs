@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Instant;
 
 use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -143,6 +144,7 @@ fn process_frames(
     for frame in frames {
         match frame {
             Frame::Ping => {}
+            Frame::Health(body) => *link.health_report.lock() = Some((Instant::now(), body)),
             Frame::Message(body) | Frame::RelayMessage(body) => {
                 decoded.push(Decoded::Message(Input::Message { sender, envelope: decode(&body)? }))
             }

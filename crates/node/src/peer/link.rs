@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nuvale_consensus::Input;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::{Channel, Urgency};
@@ -42,6 +43,8 @@ pub struct Link {
     is_retired: Mutex<bool>,
     is_connected: AtomicBool,
     pub handshake_log: HandshakeLog,
+    /// The newest report on the current control connection, and when it arrived.
+    pub health_report: Mutex<Option<(Instant, Bytes)>>,
     channels: [ChannelState; Channel::ALL.len()],
     read_permits: Arc<Semaphore>,
     dropped_frames: Counter,
@@ -74,6 +77,7 @@ impl Link {
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),
             handshake_log: HandshakeLog::default(),
+            health_report: Mutex::default(),
             channels,
             read_permits: Arc::new(Semaphore::new(MAX_READS_PER_PEER)),
             dropped_frames,
@@ -135,6 +139,10 @@ impl Link {
     pub fn set_connection(&self, channel: Channel, batch_interval: Option<Duration>) {
         let is_retired = self.is_retired.lock();
         self.get_outbox(channel).reset_queue(batch_interval);
+        if channel == Channel::Control {
+            *self.health_report.lock() = None;
+            *self.handshake_log.mismatch.lock() = None;
+        }
         let is_connected = self.channels.iter().all(|state| state.outbox.is_open());
         if self.is_connected.swap(is_connected, Ordering::Relaxed) != is_connected && !*is_retired {
             self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });

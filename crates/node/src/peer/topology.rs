@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_consensus::{Envelope, Recipients};
@@ -79,6 +80,20 @@ impl Peers {
             .filter(|(_, link)| link.is_connected())
             .map(|(node_id, _)| *node_id)
             .collect()
+    }
+
+    /// The encoded report of each connected peer, unless it is older than `max_age`.
+    pub fn list_health_reports(&self, max_age: Duration) -> Vec<(NodeId, Bytes)> {
+        let find_report = |link: &Arc<Link>| {
+            let (arrived_at, report) = link.health_report.lock().clone()?;
+            (link.is_connected() && arrived_at.elapsed() <= max_age)
+                .then_some((link.peer_id, report))
+        };
+        self.topology.read().links.values().filter_map(find_report).collect()
+    }
+
+    pub fn find_mismatch(&self, peer: NodeId) -> Option<String> {
+        self.topology.read().links.get(&peer)?.handshake_log.mismatch.lock().clone()
     }
 
     /// Limits the storage reads that run for one peer at a time.

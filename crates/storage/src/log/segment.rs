@@ -107,6 +107,19 @@ impl SegmentDirectory {
         Ok(files.into_iter().filter_map(FileId::as_segment).collect())
     }
 
+    /// The length of the log after `start`. An evicted segment counts as the longest local one.
+    pub fn estimate_bytes_from(&self, start: LogOffset) -> Result<u64, StorageError> {
+        let find_bytes = |index| self.tiers.find_local_bytes(FileId::Segment(index));
+        let archived = start.segment..self.tiers.get_archived_files().get_segment_end();
+        let mut indexes = self.list_segments()?;
+        indexes.retain(|index| *index >= start.segment);
+        let evicted_count =
+            archived.len() - indexes.iter().filter(|index| archived.contains(index)).count();
+        let lengths: Vec<_> = indexes.into_iter().filter_map(find_bytes).collect();
+        let evicted_bytes = evicted_count as u64 * lengths.iter().max().unwrap_or(&0);
+        Ok((lengths.iter().sum::<u64>() + evicted_bytes).saturating_sub(start.byte.into()))
+    }
+
     /// Whether the files extend to `end`.
     pub fn contains(&self, end: LogOffset) -> bool {
         let file = FileId::Segment(end.segment);

@@ -17,6 +17,7 @@ mod names;
 mod replay_batches;
 mod slow_leader;
 mod withhold_batches;
+mod withhold_votes;
 
 use std::collections::VecDeque;
 

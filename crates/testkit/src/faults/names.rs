@@ -14,6 +14,7 @@ use super::hide_votes::HideVotes;
 use super::replay_batches::ReplayBatches;
 use super::slow_leader::SlowLeader;
 use super::withhold_batches::WithholdBatches;
+use super::withhold_votes::WithholdVotes;
 
 const HONEST_NAME: &str = "none";
 
@@ -21,7 +22,7 @@ type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 10] = [
+const BEHAVIORS: [(&str, Constructor); 11] = [
     ("slow-leader", build_behavior::<SlowLeader>),
     ("delay-certificates", build_behavior::<DelayCertificates>),
     ("censor", build_behavior::<Censor>),
@@ -29,6 +30,7 @@ const BEHAVIORS: [(&str, Constructor); 10] = [
     ("forge-origins", build_behavior::<ForgeOrigins>),
     ("replay-batches", build_behavior::<ReplayBatches>),
     ("withhold-batches", build_behavior::<WithholdBatches>),
+    ("withhold-votes", build_behavior::<WithholdVotes>),
     ("abuse-rejoins", build_behavior::<AbuseRejoins>),
     ("hide-votes", build_behavior::<HideVotes>),
     ("equivocate", build_behavior::<Equivocate>),

@@ -16,7 +16,7 @@ use super::{LocalCluster, NodeExit, POLL_INTERVAL};
 pub enum WaitError {
     #[error(transparent)]
     Exit(NodeExit),
-    #[error("some nodes are not active after {timeout:?}: {description}")]
+    #[error("some nodes are not ready after {timeout:?}: {description}")]
     Timeout { timeout: Duration, description: String },
 }
 
@@ -39,8 +39,35 @@ impl LocalCluster {
 
     /// Waits until each running node is active, or has caught up as a standby node.
     pub async fn wait_until_active(&mut self, timeout: Duration) -> Result<(), WaitError> {
-        let start = Instant::now();
+        self.wait_for_nodes(timeout, |status| match status.state {
+            NodeState::Active | NodeState::Standby => None,
+            _ => {
+                Some(format!("recovering, view {}, {} entries", status.view, status.committed_size))
+            }
+        })
+        .await
+    }
 
+    /// Waits until each running node is ready, and counts the others as available.
+    pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<(), WaitError> {
+        let running_ids = self.list_running_nodes();
+        self.wait_for_nodes(timeout, |status| {
+            let peer_id = status.unavailable_node_ids.iter().find(|id| running_ids.contains(id));
+            status.cause.clone().or(peer_id.map(|peer_id| format!("waits for node {peer_id}")))
+        })
+        .await
+    }
+
+    async fn wait_for_nodes(
+        &mut self,
+        timeout: Duration,
+        find_cause: impl Fn(&NodeStatus) -> Option<String>,
+    ) -> Result<(), WaitError> {
+        let describe_inactive_node = |NodeReport { node_id, status }: &NodeReport| {
+            let cause = status.as_ref().map_or_else(|error| Some(error.to_string()), &find_cause);
+            Some(format!("{node_id} ({})", cause?))
+        };
+        let start = Instant::now();
         loop {
             let reports = self.operator_client.get_status().await;
             if let Some(exit) = self.poll_exit() {
@@ -57,15 +84,5 @@ impl LocalCluster {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-}
-
-fn describe_inactive_node(NodeReport { node_id, status }: &NodeReport) -> Option<String> {
-    match status {
-        Ok(NodeStatus { state: NodeState::Active | NodeState::Standby, .. }) => None,
-        Ok(NodeStatus { view, committed_size, .. }) => {
-            Some(format!("{node_id} (recovering, view {view}, {committed_size} entries)"))
-        }
-        Err(error) => Some(format!("{node_id} ({error})")),
     }
 }

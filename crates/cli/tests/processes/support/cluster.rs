@@ -94,6 +94,18 @@ impl TestCluster {
         wait_until(&format!("node {node_id} logs {text:?}"), has_text).await;
     }
 
+    /// Waits until the node's cause starts with `expected`, or until it is ready if that is `None`.
+    pub async fn wait_for_cause(&self, node_id: NodeId, expected: Option<&str>) {
+        let has_cause = async || {
+            let report = self.get_operator_client().get_status().await.remove(node_id.0.into());
+            report.status.is_ok_and(|status| match (status.cause, expected) {
+                (Some(cause), Some(expected)) => cause.starts_with(expected),
+                (cause, _) => cause.as_deref() == expected,
+            })
+        };
+        wait_until(&format!("the cause of node {node_id} is {expected:?}"), has_cause).await;
+    }
+
     pub fn get_monitor_address(&self, node_id: NodeId) -> SocketAddr {
         let client_address = &self.get_genesis().nodes[usize::from(node_id.0)].client_address;
         let mut address: SocketAddr = client_address.parse().unwrap();

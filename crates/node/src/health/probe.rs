@@ -1,0 +1,88 @@
+//! Exercises the disk and the enclave, so that a hang shows on an idle cluster too.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nuvale_storage::{Ledger, LogOffset};
+use parking_lot::Mutex;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Repeats a call that may block forever, on a thread of its own.
+#[derive(Clone)]
+pub struct Probe<T>(Arc<Mutex<ProbeState<T>>>);
+
+#[derive(Default)]
+struct ProbeState<T> {
+    called_at: Option<Instant>,
+    last_result: T,
+}
+
+impl<T: Clone + Default + Send + 'static> Probe<T> {
+    pub fn start(name: &str, mut call: impl FnMut() -> T + Send + 'static) -> io::Result<Self> {
+        let state = Arc::new(Mutex::new(ProbeState::default()));
+        let weak_state = Arc::downgrade(&state);
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            while let Some(state) = weak_state.upgrade() {
+                state.lock().called_at = Some(Instant::now());
+                let last_result = call();
+                *state.lock() = ProbeState { called_at: None, last_result };
+                std::thread::sleep(PROBE_INTERVAL);
+            }
+        })?;
+        Ok(Self(state))
+    }
+
+    /// Zero between calls.
+    pub fn get_call_age(&self) -> Duration {
+        self.0.lock().called_at.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    pub fn get_last_result(&self) -> T {
+        self.0.lock().last_result.clone()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct DiskState {
+    pub space: Option<DiskSpace>,
+    pub write_error: Option<String>,
+}
+
+pub struct DiskCheck {
+    data_directory: PathBuf,
+    ledger: Arc<Ledger>,
+    /// It has no name, so it outlasts no process and enters no backup.
+    file: File,
+    log_end: Option<LogOffset>,
+}
+
+impl DiskCheck {
+    pub fn new(data_directory: PathBuf, ledger: Arc<Ledger>) -> io::Result<Self> {
+        let file = tempfile::tempfile_in(&data_directory)?;
+        Ok(Self { data_directory, ledger, file, log_end: None })
+    }
+
+    /// Writes only if the log has not grown since the previous call, so that it delays no steady load.
+    pub fn check_disk(&mut self) -> DiskState {
+        let log_end = self.ledger.get_log_end();
+        let is_idle = self.log_end.replace(log_end) == Some(log_end);
+        let write = || self.file.write_all_at(&[0], 0).and_then(|()| self.file.sync_data());
+        let write_error = is_idle.then(write).and_then(Result::err).map(|error| error.to_string());
+        let space = rustix::fs::statvfs(&self.data_directory).ok().map(|file_system| DiskSpace {
+            free_bytes: file_system.f_bavail * file_system.f_frsize,
+            size_bytes: file_system.f_blocks * file_system.f_frsize,
+        });
+        DiskState { space, write_error }
+    }
+}

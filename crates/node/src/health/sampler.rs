@@ -1,0 +1,173 @@
+//! Measures a running node, exchanges reports with its peers, and publishes the resulting health.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_consensus::{Status, Timestamp, VoteRouting};
+use nuvale_flow::peer::Channel;
+use nuvale_storage::Ledger;
+use nuvale_types::NodeId;
+use nuvale_types::encoding::{decode, encode};
+use prometheus_client::metrics::gauge::Gauge;
+
+use super::assessment::{ClusterView, Health, Measurements};
+use super::history::{GrowthMeter, LagMeter, PROGRESS_TIMEOUT, VoteTally};
+use super::probe::{DiskState, Probe};
+use super::report::HealthReport;
+use super::shared::{SharedHealth, VERSION};
+use crate::clock::Clock;
+use crate::membership::Membership;
+use crate::peer::{Frame, Peers};
+use crate::progress::{Activity, CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
+use crate::settings::NodeSettings;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// None of these is locked during I/O, so a hung disk or enclave blocks no reader.
+pub struct HealthSources {
+    pub clock: Clock,
+    pub settings: Arc<NodeSettings>,
+    pub membership: Membership,
+    pub status: SharedStatus,
+    pub activity: SharedActivity,
+    pub committed_size: CommittedSize,
+    pub ledger: Arc<Ledger>,
+    pub evidence: SharedEvidence,
+    pub peers: Arc<Peers>,
+    pub enclave_connected: Gauge,
+    pub enclave_probe: Probe<()>,
+    pub disk_probe: Probe<DiskState>,
+}
+
+#[derive(Default)]
+struct Sampler {
+    lag: LagMeter,
+    own_growth: GrowthMeter,
+    cluster_growth: GrowthMeter,
+    cluster_size: u64,
+    votes: VoteTally,
+    sent_report: HealthReport,
+    sent_at: Timestamp,
+    recipient_ids: BTreeSet<NodeId>,
+}
+
+pub async fn run_sampler(sources: Arc<HealthSources>, health: SharedHealth) {
+    let mut sampler = Sampler::default();
+    loop {
+        health.publish_health(sampler.sample_health(&sources));
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+impl Sampler {
+    fn sample_health(&mut self, sources: &HealthSources) -> Health {
+        let HealthSources { membership, peers, .. } = sources;
+        let (node_id, committee) = (membership.node_id, membership.get_newest_committee());
+        let (status, activity) = (sources.status.get_status(), sources.activity.take_activity());
+        let now = sources.clock.read_time();
+        let encoded_reports = peers.list_health_reports(PROGRESS_TIMEOUT).into_iter();
+        let mut view = ClusterView {
+            node_id,
+            committee: &committee,
+            connected_ids: peers.list_connected().into_iter().chain([node_id]).collect(),
+            reports: encoded_reports
+                .filter_map(|(peer_id, encoded)| Some((peer_id, decode(&encoded).ok()?)))
+                .collect(),
+            broken_enclave_ids: (sources.evidence.summarize_evidence(&sources.ledger.get_epochs()))
+                .into_iter()
+                .filter_map(|evidence| evidence.is_key_in_use.then_some(evidence.node_id))
+                .collect(),
+        };
+        let measurements = self.measure_node(sources, &view, &status, &activity, now);
+        let routing = sources.settings.derive_consensus_settings(&committee).vote_routing;
+        let receives_all_votes = routing == VoteRouting::All || status.leader_id == node_id;
+        let report = self.build_report(&view, &measurements, &activity, receives_all_votes, now);
+        self.send_report(peers, &view.connected_ids, &report, now);
+        view.reports.insert(node_id, report);
+        view.assess_health(&measurements)
+    }
+
+    fn measure_node(
+        &mut self,
+        sources: &HealthSources,
+        view: &ClusterView,
+        status: &Status,
+        activity: &Activity,
+        now: Timestamp,
+    ) -> Measurements {
+        let get_age = |time: Option<Timestamp>| now.saturating_sub(time.unwrap_or(now));
+        let committed_size = sources.committed_size.get_size();
+        let certified_size = committed_size.max(status.committed_size + status.lag_entry_count);
+        self.cluster_size =
+            self.cluster_size.max(certified_size).max(view.find_reported_size().unwrap_or(0));
+        Measurements {
+            state: status.state,
+            removal_epoch: (!sources.membership.is_listed_in(view.committee))
+                .then(|| view.committee.epoch()),
+            step_age: get_age(activity.stepped_at),
+            write_age: get_age(activity.oldest_write_at).max(sources.disk_probe.get_call_age()),
+            disk_error: sources.disk_probe.get_last_result().write_error,
+            is_enclave_connected: sources.enclave_connected.get() == 1,
+            enclave_request_age: sources.enclave_probe.get_call_age(),
+            committed_size,
+            cluster_size: self.cluster_size,
+            lag: self.lag.measure_lag(now, committed_size, self.cluster_size),
+            has_cluster_grown: self.cluster_growth.measure_rate(now, self.cluster_size) > 0,
+            batch_age: get_age(status.oldest_batch_at),
+        }
+    }
+
+    fn build_report(
+        &mut self,
+        view: &ClusterView,
+        measurements: &Measurements,
+        activity: &Activity,
+        receives_all_votes: bool,
+        now: Timestamp,
+    ) -> HealthReport {
+        let own_cause = measurements.find_own_cause().map(|cause| cause.kind);
+        if own_cause.is_some() {
+            // What the node commits meanwhile is catch-up.
+            self.own_growth = GrowthMeter::default();
+        }
+        if own_cause.is_some() || receives_all_votes != self.sent_report.receives_all_votes {
+            self.votes = VoteTally::default();
+        }
+        let silent_ids = (view.iter_voter_reports())
+            .filter(|(id, report)| report.own_cause.is_none() && !activity.voter_ids.contains(id))
+            .map(|(node_id, _)| node_id)
+            .collect();
+        HealthReport {
+            version: VERSION.to_owned(),
+            own_cause,
+            committed_size: measurements.committed_size,
+            append_rate: self.own_growth.measure_rate(now, measurements.committed_size),
+            missing_voter_ids: self.votes.find_missing_voters(
+                now,
+                activity.has_committed,
+                &silent_ids,
+            ),
+            receives_all_votes,
+        }
+    }
+
+    fn send_report(
+        &mut self,
+        peers: &Peers,
+        connected_ids: &BTreeSet<NodeId>,
+        report: &HealthReport,
+        now: Timestamp,
+    ) {
+        if now >= self.sent_at + REPORT_INTERVAL || report.is_urgent_after(&self.sent_report) {
+            (self.sent_report, self.sent_at) = (report.clone(), now);
+            self.recipient_ids.clear();
+        }
+        let frame = Frame::Health(encode(report).into());
+        for &peer_id in connected_ids.difference(&self.recipient_ids) {
+            peers.send_frame(peer_id, Channel::Control, frame.clone());
+        }
+        self.recipient_ids.clone_from(connected_ids);
+    }
+}

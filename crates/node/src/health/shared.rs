@@ -1,0 +1,69 @@
+//! The newest health, from the first moment of a start.
+
+use std::sync::Arc;
+
+use nuvale_storage::ReplayProgress;
+use parking_lot::Mutex;
+
+use super::assessment::Health;
+use super::cause::CauseKind;
+
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Clone, Copy, Default)]
+pub enum StartStep {
+    #[default]
+    ConnectEnclave,
+    ReplayLog,
+    LoadState,
+}
+
+#[derive(Clone, Default)]
+pub struct SharedHealth {
+    /// The health is `None` until the first sample.
+    state: Arc<Mutex<(StartStep, Option<Arc<Health>>)>>,
+    pub replay_progress: Arc<ReplayProgress>,
+}
+
+impl SharedHealth {
+    pub fn get_health(&self) -> Arc<Health> {
+        let (step, health) = self.state.lock().clone();
+        health.unwrap_or_else(|| {
+            let message = format!("the node is starting: {}", self.describe_step(step));
+            Arc::new(Health {
+                cause: Some(CauseKind::Starting.with_message(message)),
+                cluster: None,
+            })
+        })
+    }
+
+    fn describe_step(&self, step: StartStep) -> String {
+        let progress = &self.replay_progress;
+        match step {
+            StartStep::ConnectEnclave => "it waits for its enclave".to_owned(),
+            StartStep::ReplayLog => format!(
+                "it has replayed {:.1}% of {:.1} MB of its log",
+                100.0 * progress.get_ratio(),
+                progress.get_total_bytes() as f64 / 1e6
+            ),
+            StartStep::LoadState => "it loads its uncommitted blocks and statements".to_owned(),
+        }
+    }
+
+    pub fn publish_start_step(&self, step: StartStep) {
+        self.state.lock().0 = step;
+    }
+
+    /// Logs each change of the cause.
+    pub(super) fn publish_health(&self, health: Health) {
+        let get_kind = |health: &Health| health.cause.as_ref().map(|cause| cause.kind);
+        match &health.cause {
+            _ if get_kind(&health) == get_kind(&self.get_health()) => {}
+            Some(cause) => {
+                tracing::warn!(cause = <&str>::from(cause.kind), "not ready: {}", cause.message)
+            }
+            None => tracing::info!("ready"),
+        }
+        self.state.lock().1 = Some(Arc::new(health));
+    }
+}
