@@ -18,6 +18,7 @@ mod output;
 mod overhead;
 mod pacemaker;
 mod proposer;
+mod ranking;
 mod rebuild;
 mod rejoin;
 mod repeater;

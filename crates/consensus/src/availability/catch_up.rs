@@ -2,17 +2,22 @@
 //! so that no peer's other traffic waits behind a long transfer.
 //!
 //! Pages need no trust: each block is validated like a proposal, and the justifications of later
-//! blocks commit the earlier ones.
+//! blocks commit the earlier ones. See `journal/catch-up.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
+use foldhash::HashMap;
 use nuvale_flow::MovingAverage;
-use nuvale_types::{Block, Height, NodeId};
+use nuvale_types::limits::MAX_BLOCK_BYTES;
+use nuvale_types::{Batch, Block, Digest, Height, NodeId};
 
 use super::Demand;
 use crate::core::{BlockKey, Chain, get_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
+use crate::ranking::find_ranked;
 use crate::timers::Timer;
 use crate::{MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Timestamp};
 
@@ -21,14 +26,19 @@ const MAX_REQUESTS: usize = 6;
 const MAX_PAGES: usize = 8;
 /// Requests aim below `MAX_PAGE_BYTES`, because a page that ends early leaves a gap to request.
 const TARGET_PAGE_BYTES: usize = MAX_PAGE_BYTES * 3 / 4;
+/// A page that holds up all others may take this multiple of an honest peer's time for one.
+const SLOW_PAGE_FACTOR: u32 = 4;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Page {
     peer: NodeId,
     /// The requested count, then the received count once the page has ended.
     block_count: u64,
     received_count: u64,
-    last_block: Option<BlockKey>,
+    last_block: Option<(BlockKey, Arc<Block>)>,
+    /// The pool may evict these before the earlier pages arrive, and an honest page would then fail.
+    batches: HashMap<Digest, Arc<Batch>>,
+    batch_bytes: usize,
     /// The timeout covers the whole page, or a peer could hold it by sending one block at a time.
     requested_at: Timestamp,
     has_ended: bool,
@@ -42,6 +52,8 @@ pub(super) struct CatchUp {
     validated_height: Height,
     /// Not asked again while more than `f` other peers remain.
     failed_peers: BTreeSet<NodeId>,
+    /// How long each peer took for its last page.
+    page_durations: BTreeMap<NodeId, Duration>,
     request_count: usize,
     retry_at: Timestamp,
     average_block_bytes: MovingAverage<16>,
@@ -115,6 +127,16 @@ impl CatchUp {
         }
     }
 
+    /// While no further page may be requested, the slowest peer sets the rate, so it gets less time.
+    fn get_page_timeout(&self, config: &EpochConfig) -> Duration {
+        let max_timeout = 8 * config.settings.min_view_timeout;
+        let durations =
+            self.page_durations.values().copied().filter(|_| self.pages.len() >= MAX_PAGES);
+        find_ranked(durations, config.quorums().max_faulty + 1).map_or(max_timeout, |duration| {
+            (SLOW_PAGE_FACTOR * duration).clamp(config.settings.retry_interval, max_timeout)
+        })
+    }
+
     /// Removes the pages that are validated, and those that have failed.
     fn remove_finished_pages(
         &mut self,
@@ -123,13 +145,14 @@ impl CatchUp {
         environment: &Environment,
     ) {
         let (committed_height, now) = (chain.committed_height(), environment.now());
-        let timeout = 8 * config.settings.min_view_timeout;
+        let timeout = self.get_page_timeout(config);
         self.validated_height = self.validated_height.max(committed_height);
         for (first_height, page) in std::mem::take(&mut self.pages) {
             let is_next = page.has_ended && first_height <= self.validated_height.next();
-            let valid_block = page
-                .last_block
-                .filter(|key| key.0 <= committed_height || chain.find_extendable(*key).is_some());
+            let valid_block =
+                page.last_block.as_ref().map(|(key, _)| *key).filter(|key| {
+                    key.0 <= committed_height || chain.find_extendable(*key).is_some()
+                });
             let has_timed_out =
                 now >= page.requested_at + timeout || !environment.peers.contains(page.peer);
             if let Some((height, _)) = valid_block.filter(|_| is_next) {
@@ -149,6 +172,7 @@ impl CatchUp {
             environment.peers.iter().filter(|peer| !self.failed_peers.contains(peer));
         if !self.failed_peers.is_empty() && usable_peers.count() <= config.quorums().max_faulty {
             self.failed_peers.clear();
+            self.page_durations.clear();
             (self.validated_height, self.retry_at) =
                 (committed_height, now + config.settings.retry_interval);
         }
@@ -188,6 +212,8 @@ impl CatchUp {
             block_count,
             received_count: 0,
             last_block: None,
+            batches: HashMap::default(),
+            batch_bytes: 0,
             requested_at,
             has_ended: false,
         };
@@ -199,20 +225,40 @@ impl CatchUp {
     }
 
     /// Returns whether `block` is the next one of the page that `sender` was asked for.
-    pub fn accept_block(&mut self, sender: NodeId, block: &Block) -> bool {
+    pub fn accept_block(&mut self, sender: NodeId, block: &Arc<Block>) -> bool {
         let Some((first_height, page)) = self.find_open_page(sender) else { return false };
         let is_next = page.received_count < page.block_count
             && block.header.height.0 == first_height.0 + page.received_count;
         if is_next {
             page.received_count += 1;
-            page.last_block = Some(get_key(block.header.compute_id()));
+            page.last_block = Some((get_key(block.header.compute_id()), block.clone()));
         }
         is_next
     }
 
-    pub fn end_page(&mut self, sender: NodeId) {
+    /// Keeps `batch` with the page that `sender` is sending, if that page's last block names it.
+    pub fn accept_batch(&mut self, sender: NodeId, batch: &Arc<Batch>) {
+        if let Some((_, page)) = self.find_open_page(sender)
+            && page
+                .last_block
+                .as_ref()
+                .is_some_and(|(_, block)| block.batch_digests.contains(&batch.digest()))
+            && page.batch_bytes < MAX_PAGE_BYTES.max(MAX_BLOCK_BYTES)
+            && page.batches.insert(batch.digest(), batch.clone()).is_none()
+        {
+            page.batch_bytes += batch.encoded().len();
+        }
+    }
+
+    pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
+        self.pages.values().find_map(|page| page.batches.get(digest))
+    }
+
+    pub fn end_page(&mut self, sender: NodeId, now: Timestamp) {
         if let Some((_, page)) = self.find_open_page(sender) {
             (page.has_ended, page.block_count) = (true, page.received_count);
+            let duration = now - page.requested_at;
+            self.page_durations.insert(sender, duration);
         }
     }
 }

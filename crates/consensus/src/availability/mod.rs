@@ -72,6 +72,11 @@ impl Availability {
         &self.pool
     }
 
+    /// Searches the pool, and the pages that wait for their validation.
+    pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
+        self.pool.find_batch(digest).or_else(|| self.catch_up.find_batch(digest))
+    }
+
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         self.stale_batches = StaleBatches::new(self.config.committee.get_leader(view), now);
     }
@@ -86,6 +91,7 @@ impl Availability {
         if sender == self.config.node_id {
             environment.outbox.push(Output::SendBatch(Recipients::All, batch.clone()));
         }
+        self.catch_up.accept_batch(sender, batch);
         self.insert_batch(sender, batch.clone(), environment);
     }
 
@@ -241,12 +247,12 @@ impl Availability {
     }
 
     /// Returns whether `block` is the next one of the page that `sender` was asked for.
-    pub fn accept_page_block(&mut self, sender: NodeId, block: &Block) -> bool {
+    pub fn accept_page_block(&mut self, sender: NodeId, block: &Arc<Block>) -> bool {
         self.catch_up.accept_block(sender, block)
     }
 
-    pub fn end_page(&mut self, sender: NodeId) {
-        self.catch_up.end_page(sender);
+    pub fn end_page(&mut self, sender: NodeId, now: Timestamp) {
+        self.catch_up.end_page(sender, now);
     }
 
     pub fn request_missing_data(

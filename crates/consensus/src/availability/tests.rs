@@ -1,12 +1,15 @@
+use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_types::{Digest, Height, NodeId, View};
+use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_types::fixtures::build_committee;
+use nuvale_types::{Block, Digest, Height, NodeId, View};
 
 use super::{Availability, Demand, Source};
 use crate::core::Chain;
 use crate::environment::Environment;
 use crate::fixtures::*;
-use crate::{Message, Output};
+use crate::{Envelope, Message, Output, Recipients};
 
 const NODE_ID: NodeId = NodeId(0);
 const PEER: NodeId = NodeId(2);
@@ -14,6 +17,19 @@ const TIMEOUT: Duration = Duration::from_millis(100);
 
 fn start_node() -> (Availability, Environment) {
     (Availability::new(build_config(NODE_ID), View(1), START_TIME), build_environment(NODE_ID))
+}
+
+fn build_demand() -> Demand {
+    Demand {
+        view: View(2),
+        has_view_started: false,
+        leader_change_goals: Vec::new(),
+        last_vote: None,
+        recovered_height: None,
+        is_log_full: false,
+        is_cut_off_from_leader: false,
+        commit_latency: Duration::ZERO,
+    }
 }
 
 fn scan_after(
@@ -100,20 +116,71 @@ fn a_reconnected_peer_is_offered_the_own_batches_and_fetches_those_that_it_lacks
 #[test]
 fn a_missing_block_is_requested_again_with_backoff() {
     let ((mut availability, mut environment), chain) = (start_node(), build_chain(&[]));
-    let demand = Demand {
-        view: View(2),
-        has_view_started: false,
-        leader_change_goals: vec![((Height(2), Digest::ZERO), PEER)],
-        last_vote: None,
-        recovered_height: None,
-        is_log_full: false,
-        is_cut_off_from_leader: false,
-        commit_latency: Duration::ZERO,
-    };
+    let demand =
+        Demand { leader_change_goals: vec![((Height(2), Digest::ZERO), PEER)], ..build_demand() };
     let is_requested = |_: &u32| {
         availability.request_missing_data(&demand, &chain, &mut environment);
         environment.advance_time(Duration::from_millis(1));
         !environment.take_messages().is_empty()
     };
     assert_eq!((0..300).filter(is_requested).collect::<Vec<_>>(), [0, 25, 75, 175, 275]);
+}
+
+/// Returns the peer and the first height of each page that a node far behind requests now.
+fn request_pages(
+    availability: &mut Availability,
+    environment: &mut Environment,
+) -> Vec<(NodeId, Height)> {
+    availability.record_peer_ahead(PEER);
+    let demand = Demand { recovered_height: Some(Height(10_000)), ..build_demand() };
+    availability.request_missing_data(&demand, &build_chain(&[]), environment);
+    let find_request = |output| match output {
+        Output::Send(
+            Recipients::One(peer),
+            Envelope { message: Message::FetchCommitted { from_height, .. }, .. },
+        ) => Some((peer, from_height)),
+        _ => None,
+    };
+    environment.take_outputs().into_iter().filter_map(find_request).collect()
+}
+
+fn build_page_block(height: Height, batch_digests: Vec<Digest>) -> Arc<Block> {
+    let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());
+    let mut block = Block::clone(&commit.blocks[0].full_block.block);
+    (block.header.height, block.batch_digests) = (height, batch_digests);
+    Arc::new(block)
+}
+
+#[test]
+fn a_waiting_page_keeps_its_batches_when_the_pool_evicts_them() {
+    let (mut availability, mut environment) = start_node();
+    let (peer, height) = request_pages(&mut availability, &mut environment)[1];
+    let batch = build_batch(peer, 0, &sign_stream::<1>(0, 1));
+    assert!(availability.accept_page_block(peer, &build_page_block(height, vec![batch.digest()])));
+    availability.handle_batch(peer, &batch, &mut environment);
+    availability.end_page(peer, environment.now());
+
+    let large = sign_stream::<1>(1, 1_000_000);
+    for nonce in 1..=20 {
+        availability.handle_batch(peer, &build_batch(peer, nonce, &large), &mut environment);
+    }
+    assert_eq!(availability.pool().find_batch(&batch.digest()), None);
+    assert_eq!(availability.find_batch(&batch.digest()), Some(&batch));
+}
+
+#[test]
+fn a_page_that_holds_up_all_others_is_requested_from_another_peer() {
+    let ((mut availability, mut environment), page_duration) = (start_node(), TIMEOUT / 5);
+    let mut requests = request_pages(&mut availability, &mut environment);
+    let (slow_peer, first_height) = requests.remove(0);
+    while requests.iter().all(|(_, height)| *height != first_height) {
+        environment.advance_time(page_duration);
+        for (peer, height) in requests {
+            assert!(availability.accept_page_block(peer, &build_page_block(height, Vec::new())));
+            availability.end_page(peer, environment.now());
+        }
+        requests = request_pages(&mut availability, &mut environment);
+    }
+    assert_eq!(environment.now(), START_TIME + 4 * page_duration);
+    assert!(requests.iter().all(|(peer, _)| *peer != slow_peer));
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use nuvale_flow::MovingAverage;
 use nuvale_types::{Batch, Digest, NodeId};
 
-use super::placement::{Placement, find_ranked};
+use super::placement::Placement;
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
+use crate::ranking::find_ranked;
 use crate::{Acknowledgement, Message, Timestamp};
 
 /// A measurement says nothing about the present after this time.

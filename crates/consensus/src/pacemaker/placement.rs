@@ -11,6 +11,7 @@ use nuvale_types::NodeId;
 
 use crate::Timestamp;
 use crate::epoch_config::EpochConfig;
+use crate::ranking::find_ranked;
 
 /// A round trip is the least sample of the current and the previous window, which excludes queueing.
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
@@ -46,12 +47,6 @@ impl RoundTrip {
             self.window_sample_count >= MIN_SAMPLE_COUNT || self.minimums[1] < Duration::MAX;
         is_measured.then(|| self.minimums[0].min(self.minimums[1]))
     }
-}
-
-/// The `rank`-th lowest of `values`, counting from 1.
-pub(super) fn find_ranked(values: impl Iterator<Item = Duration>, rank: usize) -> Option<Duration> {
-    let mut values: Vec<_> = values.collect();
-    (rank <= values.len()).then(|| *values.select_nth_unstable(rank - 1).1)
 }
 
 #[derive(Clone, Debug, Default)]

@@ -93,7 +93,7 @@ impl Replica {
         sender: NodeId,
         certificate: Option<Arc<Certificate>>,
     ) -> Result<(), VerifyError> {
-        self.availability.end_page(sender);
+        self.availability.end_page(sender, self.environment.now());
         // The certificate commits only blocks that are validated, unless it is the highest.
         let epoch = self.config.epoch();
         self.validate_blocks();
@@ -158,7 +158,7 @@ impl Replica {
         let (view, is_backing_off) = (self.core.view(), self.pacemaker.get_backoff_level() > 0);
         self.core.validate_next_block(
             cursor,
-            |digest| self.availability.pool().find_batch(digest),
+            |digest| self.availability.find_batch(digest),
             |block| block.height <= committed_height || block.view < view && is_backing_off,
             &mut self.environment.outbox,
         )
