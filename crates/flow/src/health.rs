@@ -8,13 +8,12 @@ use nuvale_types::{Committee, Digest, NodeId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::timeouts::SLOW_LATENCY;
-use crate::{LatencyEstimator, Timestamp};
+use crate::{MovingAverage, Timestamp};
 
 /// A slow node's latency is at least this multiple of the median of the other nodes.
 const SLOW_FACTOR: u32 = 3;
-/// How long, and over how many receipts, the latency must stay high.
+/// How long the latency must stay high. It exceeds the stall of a leader change.
 const SLOW_DURATION: Duration = Duration::from_millis(400);
-const SLOW_RECEIPT_COUNT: u32 = 3;
 /// How long a node's latency serves as a reference for other nodes.
 const LATENCY_LIFETIME: Duration = Duration::from_secs(30);
 /// How long after a fault no writer tries to return to the node.
@@ -72,29 +71,28 @@ impl ClusterHealth {
         self.lock_nodes().try_take_retry(node_id, now)
     }
 
-    /// Records a receipt, with its latency unless the writer's own backlog has inflated that.
     /// Returns true if the writer should try another node: this one is persistently slow, and the
     /// others are faster or unmeasured.
     pub(crate) fn record_receipt(
         &self,
         node_id: NodeId,
-        latency: Option<Duration>,
+        latency: Duration,
         now: Timestamp,
     ) -> bool {
         let mut health = self.lock_nodes();
-        let node = health.nodes.entry(node_id).or_default();
-        node.receipt_at = Some(now);
-        let Some(average) = latency.and_then(|latency| node.record_latency(latency, now)) else {
+        let Some(period) = health.nodes.entry(node_id).or_default().record_latency(latency, now)
+        else {
             return false;
         };
-        let is_slower = |max_age| {
+        let is_slower = |since| {
             Some(
-                average
-                    > SLOW_FACTOR * health.get_median_latency_of_others(node_id, max_age, now)?,
+                period.latency
+                    > SLOW_FACTOR * health.find_median_latency_of_others(node_id, since)?,
             )
         };
         // Only a comparison with the same time shows that the node is at fault, and not the cluster.
-        let (is_faulty, is_suspect) = (is_slower(SLOW_DURATION), is_slower(LATENCY_LIFETIME));
+        let (is_faulty, is_suspect) =
+            (is_slower(period.started_at), is_slower(now.saturating_sub(LATENCY_LIFETIME)));
         match is_faulty {
             Some(true) => return self.record_slow_node(&mut health, node_id, now),
             Some(false) => health.nodes.entry(node_id).or_default().clear_fault(Fault::Slow),
@@ -107,8 +105,9 @@ impl ClusterHealth {
     /// follow it if the node has served none of them either.
     pub(crate) fn record_failed_trial(&self, node_id: NodeId, timeout: Duration, now: Timestamp) {
         let mut health = self.lock_nodes();
-        let receipt_at = health.nodes.get(&node_id).and_then(|node| node.receipt_at);
-        if receipt_at.is_none_or(|time| time + timeout <= now) || health.is_avoided(node_id, now) {
+        let latency = health.nodes.get(&node_id).and_then(|node| node.latency);
+        if latency.is_none_or(|(_, time)| time + timeout <= now) || health.is_avoided(node_id, now)
+        {
             self.record_slow_node(&mut health, node_id, now);
         }
     }
@@ -168,44 +167,50 @@ impl Fault {
     }
 }
 
+/// A time throughout which a node's average latency has been above [`SLOW_LATENCY`].
+#[derive(Clone, Copy)]
+struct SlowPeriod {
+    started_at: Timestamp,
+    /// The least of the first sample, the last one and the average. A stall of the whole cluster
+    /// raises only one of the two samples.
+    latency: Duration,
+}
+
 #[derive(Default)]
 struct NodeHealth {
     fault: Option<(Fault, Timestamp)>,
-    receipt_at: Option<Timestamp>,
     /// The time to a receipt, and when it was last sampled.
-    latency: Option<(LatencyEstimator, Timestamp)>,
-    /// Since when, and over how many receipts, the average has been above [`SLOW_LATENCY`].
-    slow_period: Option<(Timestamp, u32)>,
+    latency: Option<(MovingAverage<4>, Timestamp)>,
+    slow_period: Option<SlowPeriod>,
     /// When the retry budget is whole again.
     budget_refill_time: Timestamp,
 }
 
 impl NodeHealth {
-    fn find_latency(&self, max_age: Duration, now: Timestamp) -> Option<LatencyEstimator> {
-        self.latency.filter(|(_, time)| now <= *time + max_age).map(|(latency, _)| latency)
-    }
-
     fn clear_fault(&mut self, max_severity: Fault) {
         self.fault.take_if(|(fault, _)| *fault <= max_severity);
     }
 
-    /// Returns the average latency each time that it has been high for `SLOW_DURATION`.
-    fn record_latency(&mut self, sample: Duration, now: Timestamp) -> Option<Duration> {
-        let mut latency = self.find_latency(LATENCY_LIFETIME, now).unwrap_or_default();
-        latency.record_sample(sample, now);
-        // A gap between receipts is no evidence of their latency.
-        self.slow_period
-            .take_if(|_| self.latency.is_none_or(|(_, time)| now > time + 2 * SLOW_DURATION));
-        self.latency = Some((latency, now));
-        if latency.get_average() <= SLOW_LATENCY {
+    /// Returns each slow period once it has lasted for `SLOW_DURATION`, and a submission has been both
+    /// sent and committed within it. Two receipts suffice, because a small member has no more.
+    fn record_latency(&mut self, sample: Duration, now: Timestamp) -> Option<SlowPeriod> {
+        let (average, sampled_at) = self.latency.get_or_insert_default();
+        average.record_duration(sample);
+        *sampled_at = now;
+        let average = average.get_duration();
+        if average <= SLOW_LATENCY {
             self.slow_period = None;
             self.clear_fault(Fault::Slow);
             return None;
         }
-        self.slow_period.get_or_insert((now, 0)).1 += 1;
-        self.slow_period
-            .take_if(|(start, count)| now >= *start + SLOW_DURATION && *count >= SLOW_RECEIPT_COUNT)
-            .map(|_| latency.get_average())
+        let next = SlowPeriod { started_at: now, latency: sample };
+        let SlowPeriod { started_at, latency } = *self.slow_period.get_or_insert(next);
+        (now >= started_at + SLOW_DURATION.max(sample))
+            .then(|| {
+                self.slow_period = Some(next);
+                SlowPeriod { started_at, latency: latency.min(sample).min(average) }
+            })
+            .filter(|period| period.latency > SLOW_LATENCY)
     }
 }
 
@@ -238,16 +243,11 @@ impl Health {
         self.nodes.entry(node_id).or_default().latency = None;
     }
 
-    fn get_median_latency_of_others(
-        &self,
-        node_id: NodeId,
-        max_age: Duration,
-        now: Timestamp,
-    ) -> Option<Duration> {
+    /// Of the nodes that have sent a receipt at or after `since`.
+    fn find_median_latency_of_others(&self, node_id: NodeId, since: Timestamp) -> Option<Duration> {
         let others = self.nodes.iter().filter(|(id, _)| **id != node_id);
-        let mut latencies: Vec<_> = others
-            .filter_map(|(_, node)| Some(node.find_latency(max_age, now)?.get_average()))
-            .collect();
+        let recent = others.filter_map(|(_, node)| node.latency).filter(|(_, time)| *time >= since);
+        let mut latencies: Vec<_> = recent.map(|(average, _)| average.get_duration()).collect();
         latencies.sort_unstable();
         latencies.get(latencies.len().saturating_sub(1) / 2).copied()
     }
@@ -308,7 +308,7 @@ mod tests {
         for _ in 0..40 {
             now += Duration::from_millis(50);
             for (node_id, latency_ms) in (0..).map(NodeId).zip(latencies_ms) {
-                health.record_receipt(node_id, Some(Duration::from_millis(*latency_ms)), now);
+                health.record_receipt(node_id, Duration::from_millis(*latency_ms), now);
             }
         }
         now
@@ -328,6 +328,26 @@ mod tests {
 
         let now = record_latencies(&health, &[80, 60, 70, 90], now);
         assert!(find_faulty_nodes(&health, now).is_empty());
+    }
+
+    /// Takes `(time_ms, latency_ms)` of node 0's receipts. Returns the times at which its writer moves.
+    fn find_move_times_ms(receipts: &[(u64, u64)]) -> Vec<u64> {
+        let (health, convert) = (build_health(), Duration::from_millis);
+        let moves = receipts.iter().filter(|(time_ms, latency_ms)| {
+            health.record_receipt(NodeId(0), convert(*latency_ms), convert(*time_ms))
+        });
+        moves.map(|(time_ms, _)| *time_ms).collect()
+    }
+
+    #[test]
+    fn second_slow_receipt_moves_a_writer_that_appends_rarely() {
+        assert_eq!(find_move_times_ms(&[(0, 6), (2000, 120), (4000, 120)]), [4000]);
+    }
+
+    #[test]
+    fn one_stall_moves_no_writer() {
+        let receipts = [(0, 6), (5000, 4000), (5500, 4400), (5600, 6), (6100, 6)];
+        assert_eq!(find_move_times_ms(&receipts), [0; 0]);
     }
 
     #[test]

@@ -24,8 +24,6 @@ use crate::{RefusalReason, Timestamp};
 const MAX_GROUP_BYTES: usize = 256 << 10;
 const MAX_IN_FLIGHT_SUBMISSIONS: usize = 64;
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
-/// With more than this in flight, a submission may wait for the writer's own earlier ones.
-const BACKLOG_BYTES: usize = 128 << 10;
 /// The most entries that one stream query asks for.
 const MAX_QUERY_ENTRIES: u64 = 16_384;
 
@@ -219,13 +217,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// A copy for a probe. Its refusal must not reach [`Machine::handle_refusal`].
     pub fn get_oldest_transmission(&self, now: Timestamp) -> Option<Transmission> {
         let submission = self.in_flight.front()?.submission.clone();
-        Some(Transmission {
-            submission,
-            is_resend: true,
-            is_backlogged: false,
-            id: 0,
-            sent_at: now,
-        })
+        Some(Transmission { submission, is_resend: true, in_flight_bytes: 0, id: 0, sent_at: now })
     }
 
     pub fn has_lookup(&self) -> bool {
@@ -258,11 +250,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         (own.last_transmission_id, own.sent_at) = (self.transmission_count, now);
         self.sent_count += 1;
         let submission = own.submission.clone();
-        let is_backlogged = self.get_sent_bytes() > BACKLOG_BYTES;
         Some(Transmission {
             submission,
             is_resend,
-            is_backlogged,
+            in_flight_bytes: self.get_sent_bytes(),
             id: self.transmission_count,
             sent_at: now,
         })

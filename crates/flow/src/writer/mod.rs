@@ -53,7 +53,8 @@ pub struct WriterOptions {
 pub struct Transmission {
     pub submission: Arc<Submission>,
     is_resend: bool,
-    is_backlogged: bool,
+    /// What the writer had sent without a receipt, including this submission.
+    in_flight_bytes: usize,
     id: u64,
     sent_at: Timestamp,
 }

@@ -18,6 +18,8 @@ use crate::{CallId, ClusterHealth, Failure, Timestamp};
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// After a return, this many receipts must each arrive within the trial timeout.
 const RETURN_RECEIPT_COUNT: u32 = 8;
+/// What a healthy node may take for each byte of a writer's backlog: 100 MB/s.
+const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
@@ -289,7 +291,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             }
         }
         // A writer's own backlog says nothing about its node.
-        let sample = (!transmission.is_backlogged).then_some(latency);
+        let sample =
+            latency.saturating_sub(TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32);
         if self.get_health().record_receipt(self.node_id, sample, now) && !self.rotation.is_pinned()
         {
             self.leave_node(now);

@@ -321,6 +321,14 @@ fn retries_have_a_budget_and_writers_spread_again_after_all_nodes_were_down() {
 const LARGE_ENTRY_BYTES: usize = 100 << 10;
 
 #[test]
+fn busy_writer_leaves_a_node_that_commits_steadily_but_late() {
+    let mut world = World::new(1);
+    world.behaviors[0] = Behavior::Throttled(Duration::from_millis(100));
+    world.run_load(1500, 40, 2 * LARGE_ENTRY_BYTES);
+    assert_eq!(world.count_writers_on(0), 0);
+}
+
+#[test]
 fn backlog_of_an_outage_is_no_overload() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
