@@ -10,6 +10,8 @@ mod evidence;
 mod leading;
 mod rejoin;
 
+use std::time::Duration;
+
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
@@ -132,6 +134,11 @@ impl Replica {
 
     pub fn settings(&self) -> &Settings {
         &self.config.settings
+    }
+
+    /// V1: the time within which this node expects its batches to commit.
+    pub fn get_commit_limit(&self) -> Duration {
+        self.pacemaker.get_commit_limit(self.environment.now())
     }
 
     pub fn committed_state(&self) -> &CommittedState {

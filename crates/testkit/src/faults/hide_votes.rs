@@ -1,6 +1,6 @@
 //! `hide-votes`: reports in every leader change that it has never voted.
 
-use nuvale_consensus::{Input, Message, Recipients, Report};
+use nuvale_consensus::{Envelope, Input, Message, Recipients, Report};
 use nuvale_enclave::Response;
 use nuvale_types::{SignedStatement, Statement, View};
 
@@ -33,11 +33,15 @@ impl Behavior for HideVotes {
     fn advance(&mut self, context: &mut Context) {
         let status = context.replica.get_status();
         if self.last_view.replace(status.view).is_some_and(|view| view != status.view)
-            && status.leader_id != context.replica.node_id()
             && let Some(signed) = sign_false_report(context, status.view)
         {
             let message = Message::Report(Box::new(Report { signed, proof: None }));
-            context.send_message(Recipients::One(status.leader_id), message);
+            if status.leader_id == context.replica.node_id() {
+                let envelope = Envelope { epoch: status.epoch, message };
+                context.deliver_input(Input::Message { sender: status.leader_id, envelope });
+            } else {
+                context.send_message(Recipients::One(status.leader_id), message);
+            }
         }
     }
 }

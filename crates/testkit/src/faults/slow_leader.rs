@@ -1,4 +1,4 @@
-//! `slow-leader`: delays batches for almost as long as the view timer allows.
+//! `slow-leader`: delays batches beyond the commit limit, but not until the view timer expires.
 
 use nuvale_consensus::{Input, Timestamp};
 
@@ -6,6 +6,8 @@ use super::behavior::{Behavior, Context};
 
 /// The delay as a fraction of the shortest view timer.
 const DELAY_FRACTION: f64 = 0.6;
+/// On slow machines the commit limit exceeds that delay, so the delay is at least this multiple of it.
+const COMMIT_LIMIT_FACTOR: u32 = 2;
 
 /// Heartbeats and votes stay punctual, so only the ordering delay shows the fault.
 #[derive(Default)]
@@ -27,6 +29,7 @@ impl Behavior for SlowLeader {
             && (self.release_at.is_some() || context.is_leading())
         {
             let delay = context.replica.settings().min_view_timeout.mul_f64(DELAY_FRACTION);
+            let delay = delay.max(COMMIT_LIMIT_FACTOR * context.replica.get_commit_limit());
             self.release_at.get_or_insert(context.now + delay);
             self.delayed_batches.push(input);
         } else {
