@@ -6,6 +6,7 @@ mod error;
 pub mod faults;
 pub mod generator;
 pub mod history;
+pub mod hostile_submissions;
 pub mod payload;
 pub mod schedule;
 pub mod statistics;

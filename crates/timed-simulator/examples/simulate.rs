@@ -35,6 +35,9 @@ struct Arguments {
     /// The client timeout.
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Lets each member learn about faulty nodes by itself, as separate banks do.
+    #[arg(long)]
+    process_per_member: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Also writes the report to this file.
@@ -57,6 +60,7 @@ fn main() -> anyhow::Result<()> {
     let simulation = Simulation {
         faults: faults.unwrap_or_default(),
         timeout: arguments.timeout,
+        has_process_per_member: arguments.process_per_member,
         seed: arguments.seed,
         ..Simulation::new(profile, workload, arguments.nodes)
     };

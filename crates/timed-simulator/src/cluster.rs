@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use nuvale_consensus::{SettingsOverrides, Status};
+use nuvale_consensus::{MemoryStore, SettingsOverrides, Status};
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
 use nuvale_flow::Timestamp;
@@ -50,6 +50,8 @@ impl Cluster {
                 interface,
                 disk: RefCell::new(Disk::new(&committee)),
                 status: Cell::new(None),
+                is_paused: Cell::new(false),
+                has_behavior: Cell::new(false),
                 logged_bytes: Cell::new(0),
                 dropped_frame_count: Cell::new(0),
                 max_pool_bytes: Cell::new(0),
@@ -86,10 +88,24 @@ pub struct Host {
     pub disk: RefCell<Disk>,
     /// After the replica's last step. `None` while the process is down.
     pub status: Cell<Option<Status>>,
+    pub is_paused: Cell<bool>,
+    /// Whether the node runs a behavior of `nuvale fault`.
+    pub has_behavior: Cell<bool>,
     pub logged_bytes: Cell<u64>,
     pub dropped_frame_count: Cell<u64>,
     /// Since it was last taken.
     pub max_pool_bytes: Cell<usize>,
+}
+
+impl Host {
+    /// Whether a step of the fault schedule is in effect on this node.
+    pub fn has_fault(&self) -> bool {
+        self.status.get().is_none()
+            || self.is_paused.get()
+            || self.has_behavior.get()
+            || self.interface.partition_side.get() == Some(true)
+            || self.interface.machine.slowdown.get() != Default::default()
+    }
 }
 
 /// What is durable. A write that is in progress when its process ends is lost.
@@ -98,6 +114,7 @@ pub struct Disk {
     /// The log from `RECENT_BLOCK_COUNT` heights below the snapshot.
     records: VecDeque<LogRecord>,
     pub counter: Counter,
+    pub archive: MemoryStore,
     pub evidence: Vec<VerifiedEvidence>,
 }
 
@@ -107,6 +124,7 @@ impl Disk {
             snapshot: CommittedState::new(genesis.clone()),
             records: VecDeque::new(),
             counter: Counter::default(),
+            archive: MemoryStore::new(),
             evidence: Vec::new(),
         }
     }

@@ -29,7 +29,7 @@ pub struct Costs {
     /// Opening and closing a connection with mutual TLS.
     pub client_handshake_ns: f64,
     pub server_handshake_ns: f64,
-    /// What one gRPC call costs each side, besides the socket.
+    /// What one read request costs each side, besides the socket.
     pub rpc_ns: f64,
     /// One input or `advance` of a state machine, besides hashes and signatures.
     pub step_ns: f64,

@@ -12,11 +12,14 @@ use nuvale_flow::{ProvedEntry, SaltSource, StreamQuery};
 use nuvale_types::limits::MAX_ENTRY_BYTES;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{
-    Batch, Committee, Digest, Height, MemberId, Position, Salt, StreamKey, VerifiedBatch,
+    Batch, Block, Committee, Digest, Height, MemberId, Position, Salt, StreamKey, VerifiedBatch,
 };
 
 use crate::costs::Costs;
 use crate::protocol::{Caller, CheckedBatch, PageSize};
+
+/// A node serves its newest submissions from memory, up to this length.
+const RECENT_BYTES: u64 = 32 << 20;
 
 static ZEROS: [u8; MAX_ENTRY_BYTES] = [0; MAX_ENTRY_BYTES];
 
@@ -31,6 +34,8 @@ struct Row {
     first_sequence: u64,
     member_id: MemberId,
     payload_bytes: u64,
+    /// `History::appended_bytes` after this submission.
+    end_offset: u64,
 }
 
 impl Row {
@@ -43,24 +48,25 @@ impl Row {
     }
 
     /// Adds `leaf_count` of the row's entries, which the caller may see.
-    fn add_entries(&self, leaf_count: u64, page: &mut PageSize) {
+    fn add_entries(&self, leaf_count: u64, appended_bytes: u64, page: &mut PageSize) {
         page.entry_count += leaf_count;
         page.entry_bytes += leaf_count * self.get_mean_entry_bytes();
-        page.stored_entry_count += self.get_entry_count();
-        page.stored_bytes += self.payload_bytes;
+        page.needs_disk |= appended_bytes - self.end_offset > RECENT_BYTES;
     }
 }
 
 #[derive(Default)]
 pub struct History {
-    /// The digest of the block of height `h` is at index `h - 1`.
-    block_digests: Vec<Digest>,
+    /// The block of height `h` and its digest are at index `h - 1`.
+    chain: Vec<(Arc<Block>, Digest)>,
     /// The highest blocks: those that some node may still fetch.
     blocks: VecDeque<Arc<FullBlock>>,
     checked_batches: HashMap<Digest, Rc<CheckedBatch>>,
     rows: Vec<Row>,
     row_indexes: HashMap<StreamKey, Vec<usize>>,
     leaf_hashes: Vec<Digest>,
+    /// The encoded length of all appended submissions.
+    pub appended_bytes: u64,
 }
 
 impl History {
@@ -72,20 +78,22 @@ impl History {
     pub fn record_commit(&mut self, commit: &Commit) {
         for block in &commit.blocks {
             let id = block.full_block.id;
-            if let Some(digest) = self.block_digests.get(id.height.0 as usize - 1) {
+            if let Some((_, digest)) = self.chain.get(id.height.0 as usize - 1) {
                 assert_eq!(*digest, id.digest, "the ledger forks at height {}", id.height);
                 continue;
             }
-            self.block_digests.push(id.digest);
+            self.chain.push((block.full_block.block.clone(), id.digest));
             self.blocks.push_back(block.full_block.clone());
             for (Position(position), submission) in block.iter_appended() {
                 self.row_indexes.entry(submission.stream()).or_default().push(self.rows.len());
                 self.leaf_hashes.extend(submission.leaf_hashes());
+                self.appended_bytes += submission.encoded().len() as u64;
                 self.rows.push(Row {
                     positions: position..position + submission.entry_count(),
                     first_sequence: submission.first_sequence(),
                     member_id: submission.stream().member_id,
                     payload_bytes: submission.get_payload_bytes() as u64,
+                    end_offset: self.appended_bytes,
                 });
             }
         }
@@ -102,6 +110,10 @@ impl History {
 
     pub fn find_block(&self, height: Height) -> Option<&Arc<FullBlock>> {
         self.blocks.get(height.0.checked_sub(self.blocks.front()?.id.height.0)? as usize)
+    }
+
+    pub fn find_block_without_batches(&self, height: Height) -> Option<&Arc<Block>> {
+        self.chain.get(height.0.checked_sub(1)? as usize).map(|(block, _)| block)
     }
 
     pub fn check_batch(
@@ -135,7 +147,7 @@ impl History {
             }
             page.leaf_count += leaf_count;
             if caller == Caller::Auditor || caller == Caller::Member(row.member_id) {
-                row.add_entries(leaf_count, &mut page);
+                row.add_entries(leaf_count, self.appended_bytes, &mut page);
             }
         }
         page
@@ -166,7 +178,7 @@ impl History {
                 break;
             }
             page.leaf_count += run.end - run.start;
-            row.add_entries(run.end - run.start, &mut page);
+            row.add_entries(run.end - run.start, self.appended_bytes, &mut page);
             entries.extend(run.map(|sequence| self.build_entry(row, sequence)));
         }
         (entries, page)

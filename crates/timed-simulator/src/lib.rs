@@ -15,6 +15,7 @@ mod node;
 mod profile;
 mod protocol;
 mod report;
+pub mod search;
 mod simulation;
 mod steps;
 

@@ -50,7 +50,7 @@ pub enum Caller {
     Auditor,
 }
 
-/// A connection carries either one `Append` call or any number of gRPC calls.
+/// A connection carries either one `Append` call or any number of reads.
 pub enum ClientRequest {
     StartAppend { known_size: u64 },
     Submit(Arc<Submission>),
@@ -101,9 +101,8 @@ pub struct PageSize {
     /// The leaves that the caller may see, and their bytes.
     pub entry_count: u64,
     pub entry_bytes: u64,
-    /// The submissions that hold those entries, in full.
-    pub stored_entry_count: u64,
-    pub stored_bytes: u64,
+    /// Whether any of those entries has left the node's memory.
+    pub needs_disk: bool,
 }
 
 pub fn get_encoded_length<T: borsh::BorshSerialize>(value: &T) -> usize {

@@ -1,10 +1,11 @@
 //! The report of `nuvale bench`, and what only a simulation sees of the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Formatter};
 use std::rc::Rc;
 
 use nuvale_bench::statistics::Report;
+use nuvale_consensus::NodeState;
 use nuvale_flow::Timestamp;
 use nuvale_types::{NodeId, View};
 use serde::Serialize;
@@ -27,6 +28,10 @@ pub struct SimulationReport {
 pub struct ClusterFigures {
     /// Each later view that has committed a block.
     pub leader_changes: Vec<LeaderChange>,
+    /// The nodes that any node's stored evidence names.
+    pub accused_node_ids: BTreeSet<NodeId>,
+    /// The encoded length of all appended submissions.
+    pub appended_bytes: u64,
     /// They add up to the mean latency, if no submission is sent twice.
     pub steps_ms: Vec<(&'static str, f64)>,
     pub operations_ms: Vec<(&'static str, f64)>,
@@ -54,6 +59,9 @@ pub struct NodeFigures {
 pub struct NodeSecond {
     /// At the end of the second. `None` while the node is down.
     pub view: Option<View>,
+    /// Whether a step of the fault schedule is in effect on the node at the end of the second.
+    pub has_fault: bool,
+    pub is_active: bool,
     /// Behind the node that has committed most, at the end of the second. 0 while it is down.
     pub lag_entry_count: u64,
     pub max_pool_bytes: u64,
@@ -77,6 +85,8 @@ impl NodeSecond {
             interface.get_byte_counts().map(|bytes| bytes as f64 / profile.network.bytes_per_s);
         Self {
             view: status.map(|status| status.view),
+            has_fault: host.has_fault(),
+            is_active: status.is_some_and(|status| status.state == NodeState::Active),
             lag_entry_count: status
                 .map_or(0, |status| ledger_size.saturating_sub(status.committed_size)),
             max_pool_bytes: host
@@ -150,8 +160,13 @@ impl Sampler {
             view,
             leader_id: cluster.committee.get_leader(view),
         };
+        let list_accused_nodes = |host: &Rc<Host>| {
+            Vec::from_iter(host.disk.borrow().evidence.iter().map(|evidence| evidence.node_id))
+        };
         ClusterFigures {
             leader_changes: later_views.map(to_change).collect(),
+            accused_node_ids: cluster.hosts.iter().flat_map(list_accused_nodes).collect(),
+            appended_bytes: cluster.history.borrow().appended_bytes,
             steps_ms: cluster.steps.list_steps_ms(),
             operations_ms: cluster.steps.list_operations_ms(),
             busy_cores: self.busy_ns[last].keys().map(|name| (*name, get_cores(name))).collect(),

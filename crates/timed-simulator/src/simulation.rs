@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use nuvale_bench::faults::{FaultAction, FaultEvent, FaultQueue, FaultSchedule};
 use nuvale_bench::statistics::{FaultMark, Measurements};
-use nuvale_bench::workload::Workload;
+use nuvale_bench::workload::{HostileBehavior, Workload};
 use nuvale_consensus::{NodeState, SettingsOverrides};
 use nuvale_testkit::faults::BehaviorSet;
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
@@ -37,6 +37,9 @@ pub struct Simulation {
     pub node_count: u16,
     /// The client timeout.
     pub timeout: Duration,
+    /// Whether each member learns about the nodes by itself, as separate banks do. Otherwise the members
+    /// of one machine share that knowledge and the retry budget, as in `nuvale bench`.
+    pub has_process_per_member: bool,
     pub overrides: SettingsOverrides,
     /// Fixes everything but the arrivals, which the workload's own seed fixes.
     pub seed: u64,
@@ -50,6 +53,7 @@ impl Simulation {
             faults: FaultSchedule::default(),
             node_count,
             timeout: Duration::from_secs(10),
+            has_process_per_member: false,
             overrides: SettingsOverrides::default(),
             seed: 0,
         }
@@ -67,7 +71,8 @@ impl Simulation {
     fn validate_settings(&self) -> anyhow::Result<()> {
         self.profile.validate_ranges()?;
         let (workload, limits) = (&self.workload, Limits::default());
-        let max_member_count = MAX_CLIENTS.saturating_sub(usize::from(self.node_count) + 1);
+        let max_member_count = MAX_CLIENTS
+            .saturating_sub(usize::from(self.node_count) + 1 + workload.hostile_members.len());
         let settings = [
             ("the node count", self.node_count.into(), MIN_NODES..=MAX_NODES),
             ("the timeout in ms", self.timeout.as_millis() as usize, 1..=3_600_000),
@@ -87,7 +92,15 @@ impl Simulation {
             let (min, max) = (range.start(), range.end());
             ensure!(range.contains(&value), "{name} is {value}, expected {min} to {max}");
         }
-        ensure!(workload.hostile_members.is_empty(), "hostile_members are not simulated");
+        for behavior in workload.hostile_members.iter().map(|member| member.behavior) {
+            ensure!(
+                matches!(
+                    behavior,
+                    HostileBehavior::InvalidThenValid | HostileBehavior::SequenceGaps
+                ),
+                "the hostile behavior {behavior:?} is not simulated"
+            );
+        }
         ensure!(
             workload.reads.own_entry_read_rate == 0.0,
             "reads.own_entry_read_rate is not simulated"
@@ -105,7 +118,7 @@ impl Simulation {
         let cluster = Rc::new(Cluster::start(
             profile,
             self.node_count,
-            workload.member_count,
+            workload.member_count + workload.hostile_members.len() as u32,
             self.overrides,
         ));
         let nodes = Nodes::start(cluster.clone());
@@ -121,7 +134,8 @@ impl Simulation {
             pending_count: Cell::new(0),
             timeout: self.timeout,
         });
-        let generator = Generator::start(&cluster, &recorder, workload.clone());
+        let generator =
+            Generator::start(&cluster, &recorder, workload.clone(), self.has_process_per_member);
         let is_idle = || recorder.pending_count.get() == 0;
         wait_until("every stream is open", SETUP_TIMEOUT, is_idle).await?;
         sleep_for(START_DELAY).await;
@@ -222,6 +236,8 @@ impl Nodes {
             (FaultAction::Restart {}, None) => {
                 let (process, events) = (Process::default(), Events::default());
                 host.interface.has_power.set(true);
+                host.is_paused.set(false);
+                host.has_behavior.set(false);
                 process
                     .spawn_task(run_node(self.cluster.clone(), host.clone(), events.clone()))
                     .detach();
@@ -233,9 +249,12 @@ impl Nodes {
                 host.status.set(None);
                 *running = None;
             }
-            (FaultAction::Pause {}, Some((process, _))) => process.set_paused(true),
-            (FaultAction::Resume {}, Some((process, _))) => process.set_paused(false),
+            (FaultAction::Pause {} | FaultAction::Resume {}, Some((process, _))) => {
+                host.is_paused.set(*action == FaultAction::Pause {});
+                process.set_paused(host.is_paused.get());
+            }
             (FaultAction::Behavior { behavior }, Some((_, events))) => {
+                host.has_behavior.set(action.get_undo_action().as_ref() != Some(action));
                 events.push_item(Event::SetBehavior(behavior.clone()));
             }
             (FaultAction::Slow(slowdown), _) => host.interface.machine.slowdown.set(*slowdown),

@@ -73,3 +73,24 @@ fn a_busy_stream_whose_batches_take_different_relays_recovers_from_lost_ones() {
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     assert!(report.clients.seconds[2].latency.p99_ms < 150.0, "{report}");
 }
+
+#[test]
+fn a_vote_hider_with_a_slow_disk_puts_its_false_report_into_its_own_view() {
+    let faults = r#"steps = [
+        { at_s = 1, action = "slow", disk_factor = 30, nodes = ["leader+1"] },
+        { at_s = 1, action = "behavior", behavior = "hide-votes", nodes = ["leader+1"] },
+        { at_s = 1.1, action = "behavior", behavior = "equivocate", nodes = ["leader"] },
+    ]"#;
+    let report = build_simulation("lan", 1.0, faults).run().unwrap();
+    assert_eq!(report.cluster.accused_node_ids.len(), 2, "{report}");
+}
+
+#[test]
+fn a_slow_leader_is_replaced_although_every_disk_is_slow() {
+    let faults = r#"steps = [
+        { at_s = 0, action = "slow", disk_factor = 30 },
+        { at_s = 1, action = "behavior", behavior = "slow-leader", nodes = ["leader"] },
+    ]"#;
+    let report = build_simulation("lan", 3.0, faults).run().unwrap();
+    assert!(matches!(report.cluster.leader_changes[..], [change] if change.at_s > 1.0), "{report}");
+}

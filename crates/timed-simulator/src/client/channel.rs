@@ -1,4 +1,4 @@
-//! A client's gRPC connections: one per node, opened by the first call that needs it.
+//! A client's connections for reads: one per node, opened by the first call that needs it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

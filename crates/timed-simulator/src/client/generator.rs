@@ -15,6 +15,7 @@ use rand::RngExt;
 use rand_distr::Exp1;
 
 use super::channel::Client;
+use super::hostile::start_hostile_member;
 use super::reads::{ReadKind, follow_tail, read_page, spawn_read};
 use super::session::{ClientProcess, Recorder, Session};
 use super::writer::StreamWriter;
@@ -50,7 +51,15 @@ pub struct Generator {
 
 impl Generator {
     /// Starts to open the streams. Each counts as pending in `recorder` until it is open.
-    pub fn start(cluster: &Rc<Cluster>, recorder: &Rc<Recorder>, workload: Rc<Workload>) -> Self {
+    pub fn start(
+        cluster: &Rc<Cluster>,
+        recorder: &Rc<Recorder>,
+        workload: Rc<Workload>,
+        has_process_per_member: bool,
+    ) -> Self {
+        let member_indexes = (0..workload.member_count).filter(|_| has_process_per_member);
+        let member_healths: Rc<[_]> =
+            member_indexes.map(|_| ClusterHealth::new(cluster.committee.clone())).collect();
         let (profile, plans) = (&cluster.profile, plan_connections(&workload));
         let (machine_count, thread_count) =
             (profile.clients.machine_count, profile.clients.thread_count);
@@ -68,6 +77,7 @@ impl Generator {
                     profile.find_site(index, machine_count),
                 ),
                 health: ClusterHealth::new(cluster.committee.clone()),
+                member_healths: member_healths.clone(),
                 verified_certificates: RefCell::default(),
             });
             workers.extend(split_plans(&plans, thread_count).into_iter().map(|plans| {
@@ -93,6 +103,11 @@ impl Generator {
             spawn_task(worker.clone().offer_entries()).detach();
             spawn_task(worker.clone().offer_reads()).detach();
         }
+        for (member_index, settings) in
+            (self.workload.member_count..).zip(&self.workload.hostile_members)
+        {
+            start_hostile_member(&self.processes[0], MemberId(member_index), *settings);
+        }
         let subscriber_count = self.workload.reads.tail_subscriber_count as usize;
         for process in self.processes.iter().cycle().take(subscriber_count) {
             let thread = Rc::new(Threads::new(&process.interface.machine, "subscriber", 1));
@@ -117,7 +132,7 @@ impl Generator {
 }
 
 impl Worker {
-    /// Like the SDK, each client first reads from a node, which opens a gRPC connection.
+    /// Like the SDK, each client first reads from a node, which opens a connection for reads.
     async fn open_streams(self: Rc<Self>, first_index: usize) {
         for (index, plan) in
             self.plans.iter().enumerate().skip(first_index).step_by(MAX_CONCURRENT_OPENS)

@@ -3,6 +3,7 @@
 mod append_call;
 mod channel;
 mod generator;
+mod hostile;
 mod reads;
 mod session;
 mod writer;

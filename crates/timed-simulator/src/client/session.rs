@@ -43,6 +43,8 @@ pub struct ClientProcess {
     pub recorder: Rc<Recorder>,
     pub interface: Rc<Interface>,
     pub health: ClusterHealth,
+    /// By member ID. It replaces `health` for the members that it includes.
+    pub member_healths: Rc<[ClusterHealth]>,
     /// The process verifies each certificate once. Nodes that form certificates themselves choose
     /// different votes, but the cache goes by the block.
     pub verified_certificates: RefCell<BTreeSet<(View, Height)>>,
@@ -53,6 +55,7 @@ pub struct Session {
     /// The generator thread that runs all of this client's tasks.
     pub thread: Rc<Threads>,
     pub caller: Caller,
+    pub health: ClusterHealth,
     pub router: Router,
     /// Of the client's highest checkpoint.
     pub known_size: Cell<u64>,
@@ -60,8 +63,14 @@ pub struct Session {
 
 impl Session {
     pub fn new(process: &Rc<ClientProcess>, thread: &Rc<Threads>, caller: Caller) -> Rc<Self> {
+        let own_health = match caller {
+            Caller::Member(member_id) => process.member_healths.get(member_id.0 as usize),
+            Caller::Auditor => None,
+        };
+        let health = own_health.unwrap_or(&process.health).clone();
         Rc::new(Self {
-            router: Router::new(process.health.clone(), None, None),
+            router: Router::new(health.clone(), None, None),
+            health,
             process: process.clone(),
             thread: thread.clone(),
             caller,

@@ -264,7 +264,7 @@ impl StreamWriter {
         let call = self.client.call_node(node_id, 0, Method::Append(transmission.submission));
         let result = run_with_timeout(BACKGROUND_TIMEOUT, call).await;
         if let Err(failure) = result.unwrap_or(Err(Failure::Timeout)) {
-            self.client.session.process.health.record_failure(node_id, failure, read_time());
+            self.client.session.health.record_failure(node_id, failure, read_time());
             if failure.drops_connection() {
                 self.client.discard_connection(node_id);
             }

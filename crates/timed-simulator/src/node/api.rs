@@ -1,4 +1,4 @@
-//! Serves the clients' connections: framed `Append` calls, and gRPC calls.
+//! Serves the clients' connections: framed `Append` calls, and framed reads.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,13 +9,13 @@ use nuvale_consensus::NodeState;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_flow::{Answers, Failure, Outcome};
 use nuvale_types::Submission;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ingress::{Ingress, IngressCall};
 use super::ledger::Ledger;
 use super::resources::Resources;
 use crate::executor::{Task, spawn_task};
-use crate::machine::Thread;
+use crate::machine::{Thread, Threads};
 use crate::network::Socket;
 use crate::protocol::{
     Caller, ClientRequest, Freshness, MESSAGE_OVERHEAD_BYTES, Method, NodeResponse, PageSize,
@@ -23,7 +23,8 @@ use crate::protocol::{
 };
 
 const MAX_CALLS_PER_KEY: usize = 2048;
-const MAX_READS_PER_KEY: usize = 4;
+const MAX_READS_PER_KEY: usize = 8;
+const READ_POOL_THREAD_COUNT: usize = 16;
 const MAX_PAGE_LEAVES: u64 = 8192;
 const MAX_PAGE_BYTES: u64 = 2 << 20;
 
@@ -40,12 +41,15 @@ pub struct Api {
     resources: Rc<Resources>,
     ledger: Rc<Ledger>,
     ingress: Rc<Ingress>,
+    read_pool: Threads,
     limits: RefCell<BTreeMap<Caller, KeyLimits>>,
 }
 
 impl Api {
     pub fn new(resources: Rc<Resources>, ledger: Rc<Ledger>, ingress: Rc<Ingress>) -> Rc<Self> {
-        Rc::new(Self { resources, ledger, ingress, limits: RefCell::default() })
+        let read_pool =
+            Threads::new(&resources.host.interface.machine, "read", READ_POOL_THREAD_COUNT);
+        Rc::new(Self { resources, ledger, ingress, read_pool, limits: RefCell::default() })
     }
 
     pub async fn serve_clients(self: Rc<Self>) {
@@ -58,9 +62,10 @@ impl Api {
 
     async fn serve_connection(self: Rc<Self>, caller: Caller, connection: Rc<Connection>) {
         let calls: Rc<RefCell<BTreeMap<u64, Task>>> = Rc::default();
-        while let Some((request, mut thread)) =
-            connection.read_message(&self.resources.workers).await
-        {
+        // Only a connection for reads has a second request here.
+        let mut threads = &*self.resources.workers;
+        while let Some((request, mut thread)) = connection.read_message(threads).await {
+            threads = &self.resources.read_network;
             thread.spend_time(0.0).await;
             drop(thread);
             match request {
@@ -111,27 +116,22 @@ impl Api {
         self.ledger.wait_for_size(freshness).await.map(|()| permit)
     }
 
-    /// Reads a page and its proofs on a blocking thread, which a cancellation does not stop.
-    async fn read_ledger(&self, caller: Caller, page: PageSize) {
+    /// Reads a page and its proofs: from memory on one of `threads`, or from the disk in the read pool.
+    async fn read_ledger(&self, caller: Caller, page: PageSize, threads: &Threads) {
+        let costs = self.resources.get_costs();
+        let cost_ns = costs.proof_ns + costs.get_entries_ns(page.entry_count, page.entry_bytes);
+        if !page.needs_disk {
+            return threads.spend_time(cost_ns).await;
+        }
         let _permit = self.get_limits(caller).reads.acquire_owned().await;
-        let (resources, (sender, receiver)) = (self.resources.clone(), oneshot::channel::<()>());
-        let task = spawn_task(async move {
-            let (mut thread, costs) =
-                (resources.blocking.acquire_thread().await, resources.get_costs());
-            if page.stored_bytes > 0 {
-                thread.access_disk(page.stored_bytes as usize).await;
-            }
-            let hashing_ns = costs.get_entries_ns(page.stored_entry_count, page.stored_bytes);
-            thread.spend_time(2.0 * costs.proof_ns + hashing_ns).await;
-            drop(sender);
-        });
-        task.detach();
-        let _ = receiver.await;
+        let mut thread = self.read_pool.acquire_thread().await;
+        thread.access_disk(page.entry_bytes as usize).await;
+        thread.spend_time(cost_ns).await;
     }
 
     async fn open_append(&self, caller: Caller) -> Result<IngressCall, Failure> {
         let Caller::Member(member_id) = caller else { return Err(Failure::Refused) };
-        self.read_ledger(caller, PageSize::default()).await;
+        self.read_ledger(caller, PageSize::default(), &self.resources.workers).await;
         Ok(self.ingress.open_call(member_id))
     }
 
@@ -213,7 +213,7 @@ impl Api {
                 history.borrow().read_stream(stream, query, size, MAX_PAGE_BYTES)
             }
         };
-        self.read_ledger(caller, page).await;
+        self.read_ledger(caller, page, &self.resources.read_network).await;
         Ok(Reply { certificate, page, entries, proof_hash_count: estimate_proof_length(size, 1) })
     }
 
@@ -245,7 +245,7 @@ impl Api {
             ) + reply.page.entry_bytes as usize
         });
         let (mut thread, costs) =
-            (self.resources.workers.acquire_thread().await, self.resources.get_costs());
+            (self.resources.read_network.acquire_thread().await, self.resources.get_costs());
         thread.defer_cost(costs.rpc_ns + costs.copy_byte_ns * bytes as f64);
         connection
             .write_message(&mut thread, NodeResponse::Reply { call_index, result }, bytes)

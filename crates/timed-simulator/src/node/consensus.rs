@@ -12,6 +12,7 @@ use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Epoch, Height, NodeId};
 
+use super::archive::answer_request;
 use super::enclave::Enclave;
 use super::events::Event;
 use super::ledger::Ledger;
@@ -103,8 +104,12 @@ impl Driver {
             Output::ServePage { recipient, epoch, from_height, block_count } => {
                 self.serve_page(recipient, epoch, from_height, block_count);
             }
-            // The archive works off the path of a commit, and no run changes the configuration.
-            Output::Archive(_) | Output::StoreEpochs(_) => {}
+            Output::Archive(request) => {
+                spawn_task(answer_request(self.resources.clone(), self.ledger.clone(), request))
+                    .detach();
+            }
+            // No run changes the configuration.
+            Output::StoreEpochs(_) => {}
         }
     }
 

@@ -52,6 +52,10 @@ impl Ledger {
         self.state.borrow().tip().checkpoint.size
     }
 
+    pub fn get_height(&self) -> Height {
+        self.state.borrow().tip().height
+    }
+
     pub fn get_certificate(&self) -> Option<VerifiedCertificate> {
         self.state.borrow().certificate().cloned()
     }

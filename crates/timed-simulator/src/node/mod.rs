@@ -1,6 +1,7 @@
 //! One node's process, with the threads of `nuvale-node`.
 
 mod api;
+mod archive;
 mod consensus;
 mod enclave;
 mod events;
@@ -14,7 +15,7 @@ mod resources;
 
 use std::rc::Rc;
 
-use nuvale_consensus::{Replica, ReplicaOptions, Settings, StateMachine};
+use nuvale_consensus::{Input, Replica, ReplicaOptions, Settings, StateMachine, load_archive};
 use nuvale_flow::limits::MAX_DEFAULT_WORKER_THREADS;
 use nuvale_flow::peer::count_control_threads;
 use nuvale_testkit::faults::FaultyReplica;
@@ -37,6 +38,7 @@ use crate::machine::Threads;
 
 /// Tokio's limit.
 const MAX_BLOCKING_THREADS: usize = 512;
+const READ_NETWORK_THREAD_COUNT: usize = 4;
 
 /// Replays the log, and then runs until the process is killed.
 pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
@@ -51,6 +53,7 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
             "control",
             count_control_threads(cluster.hosts.len(), worker_count),
         ),
+        read_network: Threads::new(machine, "read-network", READ_NETWORK_THREAD_COUNT),
         catch_up: Threads::new(machine, "catch-up", 1),
         blocking: Threads::new(machine, "blocking", MAX_BLOCKING_THREADS),
         cluster: cluster.clone(),
@@ -58,6 +61,8 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
         events,
     });
     let recovered = host.disk.borrow().replay_log();
+    let archived = load_archive(&mut host.disk.borrow_mut().archive, recovered.state.epochs());
+    resources.send_input(Input::Archived(archived));
     let ledger = Rc::new(Ledger::new(resources.clone(), recovered.state.clone()));
     let ingress = Ingress::start(resources.clone(), &recovered.state);
     let options = ReplicaOptions {

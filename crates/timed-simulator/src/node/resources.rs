@@ -20,6 +20,8 @@ pub struct Resources {
     pub workers: Rc<Threads>,
     /// For the handshakes of clients.
     pub handshakes: Rc<Threads>,
+    /// For the connections on which clients read.
+    pub read_network: Threads,
     pub control: Threads,
     pub catch_up: Threads,
     pub blocking: Threads,
