@@ -82,7 +82,9 @@ def output(tmp_path_factory: pytest.TempPathFactory) -> Output:
             key = directory / f"operators/{operator_id}.key"
             run_nuvale("configuration", "sign", "--cluster", directory, "--key", key, proposal)
         cli.fetch_lines("operators/0.key", "configuration", "submit", "--timeout", "60s", proposal)
-        documents["next_epoch"] = append_entry(cli)
+        appended = append_entry(cli)
+        epoch_proofs = json.loads((directory / "cluster.epochs.json").read_text())
+        documents["next_epoch"] = appended | {"epoch_proofs": epoch_proofs}
     assert len(documents["slow"]["certificate"]["votes"]) == QUORUM
     assert len(documents["next_epoch"]["epoch_proofs"]) == 1
     return directory / "cluster.toml", documents

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_client::{CommittedEntry, LineFormatter};
+use nuvale_client::{CommittedEntry, format_self_contained_line};
 use nuvale_types::{EpochChain, StreamKey};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -92,13 +92,12 @@ impl Receipt {
 
     /// Returns one line of JSON that `Cluster.verify_receipt` and `nuvale verify` accept.
     fn to_json(&self) -> String {
-        format_line(&self.build_receipt(), &self.epochs)
+        serde_json::to_string(&self.build_receipt()).expect("a receipt is valid JSON")
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let load = py.import("nuvale._native")?.getattr("load_receipt")?;
-        let json = serde_json::to_string(&self.build_receipt()).expect("a receipt is valid JSON");
-        (load, (encode_epochs(py, &self.epochs), json)).into_bound_py_any(py)
+        (load, (encode_epochs(py, &self.epochs), self.to_json())).into_bound_py_any(py)
     }
 
     fn __repr__(&self) -> String {
@@ -113,8 +112,8 @@ impl Receipt {
 /// Returns one line of JSON, without its line end, that verifies by itself.
 pub fn format_line(content: &impl Serialize, epochs: &EpochChain) -> String {
     let mut line = Vec::new();
-    let result = LineFormatter::default().format_proof(&mut line, content, epochs);
-    result.expect("a receipt or proof is valid JSON");
+    let result = format_self_contained_line(&mut line, content, epochs);
+    result.expect("a proof is valid JSON");
     line.pop();
     String::from_utf8(line).expect("JSON is UTF-8")
 }

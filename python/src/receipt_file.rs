@@ -1,6 +1,6 @@
 //! Saves many receipts, formatted on all cores.
 
-use nuvale_client::LineFormatter;
+use nuvale_client::format_receipts_in_parallel;
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -12,23 +12,16 @@ use crate::receipt::Receipt;
 const LINES_PER_GROUP: usize = 2048;
 
 /// Writes one line of JSON per receipt to a binary file. All must be of one ledger.
-///
-/// After a configuration change, the first lines carry the epoch proofs for the later ones.
 #[pyfunction]
 pub fn write_receipts(py: Python, receipts: Vec<Py<Receipt>>, file: &Bound<PyAny>) -> PyResult<()> {
     let receipts: Vec<_> = receipts.iter().map(Py::get).collect();
-    let all_epochs = || receipts.iter().map(|receipt| receipt.get_epochs());
-    let Some(epochs) = all_epochs().max_by_key(|epochs| epochs.current().epoch()) else {
-        return Ok(());
-    };
-    if all_epochs().any(|other| other.ledger_id() != epochs.ledger_id()) {
+    let get_ledger_id = |receipt: &Receipt| receipt.get_epochs().ledger_id();
+    if receipts.array_windows().any(|[left, right]| get_ledger_id(left) != get_ledger_id(right)) {
         return Err(PyValueError::new_err("the receipts are of different ledgers"));
     }
     let pool = Executor::get_current()?.get_thread_pool();
-    let mut formatter = LineFormatter::default();
     for group in receipts.chunks(LINES_PER_GROUP) {
-        let format_group =
-            || formatter.format_receipts(group, |receipt| receipt.build_receipt(), epochs);
+        let format_group = || format_receipts_in_parallel(group, |receipt| receipt.build_receipt());
         let texts = py.detach(|| pool.install(format_group));
         for text in texts.map_err(|error| PyValueError::new_err(error.to_string()))? {
             write_all(file, &text)?;

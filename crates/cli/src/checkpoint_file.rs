@@ -2,6 +2,9 @@
 //!
 //! The file is a JSON object with one record per ledger ID. Writers hold a lock and replace the
 //! file by a rename, so readers need no lock and a crash leaves the old or the new content.
+//!
+//! A second file has the epoch proofs, with which the client finds the cluster even if no node of the
+//! genesis remains. They are too large to be written with each checkpoint.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -9,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
 use nuvale_api::files::json::parse_json;
 use nuvale_api::files::{read_json_file, replace_json_file};
 use nuvale_client::TrustedCheckpoint;
@@ -22,8 +26,9 @@ struct LedgerRecord {
     /// Commits `checkpoint`, which tells a damaged file from a fork. Version 0.1.0 stored none.
     #[serde(skip_serializing_if = "Option::is_none")]
     certificate: Option<Arc<Certificate>>,
+    /// The number of `epoch_proofs`.
     epoch: Epoch,
-    /// With these, the client finds the cluster even if no node of the genesis remains.
+    /// Version 0.1.0 stored them here. The first write moves them to the epoch file.
     epoch_proofs: Box<RawValue>,
 }
 
@@ -34,7 +39,10 @@ impl LedgerRecord {
         let proof_count = proofs.len() as u64;
         ensure!(proof_count == epoch.0, "it has {proof_count} epoch proofs, expected {epoch}");
         proofs.into_iter().try_for_each(|proof| epochs.extend(proof))?;
-        let Some(certificate) = certificate else {
+        // Without its epoch file, the checkpoint is confirmed like one that has no certificate.
+        let known_epoch = epochs.current().epoch();
+        let Some(certificate) = certificate.filter(|stored| stored.header.epoch <= known_epoch)
+        else {
             return Ok(TrustedCheckpoint { checkpoint, certificate: None });
         };
         // A certificate beyond the end of its epoch is no damage: it exposes a disaster recovery.
@@ -48,11 +56,13 @@ impl LedgerRecord {
 pub struct CheckpointFile {
     path: PathBuf,
     ledger_id: LedgerId,
+    /// The newest epoch that this process has stored.
+    stored_epoch: Epoch,
 }
 
 impl CheckpointFile {
     pub fn new(path: PathBuf, ledger_id: LedgerId) -> Self {
-        Self { path, ledger_id }
+        Self { path, ledger_id, stored_epoch: Epoch(0) }
     }
 
     /// Fails if the file is not in a writable directory.
@@ -67,10 +77,17 @@ impl CheckpointFile {
         &self.path
     }
 
+    fn get_epoch_file(&self) -> PathBuf {
+        self.path.with_added_extension(format!("{:.16}.epochs.json", self.ledger_id.to_string()))
+    }
+
     /// Verifies this ledger's record, and adds its epoch proofs to `epochs`.
     pub fn load(&self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
         match self.read_records()?.remove(&self.ledger_id) {
-            Some(record) => record.verify(epochs).with_context(|| self.describe_damage()),
+            Some(record) => {
+                extend_from_file(epochs, &self.get_epoch_file())?;
+                record.verify(epochs).with_context(|| self.describe_damage())
+            }
             None => Ok(TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }),
         }
     }
@@ -81,18 +98,22 @@ impl CheckpointFile {
     }
 
     /// Stores `highest` and `epochs`, each unless the file has a later one.
-    pub fn advance(&self, highest: &TrustedCheckpoint, epochs: &EpochChain) -> anyhow::Result<()> {
-        let lock_file = self.open_lock_file()?;
-        lock_file.lock()?;
-        let result = self.advance_locked(highest, epochs);
-        result.with_context(|| format!("cannot save the checkpoint in {:?}", self.path))
-    }
-
-    fn advance_locked(
-        &self,
+    pub fn advance(
+        &mut self,
         highest: &TrustedCheckpoint,
         epochs: &EpochChain,
     ) -> anyhow::Result<()> {
+        let lock_file = self.open_lock_file()?;
+        lock_file.lock()?;
+        if epochs.current().epoch() > self.stored_epoch {
+            extend_epoch_file(&self.get_epoch_file(), epochs)?;
+            self.stored_epoch = epochs.current().epoch();
+        }
+        let result = self.advance_locked(highest);
+        result.with_context(|| format!("cannot save the checkpoint in {:?}", self.path))
+    }
+
+    fn advance_locked(&self, highest: &TrustedCheckpoint) -> anyhow::Result<()> {
         let mut records = self.read_records()?;
         let stored = records.remove(&self.ledger_id);
         let certificate = highest.certificate.as_ref().map(|verified| verified.as_shared().clone());
@@ -106,10 +127,8 @@ impl CheckpointFile {
             _ => (highest.checkpoint, certificate),
         };
         let (epoch, epoch_proofs) = match stored {
-            Some(stored) if stored.epoch >= epochs.current().epoch() => {
-                (stored.epoch, stored.epoch_proofs)
-            }
-            _ => (epochs.current().epoch(), to_raw_value(epochs.proofs())?),
+            Some(stored) if stored.epoch > self.stored_epoch => (stored.epoch, stored.epoch_proofs),
+            _ => (Epoch(0), to_raw_value(&[(); 0])?),
         };
         records
             .insert(self.ledger_id, LedgerRecord { checkpoint, certificate, epoch, epoch_proofs });

@@ -12,6 +12,7 @@ mod output;
 mod proof_file;
 mod proof_printer;
 mod public_part;
+mod read_lines;
 mod runtime;
 mod session;
 mod stderr;

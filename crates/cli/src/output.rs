@@ -61,34 +61,27 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
 }
 
 /// Formats `items` on all cores, and writes the results in order while later ones are formatted.
-/// `format` gets the index of its first item, the items, and the buffer for their lines.
+/// `format` gets some of the items, and the buffer for their lines.
 pub fn print_in_parallel<T: Sync>(
     items: &[T],
-    format: impl Fn(usize, &[T], &mut Vec<u8>) -> anyhow::Result<()> + Sync,
+    format: impl Fn(&[T], &mut Vec<u8>) -> serde_json::Result<()> + Sync,
 ) -> anyhow::Result<()> {
-    let format_job = &|job_index: usize, items: &[T]| {
+    let format_job = &|items: &[T]| {
         let mut buffer = Vec::new();
-        format(job_index * LINES_PER_JOB, items, &mut buffer).map(|()| buffer)
+        format(items, &mut buffer).map(|()| buffer)
     };
     if items.len() <= LINES_PER_JOB {
-        return print_bytes(&format_job(0, items)?);
+        return print_bytes(&format_job(items)?);
     }
     rayon::in_place_scope_fifo(|scope| {
-        let spawn_job = |(job_index, items)| {
+        let spawn_job = |items| {
             let (sender, receiver) = mpsc::sync_channel(1);
-            scope.spawn_fifo(move |_| drop(sender.send(format_job(job_index, items))));
+            scope.spawn_fifo(move |_| drop(sender.send(format_job(items))));
             receiver
         };
-        let jobs: Vec<_> = items.chunks(LINES_PER_JOB).enumerate().map(spawn_job).collect();
+        let jobs: Vec<_> = items.chunks(LINES_PER_JOB).map(spawn_job).collect();
         jobs.into_iter().try_for_each(|job| print_bytes(&job.recv()??))
     })
-}
-
-/// Appends `value` to `buffer` as one line of JSON.
-pub fn format_json(buffer: &mut Vec<u8>, value: &impl Serialize) -> anyhow::Result<()> {
-    serde_json::to_writer(&mut *buffer, value)?;
-    buffer.push(b'\n');
-    Ok(())
 }
 
 /// Writes `text` and a line end to stderr.

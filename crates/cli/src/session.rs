@@ -1,8 +1,10 @@
 //! A client whose highest checkpoint persists between commands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use nuvale_api::epoch_file::get_epoch_file;
 use nuvale_client::{Client, Cluster, Error, TrustedCheckpoint};
 use nuvale_types::{Checkpoint, Epoch, EpochChain, Position};
 
@@ -23,14 +25,14 @@ pub struct Session {
 impl Session {
     /// Fails now, and not after an append, if the checkpoint file is not writable.
     pub async fn open(options: &ClientOptions) -> anyhow::Result<Self> {
-        let session = Self::connect(options).await?;
+        let mut session = Self::connect(options).await?;
         session.checkpoint_file.open_lock_file().or_usage_error()?;
         session.certify_saved_checkpoint().await?;
         Ok(session)
     }
 
     /// Replaces a saved checkpoint that has no certificate with a certified one that extends it.
-    async fn certify_saved_checkpoint(&self) -> anyhow::Result<()> {
+    async fn certify_saved_checkpoint(&mut self) -> anyhow::Result<()> {
         let TrustedCheckpoint { checkpoint, certificate } = self.client.get_trusted_checkpoint();
         if checkpoint.size == 0 || certificate.is_some() {
             return Ok(());
@@ -48,6 +50,17 @@ impl Session {
     /// For a command that verifies no checkpoint, and so needs no writable directory.
     pub async fn open_client(options: &ClientOptions) -> anyhow::Result<Client> {
         Ok(Self::connect(options).await?.client)
+    }
+
+    /// Nodes give epoch proofs to a host key too, which has no client role.
+    pub async fn fetch_epochs(options: &ClientOptions) -> anyhow::Result<Arc<EpochChain>> {
+        let client = Self::load(options).or_usage_error()?.client;
+        client
+            .refresh_epochs()
+            .await
+            .with_context(|| format!("cannot fetch the epochs with the key {:?}", options.key))?;
+        client.get_status().await;
+        Ok(client.cluster().get_epochs())
     }
 
     /// Loads the files that `options` name. Connects only if the known epochs lack the key or the
@@ -72,7 +85,7 @@ impl Session {
     /// Contacts no node, and accepts a key without a client role.
     pub fn load(options: &ClientOptions) -> anyhow::Result<Self> {
         let mut epochs = options.cluster.load_epochs()?;
-        let key = options.load_key()?;
+        let (key, epoch_in_file) = (options.load_key()?, epochs.current().epoch());
         let checkpoint_file =
             CheckpointFile::new(options.get_checkpoint_path(), epochs.ledger_id());
         let saved = checkpoint_file.load(&mut epochs)?;
@@ -83,7 +96,12 @@ impl Session {
             known_checkpoint: Some(saved_state.0),
             ..Default::default()
         };
-        let client = Client::new(Cluster::from_epochs(epochs), key, client_options);
+        let epoch_file = get_epoch_file(&options.cluster.get_cluster_file());
+        let cluster = Cluster::with_epoch_file(epochs, epoch_file);
+        if saved_state.1 > epoch_in_file {
+            cluster.update_epoch_file();
+        }
+        let client = Client::new(cluster, key, client_options);
         saved
             .certificate
             .iter()

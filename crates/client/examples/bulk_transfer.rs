@@ -10,8 +10,8 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 
 use anyhow::bail;
 use nuvale_client::{
-    Client, ClientOptions, Cluster, CommittedEntry, LineFormatter, StreamOptions, read_key_file,
-    verify_lines,
+    Client, ClientOptions, Cluster, CommittedEntry, StreamOptions, format_receipts_in_parallel,
+    read_key_file, verify_lines,
 };
 use nuvale_types::{EpochChain, Position, StreamId};
 
@@ -65,14 +65,12 @@ fn read_batches() -> impl Iterator<Item = io::Result<Vec<String>>> {
 
 async fn append_lines(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     let writer = client.open_stream(StreamId(0), StreamOptions::default()).await?;
-    let mut formatter = LineFormatter::default();
     for batch in read_batches() {
         let mut entries = Vec::new();
         for pending in writer.append_many(batch?.into_iter().map(Into::into)) {
             entries.push(pending.await?);
         }
-        let epochs = client.cluster().get_epochs();
-        for text in formatter.format_receipts(&entries, CommittedEntry::build_receipt, &epochs)? {
+        for text in format_receipts_in_parallel(&entries, CommittedEntry::build_receipt)? {
             output.write_all(&text)?;
         }
     }

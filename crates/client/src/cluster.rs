@@ -1,10 +1,11 @@
 //! What all clients of one ledger in one process share.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use nuvale_api::epoch_file::read_epochs;
+use bytes::Bytes;
+use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file, read_epochs};
 use nuvale_api::files::FileError;
 use nuvale_flow::ClusterHealth;
 use nuvale_types::encoding::decode;
@@ -23,6 +24,7 @@ pub struct Cluster(Arc<SharedState>);
 struct SharedState {
     certificates: RwLock<Arc<CertificateCache>>,
     epoch_verification: tokio::sync::Mutex<()>,
+    epoch_file: Option<PathBuf>,
     health: ClusterHealth,
     verification_error_count: AtomicU64,
 }
@@ -34,13 +36,23 @@ impl Cluster {
     }
 
     /// Reads the genesis configuration from a `cluster.toml`, and verifies the epoch proofs in the
-    /// `cluster.epochs.json` beside it, if there is one.
+    /// `cluster.epochs.json` beside it, if there is one. Each epoch that a client learns from a node
+    /// is saved there before any receipt of that epoch is returned.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, FileError> {
-        read_epochs(path).map(Self::from_epochs)
+        Ok(Self::with_epoch_file(read_epochs(&path)?, get_epoch_file(path.as_ref())))
     }
 
     /// Starts from saved epochs, which works even if no node of the genesis remains.
     pub fn from_epochs(epochs: EpochChain) -> Self {
+        Self::from_parts(epochs, None)
+    }
+
+    /// Like [`Cluster::from_epochs`], and saves later epochs in `epoch_file`.
+    pub fn with_epoch_file(epochs: EpochChain, epoch_file: PathBuf) -> Self {
+        Self::from_parts(epochs, Some(epoch_file))
+    }
+
+    fn from_parts(epochs: EpochChain, epoch_file: Option<PathBuf>) -> Self {
         // All names are then resolved at once, and not one after each failover.
         let nodes = epochs.current().configuration().iter_all_nodes();
         nodes.for_each(|node| nuvale_api::resolver::prefetch_address(&node.client_address));
@@ -48,6 +60,7 @@ impl Cluster {
             health: ClusterHealth::new(epochs.current().clone()),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),
             epoch_verification: tokio::sync::Mutex::default(),
+            epoch_file,
             verification_error_count: AtomicU64::new(0),
         }))
     }
@@ -68,30 +81,65 @@ impl Cluster {
 
     /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known.
     pub fn add_epoch_proof(&self, proof: Arc<EpochProof>) -> Result<(), VerifyError> {
-        let mut certificates = self.0.certificates.write();
-        let mut epochs = EpochChain::clone(&certificates.epochs);
+        let mut epochs = EpochChain::clone(&self.get_epochs());
         epochs.extend(proof)?;
+        self.adopt_epochs(epochs);
+        Ok(())
+    }
+
+    fn adopt_epochs(&self, epochs: EpochChain) {
+        let mut certificates = self.0.certificates.write();
         if epochs.current().epoch() > certificates.epochs.current().epoch() {
             self.0.health.set_committee(epochs.current().clone());
             *certificates = Arc::new(CertificateCache::new(epochs));
         }
-        Ok(())
     }
 
-    /// Returns the proof that ends `epoch`, and decodes and verifies `encoded` only if there is none
-    /// yet. All clients see a new epoch at once, and a proof with 400 keys takes milliseconds.
-    pub(crate) async fn resolve_epoch_proof(
+    /// `encoded` are the proofs that end `first_epoch` and its successors. Returns them, and decodes
+    /// and verifies only the unknown ones: all clients see a new epoch at once, and a proof with 400
+    /// keys takes milliseconds.
+    pub(crate) async fn resolve_epoch_proofs(
         &self,
-        epoch: Epoch,
-        encoded: &[u8],
-    ) -> Result<Arc<EpochProof>, VerifyError> {
+        first_epoch: Epoch,
+        encoded: &[Bytes],
+    ) -> Result<Vec<Arc<EpochProof>>, VerifyError> {
         let _turn = self.0.epoch_verification.lock().await;
-        let find_proof = || self.get_epochs().proofs().get(epoch.0 as usize).cloned();
-        if find_proof().is_none() {
-            self.add_epoch_proof(decode(encoded)?)?;
+        let mut epochs = EpochChain::clone(&self.get_epochs());
+        let mut proofs = Vec::new();
+        for (index, encoded) in (first_epoch.0 as usize..).zip(encoded) {
+            if index == epochs.proofs().len() {
+                epochs.extend(decode(encoded)?)?;
+            }
+            proofs.push(epochs.proofs().get(index).cloned().ok_or(
+                VerifyError::InvalidEpochChange("it ends another epoch than the requested one"),
+            )?);
         }
-        find_proof()
-            .ok_or(VerifyError::InvalidEpochChange("it ends another epoch than the requested one"))
+        if epochs.current().epoch() > self.get_committee().epoch() {
+            let cluster = self.clone();
+            let save_and_adopt = move || {
+                cluster.save_epochs(&epochs);
+                cluster.adopt_epochs(epochs);
+            };
+            tokio::task::spawn_blocking(save_and_adopt).await.ok();
+        }
+        Ok(proofs)
+    }
+
+    /// Adds the known epochs to the epoch file, if this cluster has one. Blocks on the disk.
+    pub fn update_epoch_file(&self) {
+        self.save_epochs(&self.get_epochs());
+    }
+
+    /// Any node supplies the proofs again, so a read-only directory must not stop appends.
+    fn save_epochs(&self, epochs: &EpochChain) {
+        if let Some(path) = &self.0.epoch_file
+            && let Err(error) = extend_epoch_file(path, epochs)
+        {
+            tracing::warn!(
+                %error,
+                "cannot save the epoch proofs; offline verification needs the output of `nuvale epochs`"
+            );
+        }
     }
 
     /// How many responses failed verification, over all clients. None of them reached a caller.

@@ -48,7 +48,9 @@ pub use documents::{
     read_document_group, verify_lines, verify_receipt,
 };
 pub use error::{AppendError, Error, NodeError, Rejection};
-pub use line_formatter::{LineFormatter, ReservedLines};
+pub use line_formatter::{
+    format_line, format_receipts, format_receipts_in_parallel, format_self_contained_line,
+};
 pub use nuvale_api::files::read_key_file;
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;

@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::client::Node;
 use crate::{Client, Error, Page, TrustedCheckpoint};
 
-/// As a line of [`crate::LineFormatter`], it passes [`crate::verify_lines`].
+/// As a line of [`crate::format_self_contained_line`], it passes [`crate::verify_lines`].
 #[derive(Clone, Debug, Serialize)]
 #[serde(untagged)]
 pub enum ProofDocument {

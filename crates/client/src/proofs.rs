@@ -9,7 +9,7 @@ use nuvale_api::framing::Query;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::merkle::{Frontier, verify_consistency, verify_inclusion};
-use nuvale_types::{Checkpoint, Digest, Epoch, Position, VerifiedCertificate, VerifyError};
+use nuvale_types::{Checkpoint, Digest, Position, VerifiedCertificate, VerifyError};
 
 use crate::client::Node;
 use crate::{Client, Error, Fork, NodeError, TrustedCheckpoint};
@@ -157,8 +157,7 @@ impl Node {
             let known_epoch = cluster.get_committee().epoch();
             let request = proto::GetEpochProofsRequest { known_epoch: known_epoch.0 };
             let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
-            for (ended_epoch, encoded) in (known_epoch.0..).map(Epoch).zip(&proofs) {
-                let proof = cluster.resolve_epoch_proof(ended_epoch, encoded).await?;
+            for proof in cluster.resolve_epoch_proofs(known_epoch, &proofs).await? {
                 let certificate =
                     cluster.get_certificate_cache().verify(&encode(&proof.certificate)).await?;
                 self.client.record_extension(Checkpoint::empty(), &certificate)?;

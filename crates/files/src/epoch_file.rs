@@ -1,7 +1,8 @@
 //! The epoch proofs that are saved beside `cluster.toml`.
 //!
-//! The file needs no trust, because every proof is verified from the genesis. It tells a node or
-//! client where the ledger is once the nodes of the genesis have moved or changed their keys.
+//! The file needs no trust, because every proof is verified from the genesis. Receipts need it for
+//! offline verification. It also tells a node or client where the ledger is once the nodes of the genesis
+//! have moved or changed their keys.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -9,8 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nuvale_types::{Epoch, EpochChain, EpochProof};
+use serde_json::value::{RawValue, to_raw_value};
 
-use crate::{FileError, read_cluster_file, read_json_file, replace_json_file};
+use crate::json::parse_json;
+use crate::{FileError, FileErrorCause, read_cluster_file, read_json_file, replace_json_file};
 
 /// `cluster.epochs.json` for `cluster.toml`.
 pub fn get_epoch_file(cluster_file: &Path) -> PathBuf {
@@ -24,27 +27,52 @@ pub fn get_recovery_block_file(cluster_file: &Path, epoch: Epoch) -> PathBuf {
 
 /// Reads the genesis configuration, and verifies the epoch file if there is one.
 pub fn read_epochs(cluster_file: impl AsRef<Path>) -> Result<EpochChain, FileError> {
-    let genesis = read_cluster_file(&cluster_file)?;
-    let mut epochs = EpochChain::new(genesis).expect("read_cluster_file validates");
+    let mut epochs = read_genesis(cluster_file.as_ref())?;
     extend_from_file(&mut epochs, &get_epoch_file(cluster_file.as_ref())).map(|()| epochs)
+}
+
+/// Like [`read_epochs`], with another epoch file, which must exist.
+pub fn read_epochs_from(cluster_file: &Path, epoch_file: &Path) -> Result<EpochChain, FileError> {
+    let mut epochs = read_genesis(cluster_file)?;
+    let proofs: Vec<_> = read_json_file(epoch_file)?;
+    add_proofs(&mut epochs, &proofs).map_err(|cause| FileError::new(epoch_file, cause))?;
+    Ok(epochs)
 }
 
 /// Verifies the list of epoch proofs at `path`, if the file exists, and adds it to `epochs`.
 pub fn extend_from_file(epochs: &mut EpochChain, path: &Path) -> Result<(), FileError> {
-    if fs::metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-        return Ok(());
-    }
-    for proof in read_json_file::<Vec<Arc<EpochProof>>>(path)? {
-        epochs.extend(proof).map_err(|error| FileError::new(path, error))?;
-    }
-    Ok(())
+    add_proofs(epochs, &read_proofs(path)?).map_err(|cause| FileError::new(path, cause))
 }
 
-/// Adds `proofs` to the epoch file. Fails if one conflicts with an epoch that the file has.
-pub fn save_epoch_proofs(cluster_file: &Path, proofs: &[Arc<EpochProof>]) -> Result<(), FileError> {
-    let (mut epochs, path) = (read_epochs(cluster_file)?, get_epoch_file(cluster_file));
-    for proof in proofs {
-        epochs.extend(proof.clone()).map_err(|error| FileError::new(&path, error))?;
+/// Adds to the file at `path` the proofs of `epochs` that it lacks. Fails if the two conflict.
+pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileError> {
+    let mut proofs = read_proofs(path)?;
+    add_proofs(&mut epochs.clone(), &proofs).map_err(|cause| FileError::new(path, cause))?;
+    if proofs.len() >= epochs.proofs().len() && path.exists() {
+        return Ok(());
     }
-    replace_json_file(&path, &epochs.proofs())
+    for proof in &epochs.proofs()[proofs.len()..] {
+        proofs.push(to_raw_value(proof).expect("a proof is valid JSON"));
+    }
+    replace_json_file(path, &proofs)
+}
+
+fn read_genesis(cluster_file: &Path) -> Result<EpochChain, FileError> {
+    Ok(EpochChain::new(read_cluster_file(cluster_file)?).expect("read_cluster_file validates"))
+}
+
+fn read_proofs(path: &Path) -> Result<Vec<Box<RawValue>>, FileError> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        _ => read_json_file(path),
+    }
+}
+
+/// Of the epochs that both sides know, only the newest is compared. Its checkpoint covers the others.
+fn add_proofs(epochs: &mut EpochChain, proofs: &[Box<RawValue>]) -> Result<(), FileErrorCause> {
+    let first_index = epochs.proofs().len().min(proofs.len()).saturating_sub(1);
+    for proof in &proofs[first_index..] {
+        epochs.extend(parse_json::<Arc<EpochProof>>(proof.get())?)?;
+    }
+    Ok(())
 }

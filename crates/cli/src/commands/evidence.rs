@@ -1,7 +1,7 @@
 //! `nuvale evidence`.
 
 use crate::options::ClientOptions;
-use crate::proof_printer::ProofPrinter;
+use crate::proof_printer::print_self_contained;
 use crate::session::Session;
 
 /// Print the proofs of broken enclaves that the nodes hold
@@ -19,6 +19,6 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = Session::open_client(&arguments.client).await?;
-    let mut printer = ProofPrinter::new(client.cluster());
-    client.get_evidence().await?.iter().try_for_each(|evidence| printer.print_proof(&**evidence))
+    let proofs = client.get_evidence().await?;
+    proofs.iter().try_for_each(|evidence| print_self_contained(&**evidence, client.cluster()))
 }

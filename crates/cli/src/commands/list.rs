@@ -5,7 +5,7 @@ use nuvale_types::{MemberId, Receipt, StreamId, StreamKey};
 
 use crate::options::ClientOptions;
 use crate::output::{is_stdout_closed, start_progress_counter};
-use crate::proof_printer::ProofPrinter;
+use crate::proof_printer::print_receipts;
 use crate::session::Session;
 
 /// Print the receipts of one member's entries, stream by stream
@@ -44,7 +44,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(stream_id) => vec![stream_id],
         None => client.list_streams(member_id).await?,
     };
-    let mut printer = ProofPrinter::new(client.cluster());
     let progress = start_progress_counter("receipts listed");
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     for stream in stream_ids.into_iter().map(|stream_id| StreamKey { member_id, stream_id }) {
@@ -56,7 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 break;
             }
             session.save_checkpoint().await?;
-            printer.print_receipts(&receipts, Receipt::clone)?;
+            print_receipts(&receipts, Receipt::clone)?;
             progress.inc(receipt_count);
             sequence += receipt_count;
             remaining_count -= receipt_count;

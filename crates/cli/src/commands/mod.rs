@@ -8,6 +8,7 @@ mod configuration;
 mod demo;
 mod dev;
 mod enclave;
+mod epochs;
 mod evidence;
 mod fault;
 mod genesis;
@@ -37,6 +38,7 @@ pub enum Command {
     List(list::Arguments),
     Prove(prove::Arguments),
     Verify(verify::Arguments),
+    Epochs(epochs::Arguments),
     Audit(audit::Arguments),
     Bench(bench::Arguments),
     BenchMerge(bench::MergeArguments),
@@ -64,6 +66,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Enclave(arguments) => enclave::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
+            Self::Epochs(arguments) => block_on(epochs::run(arguments)),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Bench(arguments) => block_on(bench::run(arguments)),
             Self::BenchMerge(arguments) => bench::run_merge(&arguments),

@@ -4,7 +4,7 @@ use anyhow::Context;
 use nuvale_types::{Checkpoint, Digest, Position};
 
 use crate::options::ClientOptions;
-use crate::proof_printer::ProofPrinter;
+use crate::proof_printer::print_self_contained;
 use crate::session::Session;
 
 /// Print an RFC 9162 proof about the current ledger, for `nuvale verify`
@@ -58,5 +58,5 @@ pub async fn run(Arguments { proof }: Arguments) -> anyhow::Result<()> {
         }
     };
     session.save_checkpoint().await?;
-    ProofPrinter::new(session.client.cluster()).print_proof(&line)
+    print_self_contained(&line, session.client.cluster())
 }

@@ -2,18 +2,15 @@
 
 use std::pin::pin;
 
-use nuvale_client::{Leaf, Page, Reader};
-use nuvale_types::{
-    Certificate, Checkpoint, ConfigurationRecord, Digest, Entry, Position, VerifiedCertificate,
-};
-use serde::Serialize;
+use nuvale_client::{Page, Reader};
+use nuvale_types::{Digest, Position, VerifiedCertificate};
 
 use crate::options::ClientOptions;
 use crate::output::{
-    format_json, is_stdout_closed, print_in_parallel, start_progress_counter,
+    is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
     wait_until_stdout_closes,
 };
-use crate::proof_printer::ProofPrinter;
+use crate::read_lines::{CheckpointLine, format_leaves};
 use crate::runtime::listen_for_shutdown;
 use crate::session::Session;
 
@@ -42,24 +39,6 @@ pub struct Arguments {
     follow: bool,
     #[command(flatten)]
     client: ClientOptions,
-}
-
-#[derive(Serialize)]
-struct LeafLine<'page> {
-    position: Position,
-    leaf_hash: Digest,
-    #[serde(flatten)]
-    entry: Option<&'page Entry>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    configuration_record: Option<&'page ConfigurationRecord>,
-}
-
-#[derive(Serialize)]
-struct CheckpointLine<'page> {
-    checkpoint: Checkpoint,
-    certificate: &'page Certificate,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    range_proof: Vec<Digest>,
 }
 
 /// The proof of all leaves that are printed so far.
@@ -106,11 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Some(PrintedRange { certificate, left_hashes, right_hashes, .. }) = range else {
         return Ok(());
     };
-    ProofPrinter::new(session.client.cluster()).print_proof(&CheckpointLine {
-        checkpoint: certificate.checkpoint(),
-        certificate: &certificate,
-        range_proof: [left_hashes, right_hashes].concat(),
-    })
+    print_json(&CheckpointLine::new(&certificate, &[left_hashes, right_hashes].concat()))
 }
 
 async fn print_pages(
@@ -131,21 +106,9 @@ async fn print_pages(
         };
         let Some(page) = page else { break };
         session.save_checkpoint().await?;
-        print_in_parallel(&page.leaves, |_, leaves, buffer| {
-            leaves.iter().try_for_each(|leaf| format_leaf(buffer, leaf))
-        })?;
+        print_in_parallel(&page.leaves, format_leaves)?;
         progress.inc(page.leaves.len() as u64);
         range = Some(PrintedRange::extend(range, page));
     }
     Ok(range)
-}
-
-fn format_leaf(buffer: &mut Vec<u8>, leaf: &Leaf) -> anyhow::Result<()> {
-    let line = LeafLine {
-        position: leaf.position,
-        leaf_hash: leaf.leaf_hash,
-        entry: leaf.entry.as_ref(),
-        configuration_record: leaf.configuration_record.as_deref(),
-    };
-    format_json(buffer, &line)
 }

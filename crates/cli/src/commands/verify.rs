@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
+use nuvale_api::epoch_file::read_epochs_from;
 use nuvale_client::{FileVerifier, Verdict};
 use nuvale_types::EpochChain;
 
+use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
 use crate::output::{print_line, print_progress, start_progress_counter};
 use crate::proof_file::read_document_groups;
@@ -27,13 +29,21 @@ Examples:
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterOption,
+    /// The epoch proofs, from `nuvale epochs` [default: cluster.epochs.json beside cluster.toml]
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
     /// Output of `append`, `receipt`, `list`, `read`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let epochs = arguments.cluster.load_epochs()?;
+    let epochs = match &arguments.epochs {
+        Some(path) => {
+            read_epochs_from(&arguments.cluster.get_cluster_file(), path).or_usage_error()?
+        }
+        None => arguments.cluster.load_epochs()?,
+    };
     let mut verifier = Verifier { epochs, line_count: 0, invalid_count: 0, error_count: 0 };
     for path in &arguments.files {
         verifier.verify_file(path)?;

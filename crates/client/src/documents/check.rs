@@ -43,14 +43,23 @@ pub(super) fn check_documents(
         }
         Claim::Leaf { position, leaf_hash } => Ok(Checked::Leaf { position, leaf_hash }),
         Claim::Certified { certificate, claim } => {
-            let certificate = (certificates[certificate].as_ref())
-                .map_err(VerifyError::clone)
-                .context("invalid certificate")?;
+            let certificate =
+                (certificates[certificate].as_ref()).map_err(describe_certificate_error)?;
             verify_claim(&claim, certificate.checkpoint())?;
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
     };
     documents.into_par_iter().map(|document| check_claim(document?.claim)).collect()
+}
+
+fn describe_certificate_error(error: &VerifyError) -> anyhow::Error {
+    anyhow::Error::new(error.clone()).context(match error {
+        VerifyError::UnknownEpoch(_) => {
+            "the certificate needs newer epoch proofs; save the output of `nuvale epochs` as \
+             cluster.epochs.json beside cluster.toml, or pass it to `nuvale verify --epochs`"
+        }
+        _ => "invalid certificate",
+    })
 }
 
 fn verify_claim(claim: &TreeClaim, committed: Checkpoint) -> anyhow::Result<()> {

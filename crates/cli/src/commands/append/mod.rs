@@ -20,7 +20,7 @@ use self::input::{Input, Payloads};
 use self::tally::Tally;
 use crate::options::ClientOptions;
 use crate::output::start_progress_counter;
-use crate::proof_printer::ProofPrinter;
+use crate::proof_printer::print_receipts;
 use crate::session::Session;
 
 /// The limit for entries that are read and have no outcome yet, each with [`ENTRY_OVERHEAD_BYTES`].
@@ -99,7 +99,6 @@ async fn print_outcomes(
     queue: mpsc::Receiver<QueueItem>,
     mut tally: Tally,
 ) -> anyhow::Result<()> {
-    let mut printer = ProofPrinter::new(session.client.cluster());
     let progress = start_progress_counter("entries appended");
     let wait_for_outcome = async |item: QueueItem| {
         let (pending, permit) = item?;
@@ -120,7 +119,7 @@ async fn print_outcomes(
         // The entries are committed, so their receipts are printed even if saving fails.
         let sizes = entries.iter().map(|entry| entry.certificate().checkpoint().size);
         let saved = session.save_checkpoint_covering(sizes.max().unwrap_or(0)).await;
-        let printed = printer.print_receipts(&entries, CommittedEntry::build_receipt);
+        let printed = print_receipts(&entries, CommittedEntry::build_receipt);
         progress.inc(entries.len() as u64);
         printed.and(saved).unwrap_or_else(|error| tally.record_local_error(error));
         if tally.has_failed() {

@@ -15,7 +15,7 @@ use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, DirectorySource, NodeSource, Report, Source,
 };
-use nuvale_client::ClientOptions;
+use nuvale_client::{ClientOptions, format_self_contained_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
@@ -24,7 +24,6 @@ use self::summary::{ProgressDisplay, print_summary};
 use crate::exit::{ClassifyError, UnavailableError, UsageError};
 use crate::options::{ClusterOption, TimeoutOption};
 use crate::output::print_progress;
-use crate::proof_printer::format_proof;
 
 /// Verify every entry of the ledger, and compare its copies
 #[derive(clap::Args)]
@@ -195,7 +194,9 @@ fn save_evidence(
     epochs: &EpochChain,
 ) -> anyhow::Result<()> {
     let mut lines = Vec::new();
-    evidence.iter().try_for_each(|proof| format_proof(&mut lines, &**proof, epochs))?;
+    evidence
+        .iter()
+        .try_for_each(|proof| format_self_contained_line(&mut lines, &**proof, epochs))?;
     let file = File::options().create(true).append(true).open(path);
     file.and_then(|mut file| file.write_all(&lines).and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot save the evidence in {path:?}"))?;

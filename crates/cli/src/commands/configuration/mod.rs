@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use nuvale_api::epoch_file::{get_epoch_file, save_epoch_proofs};
+use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file};
 use nuvale_api::files::{create_file, read_key_file};
 use nuvale_client::Client;
 use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
@@ -126,21 +126,14 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
     Ok(client)
 }
 
-/// Nodes give epoch proofs to a host key too, which has no client role.
 async fn fetch_epochs(options: &ClientOptions) -> anyhow::Result<()> {
-    let client = Session::load(options).or_usage_error()?.client;
-    client
-        .refresh_epochs()
-        .await
-        .with_context(|| format!("cannot fetch the epochs with the key {:?}", options.key))?;
-    client.get_status().await;
-    save_epochs(&options.cluster, &client.cluster().get_epochs())
+    save_epochs(&options.cluster, &*Session::fetch_epochs(options).await?)
 }
 
 fn save_epochs(cluster: &ClusterOption, epochs: &EpochChain) -> anyhow::Result<()> {
     let (cluster_file, epoch) = (cluster.get_cluster_file(), epochs.current().epoch());
-    save_epoch_proofs(&cluster_file, epochs.proofs())?;
     let path = get_epoch_file(&cluster_file);
+    extend_epoch_file(&path, epochs)?;
     print_progress(format_args!("saved the proofs up to epoch {epoch} in {}", path.display()));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
-use nuvale_api::epoch_file::{read_epochs, save_epoch_proofs};
+use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file, read_epochs};
 use nuvale_api::files::{read_json_file, read_key_file};
 use nuvale_client::ClientOptions;
 use nuvale_consensus::RebuiltChain;
@@ -72,7 +72,7 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
     let (member, node_ids) = (generate_new_member(&cluster).await, cluster.list_nodes());
     cluster.stop_nodes(&node_ids).await.unwrap();
     let cluster_file = cluster.resolve_path("cluster.toml");
-    let (epochs, mut survivors) = (read_epochs(&cluster_file).unwrap(), BTreeMap::new());
+    let (mut epochs, mut survivors) = (read_epochs(&cluster_file).unwrap(), BTreeMap::new());
     for node_id in node_ids {
         let export = format!("recovery export --cluster-dir . --node {node_id} --output {node_id}");
         cluster.run_as_operator(&export).await;
@@ -84,7 +84,8 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
     let plan = RebuiltChain::new(&survivors).unwrap().build_plan(configuration);
     let signatures = sign_as_operators(&cluster, |id, key| plan.sign(id, key));
     let proof = plan.build_proof(epochs.current(), &signatures).unwrap();
-    save_epoch_proofs(&cluster_file, &[Arc::new(proof)]).unwrap();
+    epochs.extend(Arc::new(proof)).unwrap();
+    extend_epoch_file(&get_epoch_file(&cluster_file), &epochs).unwrap();
     cluster.reload_epochs().unwrap();
     cluster.start_and_wait().await;
 

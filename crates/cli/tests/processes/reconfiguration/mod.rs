@@ -2,6 +2,7 @@
 
 mod clients;
 mod disaster;
+mod epoch_file;
 mod false_reports;
 mod identities;
 mod nodes;

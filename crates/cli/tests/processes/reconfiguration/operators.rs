@@ -109,11 +109,14 @@ impl TestCluster {
         assert_eq!(report["entry_count"], receipts.len() + epoch);
     }
 
-    /// Also saves `lines` as `verified.jsonl`.
+    /// Fetches the epochs for `--epochs`. Also saves `lines` as `verified.jsonl`.
     pub async fn verify_from_genesis(&self, lines: &[Value]) {
         let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
         fs::write(self.resolve_path("verified.jsonl"), text).unwrap();
-        self.invoke_from_genesis("verify verified.jsonl").run().await.expect_exit_code(0);
+        let epochs = self.run_as_operator("epochs --timeout 60s").await;
+        fs::write(self.resolve_path("fetched.json"), epochs).unwrap();
+        let verify = self.invoke_from_genesis("verify --epochs fetched.json verified.jsonl");
+        verify.run().await.expect_exit_code(0);
     }
 
     pub async fn audit_running_nodes(&self, options: &str) -> Value {

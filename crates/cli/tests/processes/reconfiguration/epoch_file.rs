@@ -1,0 +1,71 @@
+//! Receipts keep their size, because the epoch proofs are in a file that clients keep current.
+
+use std::fs;
+
+use nuvale_client::{Client, ClientOptions, Cluster, StreamOptions, read_key_file};
+use nuvale_types::StreamId;
+use serde_json::{Value, json};
+
+use crate::support::TestCluster;
+
+/// Returns a cluster in epoch 2 whose epoch file is missing.
+async fn start_in_later_epoch() -> TestCluster {
+    let cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--revoke member:3").await;
+    cluster.change_configuration("--revoke member:2").await;
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_command_saves_the_epochs_that_its_receipts_need() {
+    let cluster = start_in_later_epoch().await;
+    let appended = cluster.append_lines(0, "instruction").await;
+    let listed = cluster.invoke_as_member(0, "list --timeout 60s").read_json().await;
+    for receipt in appended.into_iter().chain(listed) {
+        assert_eq!(receipt.get("epoch_proofs"), None);
+        let without_file = cluster.invoke_from_genesis("verify -").with_input(receipt.to_string());
+        without_file.expect_error(1, "`nuvale epochs`").await;
+        cluster.verify_lines(&[receipt]).await;
+    }
+    let fetch = cluster.invoke_as_member(0, "receipt --timeout 60s --sequence 0");
+    let self_contained = fetch.run().await.stdout;
+    let verify = cluster.invoke_from_genesis("verify -").with_input(self_contained);
+    verify.run().await.expect_exit_code(0);
+    cluster.invoke_as_auditor("verify --epochs missing -").expect_error(2, "missing").await;
+}
+
+#[tokio::test]
+async fn the_sdk_saves_an_epoch_before_it_returns_a_receipt_of_it() {
+    let cluster = start_in_later_epoch().await;
+    let open_cluster = || Cluster::open(cluster.resolve_path("cluster.toml")).unwrap();
+    let key = read_key_file(cluster.resolve_path("members/0.key")).unwrap();
+    let client = Client::new(open_cluster(), key, ClientOptions::default());
+    let writer = client.open_stream(StreamId(0), StreamOptions::default()).await.unwrap();
+    let receipt = writer.append("instruction".into()).await.unwrap().build_receipt();
+    receipt.verify(&open_cluster().get_epochs()).unwrap();
+}
+
+#[tokio::test]
+async fn the_epochs_of_a_version_1_checkpoint_file_move_to_the_epoch_files() {
+    let mut cluster = start_in_later_epoch().await;
+    let proofs =
+        cluster.invoke_from_genesis("epochs --key auditor.key").read_json().await.remove(0);
+    let header = &proofs[0]["certificate"]["header"];
+    let (ledger_id, checkpoint) = (header["ledger_id"].as_str().unwrap(), &header["checkpoint"]);
+    let content =
+        json!({ledger_id: {"checkpoint": checkpoint, "epoch": 2, "epoch_proofs": proofs}});
+    let path = cluster.resolve_path("members/0.key.checkpoint");
+    fs::write(&path, content.to_string()).unwrap();
+
+    let receipts = cluster.append_lines(0, "instruction").await;
+    let stored: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert_eq!(stored[ledger_id]["epoch_proofs"], json!([]));
+    cluster.verify_lines(&receipts).await;
+
+    // No node is needed to restore the cluster's file from the one beside the checkpoint file.
+    cluster.kill_all_nodes();
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    cluster.invoke_as_member(0, "read --timeout 10ms").run().await.expect_exit_code(3);
+    cluster.verify_lines(&receipts).await;
+}
