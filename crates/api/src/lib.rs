@@ -4,6 +4,7 @@
 mod convert;
 pub mod framing;
 pub mod resolver;
+pub mod sockets;
 pub mod tls;
 
 pub use convert::{decode_hashes, encode_hashes};

@@ -1,9 +1,17 @@
 use std::sync::Arc;
 
 use nuvale_api::files::generate_key;
-use nuvale_api::tls::{build_client_config, build_server_config, get_peer_key, get_server_name};
+use nuvale_api::tls::{
+    PemIdentity, build_client_config, build_server_config, get_peer_key, get_server_name,
+};
 use nuvale_types::{PublicKey, SigningKey};
-use rustls::{CipherSuite, ClientConnection, Connection, Error, ServerConnection};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    CipherSuite, ClientConfig, ClientConnection, Connection, Error, ServerConfig, ServerConnection,
+};
 
 fn transfer_records(sender: &mut Connection, receiver: &mut Connection) -> Result<(), Error> {
     let mut buffer = Vec::new();
@@ -23,12 +31,22 @@ fn run_handshake(
     client: (&SigningKey, PublicKey),
     server: (&SigningKey, PublicKey),
 ) -> Result<(Connection, Connection), Error> {
-    let expected_client_key = server.1;
-    let is_allowed = Arc::new(move |key: &PublicKey| *key == expected_client_key);
-    let client_config = build_client_config(client.0, client.1, &[b"h2"]);
-    let mut client = ClientConnection::new(client_config, get_server_name())?.into();
-    let mut server =
-        ServerConnection::new(build_server_config(server.0, is_allowed, &[b"h2"]))?.into();
+    connect_sides(
+        build_client_config(client.0, client.1, &[b"h2"]),
+        build_server(server.0, server.1),
+    )
+}
+
+fn build_server(key: &SigningKey, client_key: PublicKey) -> Arc<ServerConfig> {
+    build_server_config(key, Arc::new(move |key| *key == client_key), &[b"h2"])
+}
+
+fn connect_sides(
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+) -> Result<(Connection, Connection), Error> {
+    let mut client = ClientConnection::new(client, get_server_name())?.into();
+    let mut server = ServerConnection::new(server)?.into();
     for _ in 0..2 {
         transfer_records(&mut client, &mut server)?;
         transfer_records(&mut server, &mut client)?;
@@ -50,4 +68,57 @@ fn handshake_succeeds_only_between_pinned_keys() {
 
     assert!(run_handshake((&other_key, client.1), server).is_err());
     assert!(run_handshake(client, (&other_key, server.1)).is_err());
+}
+
+fn certify_ecdsa_key(key: &SigningKey) -> CertifiedKey {
+    let identity = PemIdentity::new(key);
+    let (chain, private_key) = (identity.format_certificate_chain(), identity.format_private_key());
+    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).map(Result::unwrap).collect();
+    let private_key = PrivateKeyDer::from_pem_slice(private_key.as_bytes()).unwrap();
+    CertifiedKey::from_der(chain, private_key, &default_provider()).unwrap()
+}
+
+fn certify_own_key(key: &SigningKey) -> CertifiedKey {
+    let config = build_client_config(key, key.public_key(), &[]);
+    CertifiedKey::clone(&config.client_auth_cert_resolver.resolve(&[], &[]).unwrap())
+}
+
+#[test]
+fn a_client_needs_the_allowed_key_or_one_that_it_has_certified() {
+    let [client_key, server_key, other_key] = std::array::from_fn(|_| generate_key());
+    let authenticate_client = |signer: &CertifiedKey, chain: &[&CertificateDer<'static>]| {
+        let mut config =
+            Arc::unwrap_or_clone(build_client_config(&other_key, server_key.public_key(), &[]));
+        let identity =
+            CertifiedKey::new(chain.iter().copied().cloned().collect(), signer.key.clone());
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(identity));
+        let server = build_server(&server_key, client_key.public_key());
+        connect_sides(config.into(), server).ok().map(|(_, server)| get_peer_key(&server))
+    };
+    let [valid, other] = [&client_key, &other_key].map(certify_ecdsa_key);
+    let (leaf, root, other_own) = (&valid.cert[0], &valid.cert[1], certify_own_key(&other_key));
+    assert_eq!(authenticate_client(&valid, &[leaf, root]), Some(Some(client_key.public_key())));
+    for (signer, chain) in [
+        (&valid, &[leaf][..]),
+        (&other, &[leaf, root]),
+        (&other, &[&other.cert[0], root]),
+        (&other, &[&other.cert[0], &other.cert[1]]),
+        (&other, &[&other.cert[0], root, &other.cert[1]]),
+        (&other_own, &[&other_own.cert[0], root]),
+        (&other_own, &[root]),
+    ] {
+        assert_eq!(authenticate_client(signer, chain), None);
+    }
+}
+
+#[test]
+fn a_server_needs_more_than_the_certificate_of_the_pinned_key() {
+    let [client_key, server_key, other_key] = std::array::from_fn(|_| generate_key());
+    let mut server = Arc::unwrap_or_clone(build_server(&other_key, client_key.public_key()));
+    let identity =
+        CertifiedKey::new(certify_own_key(&server_key).cert, certify_own_key(&other_key).key);
+    server.cert_resolver = Arc::new(SingleCertAndKey::from(identity));
+    let client = build_client_config(&client_key, server_key.public_key(), &[]);
+    let error = connect_sides(client, server.into()).unwrap_err();
+    assert_eq!(error, rustls::CertificateError::BadSignature.into());
 }

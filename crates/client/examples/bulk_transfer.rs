@@ -10,10 +10,9 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 
 use anyhow::bail;
 use nuvale_client::{
-    Client, ClientOptions, Cluster, CommittedEntry, StreamOptions, format_receipts_in_parallel,
-    read_key_file, verify_lines,
+    Client, ClientOptions, Cluster, CommittedEntry, EpochChain, Position, StreamId, StreamOptions,
+    format_receipts_in_parallel, read_key_file, verify_lines,
 };
-use nuvale_types::{EpochChain, Position, StreamId};
 
 const BUFFER_BYTES: usize = 1 << 20;
 const BATCH_BYTES: usize = 4 << 20;

@@ -1,8 +1,7 @@
 //! The Rust SDK. It trusts the genesis configuration and verifies everything that a node says.
 //!
 //! ```no_run
-//! use nuvale_client::{Client, ClientOptions, Cluster, StreamOptions, read_key_file};
-//! use nuvale_types::StreamId;
+//! use nuvale_client::{Client, ClientOptions, Cluster, StreamId, StreamOptions, read_key_file};
 //!
 //! # async fn run() -> anyhow::Result<()> {
 //! let cluster = Cluster::open("cluster.toml")?;
@@ -39,6 +38,7 @@ mod retry;
 mod writer;
 
 pub use administration::{BlockPage, NodeReport, NodeState, NodeStatus, find_newest_status};
+pub use bytes::Bytes;
 pub use checkpoints::{Fork, TrustedCheckpoint};
 pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
@@ -52,6 +52,9 @@ pub use line_formatter::{
     format_line, format_receipts, format_receipts_in_parallel, format_self_contained_line,
 };
 pub use nuvale_api::files::read_key_file;
+pub use nuvale_types::{
+    self as types, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt, StreamId, StreamKey,
+};
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};

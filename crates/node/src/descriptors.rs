@@ -1,9 +1,9 @@
 //! Divides the process's limit on open files, so that no connection takes one that the log needs.
 
 use anyhow::ensure;
+use nuvale_api::sockets::raise_descriptor_limit;
 use nuvale_flow::limits::MAX_CONCURRENT_HANDSHAKES;
 use nuvale_types::limits::MAX_NODES;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub const MAX_MONITOR_CONNECTIONS: usize = 16;
 const STORAGE_DESCRIPTORS: usize = 48;
@@ -25,9 +25,7 @@ pub struct SocketLimits {
 impl SocketLimits {
     /// Raises the soft limit to the hard one first.
     pub fn from_process_limit(node_count: usize) -> anyhow::Result<Self> {
-        let limit = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
-        Self::divide_limit(limit.unwrap_or(u32::MAX.into()) as usize, node_count)
+        Self::divide_limit(raise_descriptor_limit(), node_count)
     }
 
     fn divide_limit(limit: usize, node_count: usize) -> anyhow::Result<Self> {

@@ -11,6 +11,7 @@ use anyhow::Context as _;
 use futures::{Stream, StreamExt};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use nuvale_api::sockets::accept_socket;
 use nuvale_api::tls::get_peer_key;
 use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG};
 use nuvale_types::PublicKey;
@@ -24,7 +25,7 @@ use tokio_rustls::{TlsAcceptor, server};
 
 use crate::descriptors::MAX_MONITOR_CONNECTIONS;
 use crate::threads::DedicatedRuntime;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
 /// While most handshakes are in use, a connection that has sent nothing for this long is closed.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -77,16 +78,6 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     bind().with_context(|| {
         format!("cannot listen on {address}: stop the process that uses it, or choose other ports")
     })
-}
-
-async fn accept_socket(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-        }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-    }
 }
 
 /// Yields what `handshake` returns for each connection. At most `max_handshakes` run at a time, all on

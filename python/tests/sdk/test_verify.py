@@ -62,13 +62,17 @@ def test_altered_receipt_is_invalid(verifier, lines, change):
         verifier.verify_lines([*lines * 3000, "", altered])
 
 
-def test_receipt_of_a_later_epoch_needs_only_the_genesis(cluster, tmp_path):
+def test_receipt_of_a_later_epoch_needs_the_epoch_file_that_a_client_saves(cluster, tmp_path):
     genesis_file = shutil.copy(cluster.cluster_file, tmp_path)
     writer = cluster.create_client().open_stream()
     cluster.change_configuration("--revoke", "member:3")
     receipts = writer.append_many([b"a", b"b"])
     line = receipts[1].to_json()
     assert json.loads(line)["certificate"]["header"]["epoch"] == 1
+    with pytest.raises(nuvale.VerificationError, match="newer epoch proofs"):
+        nuvale.Cluster(genesis_file).verify_receipt(line)
+    client = nuvale.Client(nuvale.Cluster(genesis_file), cluster.get_key_file(), timeout=60)
+    assert client.get_next_sequence(0) == 2
     assert nuvale.Cluster(genesis_file).verify_receipt(line).to_json() == line
     assert pickle.loads(pickle.dumps(receipts[1])).to_json() == line
     file = io.BytesIO()

@@ -15,8 +15,8 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use nuvale_api::files::ClusterDirectory;
+use nuvale_api::sockets::raise_descriptor_limit;
 use nuvale_client::Cluster;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::clock::{Clock, get_process_cpu_time};
 use self::collector::Collector;
@@ -87,7 +87,7 @@ pub fn run_workload(
     let context = RunContext { workload, options, cluster };
     validate_run(&context)?;
     let connections = select_connections(workload, options);
-    raise_descriptor_limit(count_descriptors(&context, connections.len()))?;
+    reserve_descriptors(count_descriptors(&context, connections.len()))?;
     let create_history = |path: &PathBuf| HistoryWriter::create(path, context.cluster.ledger_id());
     let (timeout_ns, instance_count) = (options.get_timeout_ns(), options.instance_count.get());
     let mut collector = Collector {
@@ -198,12 +198,9 @@ fn plan_jobs(
     groups.into_iter().map(Job::Append).chain(subscriber_jobs).chain(hostile_job).collect()
 }
 
-fn raise_descriptor_limit(required_count: u64) -> Result<(), BenchError> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // A failure leaves the limit unchanged, and that limit may suffice.
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-    match getrlimit(Resource::Nofile).current {
-        Some(limit) if limit < required_count => Err(BenchError::Usage(format!(
+fn reserve_descriptors(required_count: u64) -> Result<(), BenchError> {
+    match raise_descriptor_limit() as u64 {
+        limit if limit < required_count => Err(BenchError::Usage(format!(
             "the workload needs {required_count} file descriptors, and RLIMIT_NOFILE is {limit}: \
              raise the hard limit, or use more instances"
         ))),

@@ -3,6 +3,7 @@
 mod append;
 mod audit;
 mod bench;
+mod certificates;
 mod check;
 mod configuration;
 mod demo;
@@ -11,6 +12,7 @@ mod enclave;
 mod epochs;
 mod evidence;
 mod fault;
+mod gateway;
 mod genesis;
 mod init;
 mod keygen;
@@ -39,6 +41,8 @@ pub enum Command {
     Prove(prove::Arguments),
     Verify(verify::Arguments),
     Epochs(epochs::Arguments),
+    Gateway(gateway::Arguments),
+    Certificates(certificates::Arguments),
     Audit(audit::Arguments),
     Bench(bench::Arguments),
     BenchMerge(bench::MergeArguments),
@@ -67,6 +71,8 @@ impl Command {
             Self::Enclave(arguments) => enclave::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Epochs(arguments) => block_on(epochs::run(arguments)),
+            Self::Gateway(arguments) => block_on(gateway::run(arguments)),
+            Self::Certificates(arguments) => certificates::run(&arguments),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Bench(arguments) => block_on(bench::run(arguments)),
             Self::BenchMerge(arguments) => bench::run_merge(&arguments),

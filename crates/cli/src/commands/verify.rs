@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
 use nuvale_client::{FileVerifier, Verdict};
@@ -12,11 +11,7 @@ use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
 use crate::output::{print_line, print_progress, start_progress_counter};
 use crate::proof_file::read_document_groups;
-
-/// Further invalid lines are only counted.
-const MAX_REPORTED_ERRORS: u64 = 20;
-/// An error may quote a whole field.
-const MAX_ERROR_CHARACTERS: usize = 1000;
+use crate::verdict_tally::{InvalidLine, VerdictTally};
 
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]
@@ -44,22 +39,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => arguments.cluster.load_epochs()?,
     };
-    let mut verifier = Verifier { epochs, line_count: 0, invalid_count: 0, error_count: 0 };
+    let mut verifier = Verifier { epochs, tally: VerdictTally::default() };
     for path in &arguments.files {
         verifier.verify_file(path)?;
     }
-    let Verifier { line_count, invalid_count, .. } = verifier;
-    ensure!(line_count > 0, "the input contains no receipt, evidence or proof");
-    ensure!(invalid_count == 0, "{invalid_count} of {line_count} lines are invalid");
+    verifier.tally.check_validity()?;
+    let line_count = verifier.tally.line_count;
     print_line(format_args!("{line_count} of {line_count} lines are valid"))
 }
 
 struct Verifier {
     /// Grows with the `epoch_proofs` of each line, and applies to all later lines.
     epochs: EpochChain,
-    line_count: u64,
-    invalid_count: u64,
-    error_count: u64,
+    tally: VerdictTally,
 }
 
 impl Verifier {
@@ -79,15 +71,9 @@ impl Verifier {
     }
 
     fn record_verdict(&mut self, path: &Path, verdict: Verdict, progress: &ProgressBar) {
-        let Verdict { line_number, document_count, result } = verdict;
-        self.line_count += document_count;
-        progress.inc(document_count);
-        let Err(error) = result else { return };
-        self.invalid_count += document_count;
-        self.error_count += 1;
-        if self.error_count <= MAX_REPORTED_ERRORS {
-            let message = format!("{:.MAX_ERROR_CHARACTERS$}", format!("{error:#}"));
-            let (path, message) = (path.display(), message.replace(char::is_control, " "));
+        progress.inc(verdict.document_count);
+        if let Some(InvalidLine { line_number, message }) = self.tally.record_verdict(verdict) {
+            let path = path.display();
             progress.suspend(|| print_progress(format_args!("{path}:{line_number}: {message}")));
         }
     }

@@ -7,7 +7,7 @@ mod groups;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
-use nuvale_types::{Digest, EpochChain, Position, Receipt, VerifiedCertificate};
+use nuvale_types::{Digest, EpochChain, Position, Receipt, VerifiedCertificate, VerifyError};
 
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
@@ -29,6 +29,14 @@ pub struct Verdict {
     pub line_number: u64,
     pub document_count: u64,
     pub result: LineResult,
+}
+
+impl Verdict {
+    /// Whether newer epoch proofs may make the document valid.
+    pub fn has_unknown_epoch(&self) -> bool {
+        let error = self.result.as_ref().err().and_then(|error| error.downcast_ref());
+        matches!(error, Some(VerifyError::UnknownEpoch(_)))
+    }
 }
 
 /// Verifies one receipt, and adds the epochs that it proves to `epochs`.

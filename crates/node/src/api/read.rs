@@ -17,6 +17,8 @@ use super::call::{Call, Read};
 
 const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_BLOCK_PAGE_BYTES: usize = 8 << 20;
+/// For a caller that sets no limit. It leaves room for a last block below gRPC's default of 4 MiB.
+const DEFAULT_BLOCK_PAGE_BYTES: usize = 2 << 20;
 /// A page of more leaves is built in the read pool, even if it is in memory.
 const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
 /// Two hashes for each level of the largest tree.
@@ -232,9 +234,10 @@ pub async fn read_blocks(
     call.require(matches!(call.role, ClientRole::Auditor(_)), "only an auditor may read blocks")?;
     let (epoch, from_height) = (Epoch(request.epoch), Height(request.from_height));
     let max_count = request.max_block_count.into();
+    let max_bytes = if max_count == 0 { DEFAULT_BLOCK_PAGE_BYTES } else { MAX_BLOCK_PAGE_BYTES };
     let page = call
-        .read_ledger(MAX_BLOCK_PAGE_BYTES, move |reader| {
-            reader.ledger().read_limited_blocks(epoch, from_height, max_count, MAX_BLOCK_PAGE_BYTES)
+        .read_ledger(max_bytes, move |reader| {
+            reader.ledger().read_limited_blocks(epoch, from_height, max_count, max_bytes)
         })
         .await?;
     let blocks = page.blocks.into_iter().map(|stored| proto::FullBlock {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_audit::{Audit, Expectations};
 use nuvale_client::{FileVerifier, Verdict};
-use nuvale_types::{EpochChain, VerifyError};
+use nuvale_types::EpochChain;
 
 use super::{Arguments, classify_error};
 use crate::output::print_progress;
@@ -26,7 +26,7 @@ pub async fn load_expectations(
         for group in read_document_groups(path)? {
             let (group, earlier_verifier) = (group?, verifier.clone());
             let mut verdicts = verifier.verify_group(&mut epochs, &group);
-            if !has_epochs_of_copies && verdicts.iter().any(has_unknown_epoch) {
+            if !has_epochs_of_copies && verdicts.iter().any(Verdict::has_unknown_epoch) {
                 add_epochs_of_copies(arguments, audit, &mut epochs).await?;
                 (has_epochs_of_copies, verifier) = (true, earlier_verifier);
                 verdicts = verifier.verify_group(&mut epochs, &group);
@@ -37,11 +37,6 @@ pub async fn load_expectations(
         ensure!(receipt_count > 0, "{path:?} contains no receipt or proof");
     }
     Ok(expectations)
-}
-
-fn has_unknown_epoch(verdict: &Verdict) -> bool {
-    let error = verdict.result.as_ref().err().and_then(|error| error.downcast_ref());
-    matches!(error, Some(VerifyError::UnknownEpoch(_)))
 }
 
 async fn add_epochs_of_copies(
@@ -73,7 +68,7 @@ fn insert_verdicts(
 ) -> anyhow::Result<u64> {
     let (origin, mut receipt_count) = (Arc::from(format!("{path:?}")), 0);
     for verdict in verdicts {
-        let problem = match has_unknown_epoch(&verdict) {
+        let problem = match verdict.has_unknown_epoch() {
             true => {
                 "is of an epoch that no copy proves: each may be truncated or damaged before it"
             }

@@ -1,0 +1,105 @@
+//! Mutual TLS 1.3 with pinned Ed25519 keys.
+//!
+//! Each side presents a certificate, of which only the public key counts: names,
+//! issuers and validity periods are ignored. The handshake proves possession of the private key.
+//! Resumption is off, so that every connection is checked against the current configuration.
+
+mod certificates;
+mod provider;
+#[cfg(feature = "server")]
+mod server;
+
+use std::sync::Arc;
+
+use nuvale_types::{PublicKey, Signature, SigningKey};
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, Error, PeerIncompatible,
+    SignatureScheme,
+};
+
+pub use self::certificates::PemIdentity;
+use self::certificates::{convert_key, issue_certificate, parse_key};
+use self::provider::{HandshakeKey, build_client_provider};
+#[cfg(feature = "server")]
+pub use self::server::build_server_config;
+
+const SERVER_NAME: &str = "nuvale";
+
+/// Authenticates as `key`, and accepts only the server that holds `server_key`.
+pub fn build_client_config(
+    key: &SigningKey,
+    server_key: PublicKey,
+    alpn: &[&[u8]],
+) -> Arc<ClientConfig> {
+    let key_pair = convert_key(key);
+    let chain = vec![issue_certificate(&key_pair, &key_pair).into()];
+    let identity = CertifiedKey::new(chain, Arc::new(HandshakeKey(key.clone())));
+    let mut config = ClientConfig::builder_with_provider(build_client_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(PinnedKey(server_key)))
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
+    config.alpn_protocols = alpn.iter().map(|protocol| protocol.to_vec()).collect();
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+/// The key that the other side proved to hold in a completed handshake, or that certified its key.
+pub fn get_peer_key(connection: &CommonState) -> Option<PublicKey> {
+    connection.peer_certificates()?.iter().find_map(|certificate| parse_key(certificate).ok())
+}
+
+/// The name that a client passes to the TLS library. Verification ignores it.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from(SERVER_NAME).expect("the constant is a DNS name")
+}
+
+#[derive(Debug)]
+struct PinnedKey(PublicKey);
+
+impl ServerCertVerifier for PinnedKey {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let error = CertificateError::ApplicationVerificationFailure.into();
+        (parse_key(certificate)? == self.0).then(ServerCertVerified::assertion).ok_or(error)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let is_valid = |bytes| self.0.verify(message, &Signature(bytes)).is_ok();
+        match signed.scheme == SignatureScheme::ED25519
+            && signed.signature().try_into().is_ok_and(is_valid)
+        {
+            true => Ok(HandshakeSignatureValid::assertion()),
+            false => Err(CertificateError::BadSignature.into()),
+        }
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}

@@ -1,0 +1,48 @@
+//! `nuvale certificates`.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use nuvale_api::files::replace_file_with_mode;
+use nuvale_api::tls::PemIdentity;
+
+use crate::exit::ClassifyError;
+use crate::options::ClientOptions;
+use crate::output::print_line;
+
+/// Write the TLS files with which a stock gRPC client connects to the nodes
+#[derive(clap::Args)]
+#[command(after_help = "\
+Writes client.key.pem, a secret that connects as the key, client.pem, and one root certificate node-I.pem
+per node. Prints each node's address and root certificate. The server name is `nuvale`.
+
+Example:
+  nuvale certificates --output-dir tls")]
+pub struct Arguments {
+    /// The directory for the files. Existing ones are replaced
+    #[arg(long = "output-dir", value_name = "D")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::Result<()> {
+    let (epochs, identity) = (client.cluster.load_epochs()?, PemIdentity::new(&client.load_key()?));
+    let write_file = |name: &str, mode, content: String| {
+        let path = output_directory.join(name);
+        fs::create_dir_all(output_directory)
+            .and_then(|()| replace_file_with_mode(&path, mode, content.as_bytes()))
+            .with_context(|| format!("cannot write {path:?}"))
+            .or_usage_error()
+            .map(|()| path)
+    };
+    write_file("client.key.pem", 0o600, identity.format_private_key())?;
+    write_file("client.pem", 0o644, identity.format_certificate_chain())?;
+    for node in epochs.current().configuration().iter_all_nodes() {
+        let root = identity.format_root_certificate(node.host_key);
+        let path = write_file(&format!("node-{}.pem", node.id), 0o644, root)?;
+        print_line(format_args!("{} {}", node.client_address, path.display()))?;
+    }
+    Ok(())
+}

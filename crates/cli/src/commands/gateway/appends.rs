@@ -1,0 +1,167 @@
+//! The routes that append.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use nuvale_client::{CommittedEntry, format_receipts};
+use nuvale_types::encoding::base64_bytes;
+use nuvale_types::{Receipt, StreamId};
+use serde::Deserialize;
+
+use super::body::{Reservation, read_body, stream_lines};
+use super::error::{ApiError, ErrorCode};
+use super::routes::{Gateway, Parsed};
+use crate::lines::LineReader;
+
+const MAX_BODY_BYTES: usize = 32 << 20;
+const MAX_ENTRIES_PER_REQUEST: usize = 50_000;
+/// Roughly the memory of an entry besides its payload, until its receipt is sent.
+const ENTRY_OVERHEAD_BYTES: usize = 512;
+const RECEIPTS_PER_CHUNK: usize = 32;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BulkQuery {
+    first_sequence: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BulkBody {
+    payloads_base64: Vec<Base64Payload>,
+}
+
+#[derive(Deserialize)]
+struct Base64Payload(#[serde(with = "base64_bytes")] Bytes);
+
+type SplitBody = fn(Bytes) -> Result<Vec<Bytes>, ApiError>;
+
+/// A request whose entries are all valid.
+struct Append {
+    stream_id: StreamId,
+    first_sequence: u64,
+    payloads: Vec<Bytes>,
+    reservation: Reservation,
+}
+
+pub async fn put_entry(
+    State(gateway): State<Arc<Gateway>>,
+    path: Parsed<Path<(StreamId, u64)>>,
+    request: Request,
+) -> Result<Json<Receipt>, ApiError> {
+    let parsing = async { parse_append(&gateway, path?.0, request, |body| Ok(vec![body])).await };
+    let (entries, _reservation) = commit_append(parsing.await, gateway).await?;
+    Ok(Json(entries[0].build_receipt()))
+}
+
+pub async fn put_entries(
+    State(gateway): State<Arc<Gateway>>,
+    path: Parsed<Path<StreamId>>,
+    query: Parsed<Query<BulkQuery>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let parsing = async {
+        let (target, split_body) = ((path?.0, query?.first_sequence), select_format(&request)?);
+        parse_append(&gateway, target, request, split_body).await
+    };
+    let (entries, reservation) = commit_append(parsing.await, gateway).await?;
+    Ok(stream_lines(stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
+        let (_reservation, mut text) = (&reservation, Vec::new());
+        format_receipts(&mut text, entries.iter().map(CommittedEntry::build_receipt)).map(|()| text)
+    })))
+}
+
+fn select_format(request: &Request) -> Result<SplitBody, ApiError> {
+    let header = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let media_type = header.and_then(|value| value.split(';').next()).unwrap_or_default();
+    match media_type.trim().to_ascii_lowercase().as_str() {
+        "application/json" => Ok(split_json),
+        "text/plain" | "application/x-ndjson" => Ok(split_lines),
+        other => Err(ErrorCode::UnsupportedMediaType.with_message(format_args!(
+            "Content-Type is {other:?}, expected text/plain, application/x-ndjson or application/json"
+        ))),
+    }
+}
+
+fn split_json(body: Bytes) -> Result<Vec<Bytes>, ApiError> {
+    // Base64 has no comma. Counting first keeps many empty strings from filling the memory.
+    check_entry_count(memchr::memchr_iter(b',', &body).count() + 1)?;
+    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+    let BulkBody { payloads_base64 } = serde_json::from_slice(text)
+        .map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+    Ok(payloads_base64.into_iter().map(|payload| payload.0).collect())
+}
+
+fn split_lines(body: Bytes) -> Result<Vec<Bytes>, ApiError> {
+    let lines = LineReader::new(&body[..], MAX_BODY_BYTES).take(MAX_ENTRIES_PER_REQUEST + 1);
+    let payloads: Result<_, _> = lines.map(|line| line.map(|line| line.content)).collect();
+    payloads.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
+}
+
+fn check_entry_count(entry_count: usize) -> Result<(), ApiError> {
+    match entry_count {
+        0 => Err(ErrorCode::InvalidRequest.with_message("the body has no entry")),
+        1..=MAX_ENTRIES_PER_REQUEST => Ok(()),
+        _ => Err(ErrorCode::TooLarge.with_message(format_args!(
+            "the body has more than {MAX_ENTRIES_PER_REQUEST} entries: send it in parts"
+        ))),
+    }
+}
+
+async fn parse_append(
+    gateway: &Gateway,
+    (stream_id, first_sequence): (StreamId, u64),
+    request: Request,
+    split_body: SplitBody,
+) -> Result<Append, ApiError> {
+    let mut reservation = Reservation::new(&gateway.memory_budget);
+    let payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
+    check_entry_count(payloads.len())?;
+    reservation.add_bytes(payloads.len() * ENTRY_OVERHEAD_BYTES)?;
+    if let Some(index) = payloads.iter().position(Bytes::is_empty) {
+        return Err(ErrorCode::InvalidRequest
+            .with_message(format_args!("the entry at index {index} is empty")));
+    }
+    if check_entry_lengths(gateway, &payloads).is_err() {
+        // The operators may have raised the limit since the last response of a node.
+        gateway.client.refresh_epochs().await.ok();
+        check_entry_lengths(gateway, &payloads)?;
+    }
+    Ok(Append { stream_id, first_sequence, payloads, reservation })
+}
+
+fn check_entry_lengths(gateway: &Gateway, payloads: &[Bytes]) -> Result<(), ApiError> {
+    let limit = gateway.client.cluster().get_committee().configuration().limits.max_entry_bytes;
+    match payloads.iter().position(|payload| payload.len() > limit as usize) {
+        Some(index) => Err(ErrorCode::TooLarge.with_message(format_args!(
+            "the entry at index {index} has {} bytes, above max_entry_bytes = {limit}",
+            payloads[index].len()
+        ))),
+        None => Ok(()),
+    }
+}
+
+async fn commit_append(
+    parsed: Result<Append, ApiError>,
+    gateway: Arc<Gateway>,
+) -> Result<(Vec<CommittedEntry>, Reservation), ApiError> {
+    let Append { stream_id, first_sequence, payloads, reservation } =
+        parsed.map_err(|error| error.with_append_outcome(0))?;
+    // The task outlives a caller that disconnects.
+    let task = tokio::spawn(async move {
+        let entries = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await?;
+        let sizes = entries.iter().map(|entry| entry.certificate().checkpoint().size);
+        // The entries are committed, so their receipts are returned even if saving fails.
+        if let Err(error) = gateway.checkpoint_saver.save_checkpoint(sizes.max().unwrap_or(0)).await
+        {
+            tracing::error!("{error:#}");
+        }
+        Ok((entries, reservation))
+    });
+    task.await.map_err(|error| ErrorCode::Internal.with_message(error).with_append_outcome(0))?
+}

@@ -1,0 +1,162 @@
+//! Failures as HTTP responses. For an append, 4xx means rejected and 5xx means unknown.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use nuvale_client::{AppendError, Error, Rejection};
+use serde::Serialize;
+
+/// A parser's message may quote a whole field.
+const MAX_MESSAGE_CHARACTERS: usize = 1000;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    InvalidToken,
+    PermissionDenied,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    SequenceConflict,
+    SequencePastHead,
+    TooManyStreams,
+    TooLarge,
+    UnsupportedMediaType,
+    Fork,
+    Internal,
+    Overloaded,
+    Unavailable,
+    CommitTimeout,
+}
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl Display) -> ApiError {
+        let message = format!("{:.MAX_MESSAGE_CHARACTERS$}", format!("{message:#}"));
+        ApiError { append: None, code: self, message }
+    }
+
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::InvalidToken => StatusCode::UNAUTHORIZED,
+            Self::PermissionDenied => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::SequenceConflict | Self::SequencePastHead | Self::TooManyStreams => {
+                StatusCode::CONFLICT
+            }
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Self::Fork | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Overloaded | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::CommitTimeout => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    #[serde(flatten)]
+    append: Option<AppendOutcome>,
+    code: ErrorCode,
+    message: String,
+}
+
+#[derive(Debug, Serialize)]
+struct AppendOutcome {
+    /// Of the entries after the first `committed_count`.
+    outcome: &'static str,
+    committed_count: usize,
+}
+
+impl ApiError {
+    /// An entry that this request did not send is still unknown, since an earlier one may have.
+    pub fn with_append_outcome(self, committed_count: usize) -> Self {
+        let outcome = if self.code.get_status().is_client_error() { "rejected" } else { "unknown" };
+        Self { append: Some(AppendOutcome { outcome, committed_count }), ..self }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = self.code.get_status();
+        let header = match status {
+            StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, "Bearer")),
+            StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, "1")),
+            _ => None,
+        };
+        (status, AppendHeaders(header), Json(self)).into_response()
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::Refused { .. } | Error::UnknownKey | Error::NotMember => {
+                ErrorCode::PermissionDenied
+            }
+            Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
+            Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
+            Error::BeyondLedger { .. } => ErrorCode::NotFound,
+            Error::Fork(_) => ErrorCode::Fork,
+            Error::Timeout { .. } | Error::UnknownNode(_) | Error::Shutdown => {
+                ErrorCode::Unavailable
+            }
+        };
+        code.with_message(error)
+    }
+}
+
+impl From<AppendError> for ApiError {
+    fn from(error: AppendError) -> Self {
+        match error {
+            AppendError::Rejected(rejection) => rejection.into(),
+            AppendError::Unknown(fork @ Error::Fork(_)) => fork.into(),
+            AppendError::Unknown(cause) => ErrorCode::CommitTimeout.with_message(cause),
+        }
+    }
+}
+
+impl From<Rejection> for ApiError {
+    fn from(rejection: Rejection) -> Self {
+        let code = match rejection {
+            Rejection::Empty => ErrorCode::InvalidRequest,
+            Rejection::TooLarge { .. } => ErrorCode::TooLarge,
+            Rejection::SequenceConflict { .. } => ErrorCode::SequenceConflict,
+            Rejection::QueueFull { .. } | Rejection::Overloaded => ErrorCode::Overloaded,
+            Rejection::EarlierEntryRejected => {
+                return ErrorCode::Unavailable
+                    .with_message("a request for a lower sequence number has failed");
+            }
+            Rejection::NotSent(cause) => return cause.into(),
+        };
+        code.with_message(rejection)
+    }
+}
+
+impl From<anyhow::Error> for ApiError {
+    fn from(error: anyhow::Error) -> Self {
+        error
+            .downcast::<Error>()
+            .map_or_else(|error| ErrorCode::Internal.with_message(error), Self::from)
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        ErrorCode::InvalidRequest.with_message(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        ErrorCode::InvalidRequest.with_message(rejection.body_text())
+    }
+}

@@ -1,0 +1,88 @@
+//! `nuvale gateway`: the Rust SDK behind HTTP and JSON, for applications in any language.
+
+mod appends;
+mod body;
+mod checkpoint_saver;
+mod error;
+mod reads;
+mod routes;
+mod server;
+mod token;
+mod verification;
+mod writers;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use tokio::net::TcpListener;
+
+use self::checkpoint_saver::CheckpointSaver;
+use self::routes::{Gateway, build_router};
+use self::server::{load_tls_acceptor, serve_connections};
+use self::token::Token;
+use crate::exit::ClassifyError;
+use crate::options::ClientOptions;
+use crate::output::{print_line, print_progress};
+use crate::runtime::listen_for_shutdown;
+use crate::session::Session;
+
+/// Serve appends, receipts and reads over HTTP, with one member's key
+#[derive(clap::Args)]
+#[command(after_help = "\
+Prints `ready` once it listens. Every request needs `Authorization: Bearer TOKEN`, and
+GET /v1/openapi.json describes the routes.
+
+Example:
+  nuvale gateway --listen 127.0.0.1:7300 --token-file token &
+  curl -T payment.xml -H \"Authorization: Bearer $(cat token)\" \\
+    http://127.0.0.1:7300/v1/streams/0/entries/0")]
+pub struct Arguments {
+    /// The address to listen on. Any other than a loopback address needs TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7300")]
+    listen: SocketAddr,
+    /// Holds the bearer token. If it is missing, it is created with a random one
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Serve HTTPS with this certificate chain, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The private key of that certificate, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { listen, token_file, tls_certificate, tls_key, client } = arguments;
+    let tls = match tls_certificate.zip(tls_key) {
+        Some((certificate, key)) => load_tls_acceptor(&certificate, &key).map(Some),
+        None if listen.ip().to_canonical().is_loopback() => Ok(None),
+        None => Err(anyhow!(
+            "--listen {listen} is not a loopback address, so it needs TLS: add --tls-certificate \
+             and --tls-key"
+        )),
+    };
+    let tls = tls.or_usage_error()?;
+    let session = Session::open(&client).await?;
+    let token = Token::load_or_create(&token_file).or_usage_error()?;
+    let listener = TcpListener::bind(listen).await;
+    let listener =
+        listener.with_context(|| format!("cannot listen on {listen}")).or_usage_error()?;
+
+    let ledger_client = session.client.clone();
+    let (checkpoint_saver, saving) = CheckpointSaver::new(session);
+    let gateway = Gateway::new(ledger_client, checkpoint_saver, token, client.timeout.duration);
+    let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    print_progress(format_args!("listening on {scheme}://{}", listener.local_addr()?));
+    let server = tokio::spawn(serve_connections(listener, tls, router, shutdown)?);
+    print_line("ready")?;
+    // Saving blocks this thread on the disk. The server runs on the others.
+    tokio::select! {
+        result = server => Ok(result?),
+        () = saving => Ok(()),
+    }
+}

@@ -1,0 +1,179 @@
+//! The routes that read.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use nuvale_client::{format_line, format_receipts};
+use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::body::stream_lines;
+use super::error::{ApiError, ErrorCode};
+use super::routes::{Gateway, Parsed};
+use crate::read_lines::{CheckpointLine, format_leaves};
+
+/// Each holds up to three pages of about 2 MiB.
+pub const MAX_RANGE_READS: usize = 64;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberQuery {
+    member_id: Option<MemberId>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptsQuery {
+    member_id: Option<MemberId>,
+    #[serde(default)]
+    from_sequence: u64,
+    count: Option<u64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EntriesQuery {
+    from: u64,
+    count: Option<u64>,
+    min_size: u64,
+    follow: bool,
+}
+
+impl Gateway {
+    async fn resolve_member(&self, member_id: Option<MemberId>) -> Result<MemberId, ApiError> {
+        match member_id {
+            Some(member_id) => Ok(member_id),
+            None => Ok(self.client.get_member_id().await?),
+        }
+    }
+
+    async fn save_highest_checkpoint(&self) -> anyhow::Result<()> {
+        self.checkpoint_saver.save_checkpoint(self.client.get_highest_checkpoint().size).await
+    }
+
+    async fn read_receipts(
+        &self,
+        stream: StreamKey,
+        from_sequence: u64,
+        max_count: u64,
+    ) -> anyhow::Result<Vec<Receipt>> {
+        let receipts = self.client.read_stream(stream, from_sequence, max_count).await?;
+        self.save_highest_checkpoint().await.map(|()| receipts)
+    }
+}
+
+pub async fn list_streams(
+    State(gateway): State<Arc<Gateway>>,
+    query: Parsed<Query<MemberQuery>>,
+) -> Result<Json<Value>, ApiError> {
+    let member_id = gateway.resolve_member(query?.member_id).await?;
+    let stream_ids = gateway.client.list_streams(member_id).await?;
+    Ok(Json(json!({"member_id": member_id, "stream_ids": stream_ids})))
+}
+
+pub async fn get_stream(
+    State(gateway): State<Arc<Gateway>>,
+    path: Parsed<Path<StreamId>>,
+    query: Parsed<Query<MemberQuery>>,
+) -> Result<Json<Value>, ApiError> {
+    let (stream_id, member_id) = (path?.0, gateway.resolve_member(query?.member_id).await?);
+    let next_sequence =
+        gateway.client.get_next_sequence(StreamKey { member_id, stream_id }).await?;
+    Ok(Json(
+        json!({"member_id": member_id, "stream_id": stream_id, "next_sequence": next_sequence}),
+    ))
+}
+
+pub async fn get_receipt(
+    State(gateway): State<Arc<Gateway>>,
+    path: Parsed<Path<(StreamId, u64)>>,
+    query: Parsed<Query<MemberQuery>>,
+) -> Result<Json<Receipt>, ApiError> {
+    let Path((stream_id, sequence)) = path?;
+    let member_id = gateway.resolve_member(query?.member_id).await?;
+    let mut receipts =
+        gateway.read_receipts(StreamKey { member_id, stream_id }, sequence, 1).await?;
+    receipts.pop().map(Json).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format_args!(
+            "stream {stream_id} has no committed entry with sequence number {sequence}"
+        ))
+    })
+}
+
+pub async fn list_receipts(
+    State(gateway): State<Arc<Gateway>>,
+    path: Parsed<Path<StreamId>>,
+    query: Parsed<Query<ReceiptsQuery>>,
+) -> Result<Response, ApiError> {
+    let Query(ReceiptsQuery { member_id, from_sequence, count }) = query?;
+    let stream =
+        StreamKey { stream_id: path?.0, member_id: gateway.resolve_member(member_id).await? };
+    let end_sequence = from_sequence.saturating_add(count.unwrap_or(u64::MAX));
+    let read_page = move |(gateway, sequence): (Arc<Gateway>, u64)| async move {
+        if sequence == end_sequence {
+            return Ok(None);
+        }
+        let receipts = gateway.read_receipts(stream, sequence, end_sequence - sequence).await?;
+        let (next_sequence, mut text) = (sequence + receipts.len() as u64, Vec::new());
+        format_receipts(&mut text, receipts)?;
+        Ok((next_sequence > sequence).then_some((text, (gateway, next_sequence))))
+    };
+    stream_pages(&gateway, stream::try_unfold((gateway.clone(), from_sequence), read_page)).await
+}
+
+pub async fn read_entries(
+    State(gateway): State<Arc<Gateway>>,
+    query: Parsed<Query<EntriesQuery>>,
+) -> Result<Response, ApiError> {
+    let Query(EntriesQuery { from, count, min_size, follow }) = query?;
+    let (client, count) = (&gateway.client, count.unwrap_or(u64::MAX));
+    let readers = match follow {
+        // The empty range lets the response start while the ledger has no new entry.
+        true => vec![
+            client.read_range(Position(from), 0, min_size),
+            client.follow(Position(from), count, min_size),
+        ],
+        false => vec![client.read_range(Position(from), count, min_size)],
+    };
+    let shared = gateway.clone();
+    let pages = stream::iter(readers).flat_map(move |reader| {
+        stream::try_unfold((shared.clone(), reader), async |(gateway, mut reader)| {
+            let Some(page) = reader.next_page().await? else { return Ok(None) };
+            gateway.checkpoint_saver.save_checkpoint(page.certificate.checkpoint().size).await?;
+            let mut text = Vec::new();
+            format_leaves(&page.leaves, &mut text)?;
+            format_line(
+                &mut text,
+                &CheckpointLine::new(&page.certificate, &page.range_proof.hashes),
+            )?;
+            Ok(Some((text, (gateway, reader))))
+        })
+    });
+    stream_pages(&gateway, pages).await
+}
+
+pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response, ApiError> {
+    gateway.client.refresh_epochs().await?;
+    Ok(Json(gateway.client.cluster().get_epochs().proofs()).into_response())
+}
+
+/// Reads the first page before the status is sent, so that most failures get one of their own.
+async fn stream_pages(
+    gateway: &Gateway,
+    pages: impl Stream<Item = anyhow::Result<Vec<u8>>> + Send + 'static,
+) -> Result<Response, ApiError> {
+    let permit = gateway.range_read_permits.clone().try_acquire_owned().map_err(|_| {
+        ErrorCode::Overloaded
+            .with_message(format_args!("{MAX_RANGE_READS} range reads are in progress"))
+    })?;
+    let mut pages = pages.boxed().fuse();
+    let first_page = pages.try_next().await?;
+    Ok(stream_lines(stream::iter(first_page.map(Ok)).chain(pages).inspect_err(move |error| {
+        let _permit = &permit;
+        tracing::warn!("a response was cut short: {error:#}");
+    })))
+}

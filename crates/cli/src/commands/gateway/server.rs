@@ -1,0 +1,123 @@
+//! Accepts HTTP/1.1 connections, with or without TLS, within the limit on open files.
+
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use nuvale_api::sockets::{accept_socket, raise_descriptor_limit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_util::either::Either;
+use tower::Layer;
+
+const MAX_CONNECTIONS: usize = 4096;
+const MIN_DESCRIPTOR_LIMIT: usize = 128;
+/// For a TLS handshake, and for the headers of each request. It also closes idle connections, later
+/// than the pools of common HTTP clients do.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// How long requests in progress may delay the exit.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct ConnectionState {
+    is_authenticated: AtomicBool,
+}
+
+impl ConnectionState {
+    pub fn record_authentication(&self) {
+        self.is_authenticated.store(true, Ordering::Relaxed);
+    }
+}
+
+pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect);
+    let chain =
+        chain.with_context(|| format!("cannot read the certificate {certificate_file:?}"))?;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .with_context(|| format!("cannot read the TLS key {key_file:?}"))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| format!("cannot use {certificate_file:?} with the key {key_file:?}"))?;
+    Ok(Arc::new(config).into())
+}
+
+/// The future ends after `shutdown`. At the limit, a new connection replaces the oldest that has not
+/// shown the token, so callers without it lock nobody out.
+pub fn serve_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<impl Future<Output = ()>> {
+    let descriptor_limit = raise_descriptor_limit();
+    ensure!(
+        descriptor_limit >= MIN_DESCRIPTOR_LIMIT,
+        "the limit on open files is {descriptor_limit}, expected at least {MIN_DESCRIPTOR_LIMIT}"
+    );
+    // The other half is for the connections to the nodes.
+    let max_connections = MAX_CONNECTIONS.min(descriptor_limit / 2);
+    Ok(async move {
+        let (graceful, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
+        let mut connections = Vec::<(Arc<ConnectionState>, JoinHandle<_>)>::new();
+        loop {
+            let socket = tokio::select! {
+                socket = accept_socket(&listener) => socket,
+                () = &mut shutdown => break,
+            };
+            connections.retain(|(_, task)| !task.is_finished());
+            if connections.len() >= max_connections {
+                let mut states = connections.iter().map(|(state, _)| &state.is_authenticated);
+                let Some(index) = states.position(|state| !state.load(Ordering::Relaxed)) else {
+                    continue;
+                };
+                let (_, task) = connections.remove(index);
+                task.abort();
+                task.await.ok();
+            }
+            let state = Arc::<ConnectionState>::default();
+            let (tls, router, watcher) = (tls.clone(), router.clone(), graceful.watcher());
+            let task = tokio::spawn(serve_connection(socket, tls, router, state.clone(), watcher));
+            connections.push((state, task));
+        }
+        drop(listener);
+        timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await.ok();
+    })
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    state: Arc<ConnectionState>,
+    watcher: Watcher,
+) -> anyhow::Result<()> {
+    socket.set_nodelay(true)?;
+    let stream = match tls {
+        Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(socket)).await??),
+        None => Either::Right(socket),
+    };
+    let service = TowerToHyperService::new(Extension(state).layer(router));
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    Ok(watcher.watch(connection).await?)
+}

@@ -1,0 +1,69 @@
+//! The route that verifies receipts, evidence and proofs, as `nuvale verify` does.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use nuvale_client::{FileVerifier, read_document_group};
+use nuvale_types::EpochChain;
+use serde::Serialize;
+
+use super::body::{Reservation, read_body};
+use super::error::{ApiError, ErrorCode};
+use super::routes::Gateway;
+use crate::lines::{LineError, LineReader};
+use crate::verdict_tally::{InvalidLine, VerdictTally};
+
+const MAX_BODY_BYTES: usize = 64 << 20;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    is_valid: bool,
+    #[serde(flatten)]
+    tally: VerdictTally,
+    errors: Vec<InvalidLine>,
+    #[serde(skip)]
+    has_unknown_epoch: bool,
+}
+
+pub async fn verify_documents(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+) -> Result<(StatusCode, Json<Report>), ApiError> {
+    let mut reservation = Reservation::new(&gateway.memory_budget);
+    let text = read_body(request, MAX_BODY_BYTES, &mut reservation).await?;
+    let reservation = Arc::new(reservation);
+    let verify_text = async || {
+        let (text, epochs) = (text.clone(), gateway.client.cluster().get_epochs());
+        let reservation = reservation.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _reservation = reservation;
+            build_report(&text, EpochChain::clone(&epochs))
+        });
+        let result = task.await.map_err(|error| ErrorCode::Internal.with_message(error))?;
+        result.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
+    };
+    let mut report = verify_text().await?;
+    if report.has_unknown_epoch {
+        gateway.client.refresh_epochs().await?;
+        report = verify_text().await?;
+    }
+    let status = if report.is_valid { StatusCode::OK } else { StatusCode::UNPROCESSABLE_ENTITY };
+    Ok((status, Json(report)))
+}
+
+fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineError> {
+    let mut lines = LineReader::new(&text[..], MAX_BODY_BYTES);
+    let (mut verifier, mut report) = (FileVerifier::default(), Report::default());
+    let mut record_verdict = |verdict: nuvale_client::Verdict| {
+        report.has_unknown_epoch |= verdict.has_unknown_epoch();
+        report.errors.extend(report.tally.record_verdict(verdict));
+    };
+    while let Some(group) = read_document_group(&mut lines)? {
+        verifier.verify_group(&mut epochs, &group).into_iter().for_each(&mut record_verdict);
+    }
+    verifier.finish().into_iter().for_each(record_verdict);
+    Ok(Report { is_valid: report.tally.check_validity().is_ok(), ..report })
+}

@@ -1,0 +1,80 @@
+import signal
+import socket
+import ssl
+from contextlib import ExitStack
+
+import pytest
+
+from gateway_support import Gateway
+from support import run_command, wait_until
+
+
+def test_a_request_without_the_token_is_refused(gateway, stream_id):
+    assert gateway.token_file.stat().st_mode & 0o777 == 0o600
+    for value in ["", "Bearer ", f"Bearer {gateway.token[:-1]}", f"Basic {gateway.token}"]:
+        headers = {"Authorization": value}
+        assert gateway.put_entry(stream_id, 0, b"entry", headers=headers).status == 401
+        for path in ["/openapi.json", "/entries", "/absent"]:
+            assert gateway.send_request("GET", path, headers=headers).status == 401
+    assert gateway.fetch_lines(f"/streams/{stream_id}/entries") == []
+
+
+def test_a_token_file_may_come_from_a_text_editor_and_must_not_be_empty(shared_cluster):
+    gateway = Gateway(shared_cluster)
+    gateway.token_file.write_bytes(b"\r\n")
+    run_command(*gateway.command, expected_code=2)
+    gateway.token_file.write_bytes(b"\xef\xbb\xbfsecret\r\n")
+    assert gateway.start_process().send_request("GET", "/streams").status == 200
+    assert shared_cluster.stop_process(gateway.name, signal.SIGTERM) == 0
+
+
+@pytest.mark.parametrize("address", ["0.0.0.0:0", "[::]:0"])
+def test_listening_beyond_loopback_needs_tls(shared_cluster, address):
+    run_command(*Gateway(shared_cluster).command[:-1], address, expected_code=2)
+
+
+def test_tls_serves_a_client_that_verifies_the_certificate(shared_cluster, stream_id, tmp_path):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    run_command(
+        *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gateway"),
+        *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
+    )
+    gateway = Gateway(
+        shared_cluster,
+        options=["--tls-certificate", certificate, "--tls-key", key],
+        tls_context=ssl.create_default_context(cafile=certificate),
+    )
+    assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
+
+
+def test_idle_connections_without_the_token_lock_nobody_out(shared_cluster, stream_id):
+    gateway = Gateway(shared_cluster).start_process("prlimit", "--nofile=128")
+    with ExitStack() as sockets:
+        for _ in range(300):
+            sockets.enter_context(socket.create_connection(("127.0.0.1", gateway.port)))
+        assert gateway.put_entry(stream_id, 0, b"entry").status == 200
+
+
+def test_range_reads_above_the_limit_are_refused_until_one_ends(shared_cluster, stream_id):
+    gateway = Gateway(shared_cluster).start_process()
+    with ExitStack() as followers:
+        for _ in range(64):
+            response = gateway.open_response("GET", f"/entries?from={2**40}&follow=true")
+            assert followers.enter_context(response).status == 200
+        assert gateway.send_request("GET", "/entries").parse_error() == (503, "overloaded", None)
+        assert gateway.put_entry(stream_id, 0, b"entry").status == 200
+    wait_until(lambda: gateway.send_request("GET", "/entries?count=1").status == 200, "it reads")
+
+
+def test_unfinished_bodies_share_a_bounded_budget(shared_cluster, stream_id):
+    gateway = Gateway(shared_cluster).start_process()
+    too_long = {"Content-Length": str(2**40)}
+    assert gateway.put_entry(stream_id, 0, None, headers=too_long).status == 413
+    head = f"POST /v1/verify HTTP/1.1\r\nAuthorization: Bearer {gateway.token}\r\n"
+    with ExitStack() as sockets:
+        for _ in range(4):
+            sender = sockets.enter_context(socket.create_connection(("127.0.0.1", gateway.port)))
+            sender.sendall(f"{head}Content-Length: {64 << 20}\r\n\r\n".encode() + bytes(63 << 20))
+        response = gateway.put_entries(stream_id, 0, b"x\n" * 50_000)
+        assert response.parse_error() == (503, "overloaded", "unknown")
+    wait_until(lambda: gateway.put_entries(stream_id, 0, b"x\n" * 9000).status == 200, "it appends")
