@@ -283,6 +283,25 @@ tests:
             exp_annotations:
               summary: a keeps refusing clients that exceed their share.
 
+  - name: missing history alerts only if none arrives
+    interval: 1m
+    input_series:
+      - series: 'nuvale_history_complete{job="nuvale", instance="a"}'
+        values: 0x20
+      - series: 'nuvale_history_fetched_bytes_total{job="nuvale", instance="a"}'
+        values: 5x20
+      - series: 'nuvale_history_complete{job="nuvale", instance="b"}'
+        values: 0x20
+      - series: 'nuvale_history_fetched_bytes_total{job="nuvale", instance="b"}'
+        values: 0+5x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NuvaleHistoryStalled
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a lacks history, and fetches none.
+
   - name: an exposed enclave key alerts at once
     interval: 1m
     input_series:

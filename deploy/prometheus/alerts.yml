@@ -135,6 +135,14 @@ groups:
         annotations:
           summary: The scrubber of {{ $labels.instance }} has stopped or skips files.
 
+      - alert: NuvaleHistoryStalled
+        expr: nuvale_history_complete == 0 and rate(nuvale_history_fetched_bytes_total[5m]) == 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} lacks history, and fetches none."
+
       - alert: NuvaleClientsRefused
         expr: rate(nuvale_budget_refusals_total[2m]) > 0 or rate(nuvale_overload_refusals_total[2m]) > 0
         for: 5m

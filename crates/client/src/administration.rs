@@ -10,8 +10,8 @@ pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    Block, ConfigurationRecord, Epoch, Evidence, Height, NodeId, NodeIdentity, VerifiedCertificate,
-    VerifiedEvidence, VerifyError, View,
+    Block, ConfigurationRecord, Digest, Epoch, Evidence, Height, NodeId, NodeIdentity,
+    VerifiedCertificate, VerifiedEvidence, VerifyError, View,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -57,6 +57,8 @@ pub struct NodeStatus {
     pub tolerated_failure_count: Option<u32>,
     /// Nodes that are disconnected, that report a fault, or whose votes are not counted.
     pub unavailable_node_ids: Vec<NodeId>,
+    /// Set while a node that has joined from a snapshot fetches the history that precedes it.
+    pub missing_entry_count: Option<u64>,
 }
 
 impl NodeStatus {
@@ -80,6 +82,15 @@ fn overrule_readiness(reports: &mut [NodeReport], max_faulty: usize) {
             status.cause.get_or_insert_with(|| format!("{count} nodes report it as unavailable"));
         }
     }
+}
+
+/// One node's answer to [`Client::challenge_history`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChallengeAnswer {
+    /// Equal on all nodes that hold the selected entries.
+    pub digest: Digest,
+    /// Equal on nodes that share an archive. `None` if all data is on the node's own disk.
+    pub archive_id: Option<Digest>,
 }
 
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.
@@ -173,6 +184,22 @@ impl Client {
         self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 
+    /// Operators only. Has the node hash entries among the first `size`, which `nonce` selects (J5).
+    pub async fn challenge_history(
+        &self,
+        node_id: NodeId,
+        nonce: Digest,
+        size: u64,
+    ) -> Result<ChallengeAnswer, Error> {
+        let challenge = |mut node: Node| async move {
+            let request = proto::ChallengeHistoryRequest { nonce: encode(&nonce).into(), size };
+            let response = node.rpc.challenge_history(request).await?.into_inner();
+            let archive_id = nuvale_api::decode_hashes(&response.archive_id)?.pop();
+            Ok(ChallengeAnswer { digest: decode(&response.digest)?, archive_id })
+        };
+        self.retry_on_node(node_id, challenge).await
+    }
+
     /// Operators of a test ledger only. Makes a node misbehave.
     pub async fn set_fault(&self, node_id: NodeId, behavior: &str) -> Result<(), Error> {
         let set_fault = |mut node: Node| async move {
@@ -208,6 +235,7 @@ impl Node {
             cause: (!status.is_ready).then(|| cause.to_owned()),
             tolerated_failure_count: status.tolerated_failure_count,
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
+            missing_entry_count: status.missing_entry_count,
             summary: status.summary,
         })
     }

@@ -37,7 +37,9 @@ mod read_stream;
 mod retry;
 mod writer;
 
-pub use administration::{BlockPage, NodeReport, NodeState, NodeStatus, find_newest_status};
+pub use administration::{
+    BlockPage, ChallengeAnswer, NodeReport, NodeState, NodeStatus, find_newest_status,
+};
 pub use bytes::Bytes;
 pub use checkpoints::{Fork, TrustedCheckpoint};
 pub use client::{Client, ClientOptions};

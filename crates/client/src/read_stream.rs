@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery};
@@ -51,10 +52,22 @@ impl Client {
 
     /// The highest verified length of the stream among a quorum of nodes.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
-        let pages =
-            self.ask_quorum(|node| node.read_stream(stream, StreamQuery::LastEntry), |_| false);
-        let heads = pages.await?.into_iter().flatten().map(|entry| entry.get_next_head());
-        Ok(heads.map(|head| head.next_sequence).max().unwrap_or(0))
+        let next_sequence = AtomicU64::new(0);
+        let read_last = async |node: Node| {
+            let page = match node.clone().read_stream(stream, StreamQuery::LastEntry).await {
+                // J4: a node that lacks the entry's history can still confirm that none follows.
+                Err(error @ NodeError::Unavailable(_)) => {
+                    let from_sequence = next_sequence.load(Ordering::Relaxed);
+                    let query = StreamQuery::Range { from_sequence, max_count: 1 };
+                    Some(node.read_stream(stream, query).await?).filter(Vec::is_empty).ok_or(error)
+                }
+                result => result,
+            };
+            let length = page?.last().map_or(0, |entry| entry.get_next_head().next_sequence);
+            Ok(next_sequence.fetch_max(length, Ordering::Relaxed))
+        };
+        self.ask_quorum(read_last, |_| false).await?;
+        Ok(next_sequence.into_inner())
     }
 
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs

@@ -38,6 +38,10 @@ pub enum Input {
     WallClockOffset {
         offset_ms: i64,
     },
+    /// J3: while the node expects a snapshot, the replica requests no blocks and no batches.
+    SuspendFetching {
+        is_suspended: bool,
+    },
     /// The node is about to stop. It hands over the first view that it leads from now on.
     Shutdown,
 }

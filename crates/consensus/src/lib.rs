@@ -13,6 +13,7 @@ mod evidence;
 #[cfg(test)]
 mod fixtures;
 mod input;
+mod join;
 mod message;
 mod output;
 mod overhead;
@@ -34,6 +35,10 @@ pub use evidence::{
     ShareCursor, StatementPage, StatementRecord, handle_archive_request, load_archive,
 };
 pub use input::Input;
+pub use join::{
+    FalseSnapshotError, HistoryFetcher, HistoryPage, JoinReply, JoinRequest, Joiner,
+    SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest, may_join,
+};
 pub use message::{Acknowledgement, Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
 pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};

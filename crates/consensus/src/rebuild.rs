@@ -16,7 +16,7 @@ mod uncertified;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, Recovered};
+use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId};
 use nuvale_types::{
     Batch, BlockRef, Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch,
     EpochChain, Height, NodeId, RecoveryPlan,
@@ -100,6 +100,13 @@ impl RebuiltChain {
         let seal = execution.seal.expect("the batch has a configuration record");
         let (record, inclusion_proof) = (seal.record.clone(), seal.inclusion_proof.clone());
         RecoveryPlan::new(committee, self.get_tip(), record, inclusion_proof, execution.checkpoint)
+    }
+
+    /// J2: names the state with which the epoch of `next`, the result of a plan, starts.
+    pub fn compute_snapshot_id(&self, next: &Committee) -> SnapshotId {
+        let mut streams = self.state.streams().clone();
+        self.uncertified.iter().rev().for_each(|block| streams.apply_block(block));
+        SnapshotId::compute(next.epoch(), next.genesis_block(), &streams)
     }
 
     fn get_tip(&self) -> BlockRef {

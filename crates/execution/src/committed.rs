@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    BlockRef, Certificate, Committee, EpochChain, EpochProof, MemberId, StreamHead, StreamKey,
-    VerifiedCertificate, VerifyError,
+    BlockRef, Certificate, Committee, Epoch, EpochChain, EpochProof, Height, MemberId, StreamHead,
+    StreamKey, VerifiedCertificate, VerifyError,
 };
 
 use crate::ExecutedBlock;
@@ -56,6 +56,12 @@ impl StreamTable {
     /// In no particular order.
     pub fn iter_heads(&self) -> impl Iterator<Item = (StreamKey, StreamHead)> + '_ {
         self.heads.iter().map(|(stream, head)| (*stream, *head))
+    }
+
+    pub(crate) fn list_sorted_heads(&self) -> Vec<(StreamKey, StreamHead)> {
+        let mut heads: Vec<_> = self.iter_heads().collect();
+        heads.sort_unstable_by_key(|(stream, _)| *stream);
+        heads
     }
 
     pub fn apply_block(&mut self, block: &ExecutedBlock) {
@@ -114,7 +120,13 @@ impl CommittedState {
         self.tip
     }
 
-    /// Commits the checkpoint of the tip. After an epoch change it is of the previous epoch.
+    /// Orders the states of one ledger.
+    pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
+        (self.committee().epoch(), self.tip.height)
+    }
+
+    /// Commits the checkpoint of the tip. After an epoch change it is of the previous epoch. The empty
+    /// ledger has none, and neither has a [`crate::JoinSnapshot`].
     pub fn certificate(&self) -> Option<&VerifiedCertificate> {
         self.certificate.as_ref()
     }
@@ -152,9 +164,19 @@ impl CommittedState {
         }
     }
 
+    /// The state after `blocks`, which start a commit and do not seal the epoch. It has no certificate.
+    pub fn apply_uncertified(mut self, blocks: &[Arc<ExecutedBlock>]) -> Self {
+        for block in blocks {
+            self.streams.apply_block(block);
+        }
+        if let Some(last) = blocks.last() {
+            self.tip = last.full_block.block.header.compute_ref();
+            self.frontier.clone_from(&last.execution.frontier);
+        }
+        Self { certificate: None, ..self }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut heads: Vec<_> = self.streams.iter_heads().collect();
-        heads.sort_unstable_by_key(|(stream, _)| *stream);
         encode(&EncodedState {
             epoch_proofs: self.epochs.proofs().to_vec(),
             certificate: self
@@ -162,18 +184,27 @@ impl CommittedState {
                 .as_ref()
                 .map(|certificate| certificate.as_shared().clone()),
             frontier: self.frontier.clone(),
-            heads,
+            heads: self.streams.list_sorted_heads(),
         })
     }
 
     /// The inverse of [`CommittedState::encode`]. Verifies the epoch proofs and the certificate.
     pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
+        Self::decode_with_tip(genesis, bytes, None)
+    }
+
+    /// Without a certificate of its epoch, the state's tip is `tip`, or else the genesis block.
+    pub(crate) fn decode_with_tip(
+        genesis: Committee,
+        bytes: &[u8],
+        tip: Option<BlockRef>,
+    ) -> Result<Self, VerifyError> {
         let encoded: EncodedState = decode(bytes)?;
         let mut state = Self::new(genesis);
         for proof in encoded.epoch_proofs {
             state.epochs.extend(proof)?;
         }
-        state.tip = state.committee().genesis_block();
+        state.tip = tip.unwrap_or(state.committee().genesis_block());
         if let Some(certificate) = encoded.certificate {
             let certificate = state.epochs.verify_certificate(Arc::unwrap_or_clone(certificate))?;
             if certificate.header.epoch == state.committee().epoch() {

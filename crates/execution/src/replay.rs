@@ -50,8 +50,23 @@ pub struct Recovered {
     pub last_vote: Option<Arc<VoteProof>>,
 }
 
+impl Recovered {
+    /// The committed tip and those of its ancestors that are among `recent_blocks`, lowest first.
+    pub fn list_committed_blocks(&self) -> Vec<Arc<Block>> {
+        let (mut digest, mut chain) = (self.state.tip().digest, Vec::new());
+        for block in self.recent_blocks.iter().rev() {
+            if block.header.compute_digest() == digest {
+                digest = block.header.parent;
+                chain.push(block.clone());
+            }
+        }
+        chain.reverse();
+        chain
+    }
+}
+
 /// Folds log records, in order, into commits and a [`Recovered`] state.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Replay {
     state: CommittedState,
     recent_blocks: BTreeMap<(Height, Digest), Arc<Block>>,
@@ -103,7 +118,8 @@ impl Replay {
         };
         let Some(certificate) = certificate else { return Ok(None) };
         let (_, claimed) = certificate.get_claim(self.state.committee())?;
-        if claimed.height <= self.state.tip().height && self.state.certificate().is_some() {
+        let is_first = claimed == self.state.tip() && self.state.certificate().is_none();
+        if claimed.height <= self.state.tip().height && !is_first {
             return Ok(None);
         }
         let certificate = match certificate.header.is_recovery() {
@@ -111,6 +127,10 @@ impl Replay {
             false => certificate.verify_with(self.state.committee(), &mut known_votes),
         };
         self.commit(certificate?).map(Some)
+    }
+
+    pub fn discard_uncommitted(&mut self) {
+        self.uncommitted_blocks.clear();
     }
 
     /// Executes `batches` in place of the block `header`, whose parent is the tip or above it.

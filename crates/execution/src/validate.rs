@@ -139,6 +139,12 @@ pub fn check_justification_kind(block: &Block, parent: Option<&Header>) -> Resul
     is_expected.then_some(()).ok_or(error)
 }
 
+/// Verifies the signatures that the header's digest does not determine.
+pub fn verify_block_signatures(block: &Block, committee: &Committee) -> Result<(), VerifyError> {
+    block.verify_proposal(committee)?;
+    block.justification.iter().try_for_each(|signers| signers.verify(&block.header, committee))
+}
+
 impl FullBlock {
     /// The part of [`validate_block`] that needs no other block.
     pub fn validate_content(&self, committee: &Committee) -> Result<(), VerifyError> {
@@ -178,10 +184,7 @@ impl FullBlock {
 
     /// Verifies the signatures of the leader, of the justification and in the batches.
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), VerifyError> {
-        self.block.verify_proposal(committee)?;
-        if let Some(justification) = &self.block.justification {
-            justification.verify(&self.block.header, committee)?;
-        }
+        verify_block_signatures(&self.block, committee)?;
         VerifiedBatch::verify_all(self.batches.clone(), committee).map(drop)
     }
 }

@@ -25,6 +25,11 @@ pub fn get_recovery_block_file(cluster_file: &Path, epoch: Epoch) -> PathBuf {
     cluster_file.with_extension(format!("recovery-{epoch}.blocks"))
 }
 
+/// Holds the `PlannedSnapshot` of the recovery plan that ends `epoch`.
+pub fn get_planned_snapshot_file(cluster_file: &Path, epoch: Epoch) -> PathBuf {
+    cluster_file.with_extension(format!("recovery-{epoch}.snapshot.json"))
+}
+
 /// Reads the genesis configuration, and verifies the epoch file if there is one.
 pub fn read_epochs(cluster_file: impl AsRef<Path>) -> Result<EpochChain, FileError> {
     let mut epochs = read_genesis(cluster_file.as_ref())?;

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
+use nuvale_consensus::SnapshotRecorder;
 use nuvale_execution::Commit;
 use nuvale_storage::{Ledger, LedgerWriter};
 use nuvale_types::{Batch, CommitPath, Committee};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::ingress::Ingress;
@@ -22,6 +24,7 @@ pub struct Committer {
     pub ledger_writer: LedgerWriter,
     pub ledger: Arc<Ledger>,
     pub ingress: Arc<Ingress>,
+    pub snapshot_recorder: Arc<Mutex<SnapshotRecorder>>,
     pub committee: watch::Sender<Arc<Committee>>,
     pub committed_size: CommittedSize,
     pub metrics: Arc<Metrics>,
@@ -46,6 +49,7 @@ impl Committer {
         }
         self.ingress.resolve_submissions(commit, &self.committee.borrow());
         self.committed_size.publish_size(commit.certificate.checkpoint().size);
+        self.snapshot_recorder.lock().apply_commit(commit);
         count_commit(&self.metrics, commit);
         Ok(())
     }

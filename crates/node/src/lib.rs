@@ -12,6 +12,7 @@
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //! | `archive` | Compares and stores the statements of enclaves | `archive` |
 //! | `monitor` | Samples the node's health, and serves the HTTP endpoints | `health`, `monitor` |
+//! | `join` | Adopts an attested snapshot, or fetches the history that precedes it | `join` |
 //!
 //! Storage, the enclave connections and the probes of both have threads of their own. `startup` gives
 //! each thread and task the handles that it uses, and no two modules import each other.
@@ -28,6 +29,7 @@ mod events;
 mod health;
 mod identity;
 mod ingress;
+mod join;
 mod listener;
 mod membership;
 mod metrics;
@@ -47,4 +49,4 @@ pub use self::enclave::EnclaveSource;
 pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions};
 pub use self::settings::NodeSettings;
-pub use self::startup::run_node;
+pub use self::startup::{NodeExit, run_node};

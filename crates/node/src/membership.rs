@@ -10,19 +10,19 @@ pub struct Membership {
     pub node_id: NodeId,
     host_key: PublicKey,
     committee: watch::Receiver<Arc<Committee>>,
-    initial_committee: Arc<Committee>,
+    /// The newest that epoch proofs have shown, which the readable ledger may not have reached.
+    known_committee: (watch::Sender<Arc<Committee>>, watch::Receiver<Arc<Committee>>),
 }
 
 impl Membership {
-    /// `committee` follows the readable ledger's epoch. `initial_committee` is the newest that is known
-    /// at the start, which the readable ledger may not have reached.
+    /// `committee` follows the readable ledger's epoch.
     pub fn new(
         node_id: NodeId,
         host_key: PublicKey,
         committee: watch::Receiver<Arc<Committee>>,
-        initial_committee: Arc<Committee>,
+        known_committee: Arc<Committee>,
     ) -> Self {
-        Self { node_id, host_key, committee, initial_committee }
+        Self { node_id, host_key, committee, known_committee: watch::channel(known_committee) }
     }
 
     /// The committee of the readable ledger's epoch.
@@ -32,15 +32,25 @@ impl Membership {
 
     /// The committee that tells which peers exist and where they are.
     pub fn get_newest_committee(&self) -> Arc<Committee> {
-        std::cmp::max_by_key(self.initial_committee.clone(), self.get_committee(), |committee| {
-            committee.epoch()
-        })
+        std::cmp::max_by_key(
+            self.known_committee.1.borrow().clone(),
+            self.get_committee(),
+            |committee| committee.epoch(),
+        )
     }
 
-    /// Completes when the readable ledger has reached another epoch since the previous call.
+    pub fn publish_known_committee(&self, committee: &Arc<Committee>) {
+        if committee.epoch() > self.get_newest_committee().epoch() {
+            self.known_committee.0.send_replace(committee.clone());
+        }
+    }
+
+    /// Completes when either committee has changed since the previous call.
     pub async fn wait_for_epoch_change(&mut self) {
-        if self.committee.changed().await.is_err() {
-            std::future::pending().await
+        tokio::select! {
+            biased;
+            Ok(()) = self.committee.changed() => {}
+            _ = self.known_committee.1.changed() => {}
         }
     }
 

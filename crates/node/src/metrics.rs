@@ -40,6 +40,7 @@ pub struct Metrics {
     pub committed_blocks: Counter,
     pub committed_submissions: Counter,
     pub overload_refusals: Counter,
+    pub history_fetched_bytes: Counter,
     pub sent_frames: Counter,
     pub sent_bytes: Counter,
     pub socket_writes: Counter,
@@ -103,6 +104,10 @@ impl Metrics {
             overload_refusals: register_counter(
                 "overload_refusals",
                 "Submissions refused because their member was over its share",
+            ),
+            history_fetched_bytes: register_counter(
+                "history_fetched_bytes",
+                "Bytes of history fetched after joining from a snapshot",
             ),
             sent_frames: register_counter("peer_sent_frames", "Messages and batches sent to peers"),
             sent_bytes: register_counter(

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use nuvale_api::epoch_file::get_recovery_block_file;
-use nuvale_execution::FullBlock;
+use nuvale_api::epoch_file::{get_planned_snapshot_file, get_recovery_block_file};
+use nuvale_api::files::read_json_file;
+use nuvale_execution::{FullBlock, SnapshotId};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Epoch, EpochChain};
+use nuvale_types::{Epoch, EpochChain, Height, PlannedSnapshot};
 
 /// Holds the newest recovery proof from a peer, and the epoch proofs that lead to it.
 pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {
@@ -33,4 +34,24 @@ pub fn read_carried_blocks(
     }
     blocks.sort_by_key(|block| (block.block.header.epoch, block.id.height));
     Ok(blocks)
+}
+
+/// J2: verifies the snapshot that `nuvale recovery install` saved for the newest of `epochs`, if any.
+pub fn read_planned_snapshot_id(
+    cluster_file: &Path,
+    epochs: &EpochChain,
+) -> anyhow::Result<Option<SnapshotId>> {
+    let Some(header) = epochs.proofs().last().map(|proof| proof.certificate.header) else {
+        return Ok(None);
+    };
+    let path = get_planned_snapshot_file(cluster_file, header.epoch);
+    let read_id = || {
+        let planned: PlannedSnapshot = read_json_file(&path)?;
+        (epochs.get_committee(header.epoch)?)
+            .verify_operator_quorum(&planned.encode_signed_bytes(&header), &planned.signatures)?;
+        let (epoch, size) = (header.epoch.next(), header.checkpoint.size);
+        anyhow::Ok(SnapshotId { epoch, height: Height(0), size, digest: planned.digest })
+    };
+    let describe = || format!("cannot load {path:?}; run `nuvale recovery install` again");
+    path.exists().then(read_id).transpose().with_context(describe)
 }

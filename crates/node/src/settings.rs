@@ -26,7 +26,29 @@ pub struct NodeSettings {
     /// before the ledger outgrows the disk: see `journal/archive.md`.
     pub archive: Option<ArchiveSettings>,
     #[serde(default)]
+    pub join: JoinSettings,
+    #[serde(default)]
     pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct JoinSettings {
+    /// Whether this node may start from a snapshot. It attests snapshots to its peers either way.
+    pub enabled: bool,
+    /// A node that lacks fewer entries catches up block by block.
+    pub min_lag_entries: NonZeroU64,
+    pub history_bytes_per_second: NonZeroU64,
+}
+
+impl Default for JoinSettings {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            min_lag_entries: const { NonZeroU64::new(250_000).unwrap() },
+            history_bytes_per_second: const { NonZeroU64::new(100_000_000).unwrap() },
+        }
+    }
 }
 
 /// Replaces the defaults of [`StorageOptions`].

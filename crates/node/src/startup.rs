@@ -7,13 +7,16 @@ use crossbeam_channel::Sender;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use nuvale_api::files::generate_key;
-use nuvale_consensus::{ArchiveRequest, Input, Replica, ReplicaOptions, StateMachine};
+use nuvale_consensus::{
+    ArchiveRequest, Input, Replica, ReplicaOptions, SnapshotRecorder, StateMachine,
+};
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::count_control_threads;
 use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter, Storage};
 use nuvale_types::{Committee, Digest};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -29,6 +32,7 @@ use crate::enclave::EnclaveClient;
 use crate::events::{EventSender, create_event_queue};
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::{Batcher, Ingress, run_batcher};
+use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, JoinStep};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -42,12 +46,19 @@ use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
 
-/// Runs a node on the current Tokio runtime until it fails, or until `shutdown` completes and it has
-/// handed over. The process should then exit.
+/// What the process should do after [`run_node`].
+pub enum NodeExit {
+    Stop,
+    /// J3: the node has adopted a snapshot, which takes effect at its next start.
+    Restart,
+}
+
+/// Runs a node on the current Tokio runtime until it fails or adopts a snapshot, or until `shutdown`
+/// completes and it has handed over.
 pub async fn run_node(
     options: NodeOptions,
     shutdown: impl Future<Output = ()> + Send + 'static,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<NodeExit> {
     let (events, event_receiver) = create_event_queue();
     let (clock, metrics, health) =
         (Clock::start(), Arc::new(Metrics::new()), SharedHealth::default());
@@ -56,11 +67,12 @@ pub async fn run_node(
     let (options, Resources { storage, epochs, enclave, counter }) = tokio::select! {
         opened = open_resources(options, &events, &health) => opened?,
         // A start survives a crash at any point, so it need not finish.
-        () = &mut shutdown => return Ok(()),
+        () = &mut shutdown => return Ok(NodeExit::Stop),
     };
     let listeners = options.bind_listeners(epochs.current())?;
     monitor.listen_on(options.get_monitor_address(epochs.current())?)?;
-    let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence } = storage;
+    let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history } =
+        storage;
     let (node_id, committed_size) = (options.node_id, recovered.state.tip().checkpoint.size);
     let (has_lost_state, max_client_connections) =
         (counter.has_lost_state, listeners.limits.client_connections);
@@ -69,6 +81,9 @@ pub async fn run_node(
     metrics.enclave_key_exposed.set(options.check_enclave_key_exposure().into());
     let (committee, committees) = watch::channel(recovered.state.committee().clone());
     let ingress = Arc::new(Ingress::new(node_id, &recovered.state, clock, metrics.clone()));
+    let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
+    let join_step =
+        JoinStep::select(&options, &epochs, &recovered, &counter, history, clock.read_time())?;
     let replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
     let mut wiring = Wiring {
         membership: Membership::new(
@@ -84,6 +99,8 @@ pub async fn run_node(
         evidence: SharedEvidence::new(evidence.list()),
         peers: Arc::default(),
         events: events.clone(),
+        snapshot_recorder: Arc::new(Mutex::new(recorder)),
+        adopted: AdoptedSnapshot::default(),
         outcomes: Vec::new(),
         options,
         clock,
@@ -98,10 +115,13 @@ pub async fn run_node(
     let driver = wiring.build_driver(replica, log, evidence, enclave, commits, archive_requests);
     wiring.outcomes.push(spawn_thread("consensus", move || driver.run(&event_receiver)).boxed());
     wiring.start_batcher();
-    wiring.start_peers(listeners.peers, listeners.limits)?;
+    let joins = wiring.start_join(join_step);
+    wiring.start_peers(listeners.peers, listeners.limits, joins)?;
     wiring.start_api(listeners.clients, listeners.limits)?;
-    tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
-    select_all(wiring.outcomes).await.0
+    let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
+    select_all(wiring.outcomes).await.0?;
+    let has_adopted = wiring.adopted.install(&wiring.options.data_directory, &wiring.status)?;
+    Ok(if has_adopted && !shutdown.is_finished() { NodeExit::Restart } else { NodeExit::Stop })
 }
 
 fn build_replica(
@@ -146,6 +166,8 @@ struct Wiring {
     ingress: Arc<Ingress>,
     peers: Arc<Peers>,
     events: EventSender,
+    snapshot_recorder: Arc<Mutex<SnapshotRecorder>>,
+    adopted: AdoptedSnapshot,
     /// The first of these to complete ends the node.
     outcomes: Vec<BoxFuture<'static, anyhow::Result<()>>>,
 }
@@ -190,6 +212,7 @@ impl Wiring {
     ) -> Sender<BatchOutcome> {
         let committer = Committer {
             ledger_writer,
+            snapshot_recorder: self.snapshot_recorder.clone(),
             ledger: self.ledger.clone(),
             ingress: self.ingress.clone(),
             committee,
@@ -243,11 +266,50 @@ impl Wiring {
         self.start_worker("batcher", move || run_batcher(&batcher));
     }
 
-    fn start_peers(&self, listener: TcpListener, limits: SocketLimits) -> anyhow::Result<()> {
+    fn start_join(&mut self, step: Option<JoinStep>) -> Arc<JoinService> {
+        let recorder = self.snapshot_recorder.clone();
+        let (service, client) =
+            JoinService::start(self.clock, self.ledger.clone(), self.peers.clone(), recorder);
+        match step {
+            Some(JoinStep::Adopt(joiner)) => {
+                let adoption = Adoption {
+                    joiner: *joiner,
+                    client,
+                    min_lag_entries: self.settings.join.min_lag_entries.get(),
+                    membership: self.membership.clone(),
+                    status: self.status.clone(),
+                    events: self.events.clone(),
+                    adopted: self.adopted.clone(),
+                };
+                self.start_worker("join", move || {
+                    adoption.run();
+                    Ok(())
+                });
+            }
+            Some(JoinStep::Backfill(writer)) => {
+                let backfill = Backfill {
+                    client,
+                    bytes_per_second: self.settings.join.history_bytes_per_second.get(),
+                    fetched_bytes: self.metrics.history_fetched_bytes.clone(),
+                };
+                self.start_worker("join", move || backfill.run(*writer));
+            }
+            None => {}
+        }
+        service
+    }
+
+    fn start_peers(
+        &self,
+        listener: TcpListener,
+        limits: SocketLimits,
+        joins: Arc<JoinService>,
+    ) -> anyhow::Result<()> {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
             peers: self.peers.clone(),
             repairs: Box::new(self.build_stored_blocks()),
+            joins: Box::new(joins),
             forwarded_frames: self.metrics.forwarded_frames.clone(),
             events: self.events.clone(),
         });

@@ -25,7 +25,9 @@ pub struct StoredBlocks {
 impl StoredBlocks {
     fn read_page(&self, epoch: Epoch, from_height: Height, max_bytes: usize) -> BlockPage {
         self.ledger.read_blocks(epoch, from_height, max_bytes).unwrap_or_else(|error| {
-            tracing::warn!(%epoch, %from_height, %error, "cannot read blocks");
+            if !matches!(error, StorageError::MissingHistory) {
+                tracing::warn!(%epoch, %from_height, %error, "cannot read blocks");
+            }
             BlockPage { blocks: Vec::new(), certificate: None }
         })
     }

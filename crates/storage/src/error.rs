@@ -27,6 +27,10 @@ pub enum StorageError {
     OutOfRange { positions: Range<u64>, size: u64 },
     #[error("the log is not yet written up to {0}: retry, or read from another node")]
     NotDurable(LogOffset),
+    #[error("the node has not yet fetched this part of the history: read from another node")]
+    MissingHistory,
+    #[error("{0} has no intact join.snapshot of this ledger: restore one, or remove the directory")]
+    UnusableJoinSnapshot(PathBuf),
     #[error("the read needs the disk, which its caller does not allow")]
     Interrupted,
     #[error("block {height} of epoch {epoch} is damaged until repaired: read from another node")]

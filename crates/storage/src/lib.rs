@@ -11,6 +11,7 @@ mod evidence;
 mod file;
 mod file_id;
 mod index;
+mod join;
 mod ledger;
 mod log;
 mod options;
@@ -19,6 +20,7 @@ mod replay_progress;
 mod replayer;
 mod snapshot;
 mod space;
+mod store;
 mod tiers;
 mod worker;
 
@@ -34,9 +36,10 @@ pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
+pub use join::{HistoryWriter, install_join_snapshot};
 pub use ledger::{
-    BlockPage, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MAX_READ_LEAVES,
-    StorageStatus,
+    BlockPage, HistoryStatus, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
+    MAX_READ_LEAVES, StorageStatus,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,
@@ -45,6 +48,8 @@ pub use log::{
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;
 pub use space::{DiskSpace, DiskUsage};
+use store::Store;
+pub use worker::lower_thread_priority;
 
 /// The version of every file in a data directory.
 pub const STORAGE_VERSION: u32 = 1;
@@ -59,6 +64,8 @@ pub struct Storage {
     pub ledger_writer: LedgerWriter,
     pub ledger: Arc<Ledger>,
     pub evidence: EvidenceStore,
+    /// Set if the node has joined from a snapshot.
+    pub history: Option<HistoryWriter>,
 }
 
 /// Opens or creates the data directory of the ledger whose epoch 0 has the committee `genesis`.
@@ -74,41 +81,14 @@ pub fn open(
     options.validate()?;
     file::create_directory(directory)?;
     let lock = file::DirectoryLock::acquire(directory)?;
-    let (segments, archive_writer) =
-        log::SegmentDirectory::open(directory, genesis.ledger_id(), &options)?;
-    let recovery = recovery::recover(&segments, &genesis, &options.replay_progress)?;
-    if let Some(writer) = &archive_writer {
-        writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
-    }
-
-    let space = DiskSpace::new(directory, &options);
-    let log = Arc::new(log::Log::open(segments, recovery.log_end, recovery.catalog, space, lock)?);
-    let ledger = Arc::new(Ledger::new(
-        log.clone(),
-        recovery.index,
-        recovery.index_files,
-        recovery.snapshot_bounds,
-    ));
-    for damage in &recovery.damage {
-        match ledger.contain_damage(damage) {
-            // The scrubber finds the damage again once the index is readable.
-            Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => {}
-            result => result?,
+    let (store, history) = match join::read_join_snapshot(directory, &genesis)? {
+        None => (Store::open(directory, lock, &genesis, None, &options, on_durable)?, None),
+        Some(snapshot) => {
+            join::open_stores(directory, lock, &genesis, snapshot, options, on_durable)
+                .map(|(store, history)| (store, Some(history)))?
         }
-    }
-    let state = recovery.recovered.state.clone();
-    Ok(Storage {
-        evidence: EvidenceStore::open(directory, state.epochs())?,
-        recovered: recovery.recovered,
-        has_lost_records: recovery.has_lost_records,
-        log: LogWriter::start(log, &options, on_durable),
-        ledger_writer: LedgerWriter::start(
-            ledger.clone(),
-            state,
-            recovery.replay_cost,
-            archive_writer,
-            &options,
-        ),
-        ledger,
-    })
+    };
+    let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
+    let evidence = EvidenceStore::open(directory, recovered.state.epochs())?;
+    Ok(Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history })
 }

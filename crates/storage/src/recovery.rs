@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use nuvale_execution::Recovered;
-use nuvale_types::Committee;
+use nuvale_execution::{CommittedState, Recovered};
+use nuvale_types::{BlockRef, Epoch};
 
 use crate::file::remove_file;
 use crate::file_id::FileId;
@@ -34,17 +34,18 @@ struct CompleteReplay {
     log_end: LogOffset,
 }
 
+/// The log continues `initial_state`.
 pub(crate) fn recover(
     segments: &SegmentDirectory,
-    genesis: &Committee,
+    initial_state: &CommittedState,
     progress: &ReplayProgress,
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
     let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
-        let snapshot = load_snapshot(&index_files, segments, genesis)?;
+        let snapshot = load_snapshot(&index_files, segments, initial_state)?;
         let bounds = snapshot.get_bounds();
-        match replay_log(snapshot, segments, &index_files, progress)? {
+        match replay_log(snapshot, initial_state.tip(), segments, &index_files, progress)? {
             Some(replay) => break (replay, bounds),
             None => has_lost_records = true,
         }
@@ -65,12 +66,13 @@ pub(crate) fn recover(
     })
 }
 
-/// Returns a snapshot that the table files match: the local one, an archived one, or that of genesis.
+/// Returns a snapshot that the table files match: the local one, an archived one, or an empty one.
 fn load_snapshot(
     files: &IndexFiles,
     segments: &SegmentDirectory,
-    genesis: &Committee,
+    initial_state: &CommittedState,
 ) -> Result<Snapshot, StorageError> {
+    let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
     if let Some(mut snapshot) = Snapshot::read(files, segments.log_id, genesis)? {
         if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
             files.clear_entry_ends(&snapshot.index)?;
@@ -89,7 +91,7 @@ fn load_snapshot(
         return Ok(snapshot);
     }
     tracing::info!("there is no usable snapshot: building the indexes from the whole log");
-    let snapshot = Snapshot::from_genesis(genesis);
+    let snapshot = Snapshot::from_initial_state(initial_state);
     files.truncate_to(&snapshot.index)?;
     Ok(snapshot)
 }
@@ -98,6 +100,7 @@ fn load_snapshot(
 /// snapshot.
 fn replay_log(
     snapshot: Snapshot,
+    initial_tip: BlockRef,
     segments: &SegmentDirectory,
     files: &IndexFiles,
     progress: &ReplayProgress,
@@ -105,7 +108,7 @@ fn replay_log(
     progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
     let expected_end = snapshot.log_end;
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
-    let mut replayer = Replayer::new(snapshot);
+    let mut replayer = Replayer::new(snapshot, initial_tip);
     let mut damage = Vec::new();
     for item in &mut scanner {
         match item? {

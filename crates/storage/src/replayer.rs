@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use nuvale_execution::{FullBlock, LogRecord, Replay};
-use nuvale_types::VerifyError;
+use nuvale_types::{BlockRef, VerifyError};
 
 use crate::index::{Index, PageRun};
 use crate::log::Catalog;
@@ -18,8 +18,9 @@ pub(crate) struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(snapshot: Snapshot) -> Self {
-        let index = Index::new(snapshot.index, &snapshot.state);
+    /// `initial_tip` is the block that the log continues.
+    pub fn new(snapshot: Snapshot, initial_tip: BlockRef) -> Self {
+        let index = Index::new(snapshot.index, &snapshot.state, initial_tip);
         let mut replay = Replay::new(snapshot.state);
         if let Some(proof) = &snapshot.last_vote {
             // This fails only for a vote of a later epoch, whose record is then still to come.

@@ -48,14 +48,14 @@ impl<State> Snapshot<State> {
 }
 
 impl Snapshot {
-    /// The snapshot of the empty ledger, from which the whole log is replayed.
-    pub fn from_genesis(genesis: &Committee) -> Self {
+    /// The snapshot from which the whole log is replayed.
+    pub fn from_initial_state(state: &CommittedState) -> Self {
         Self {
             replay_offset: LogOffset::START,
             log_end: LogOffset::START,
             last_vote: None,
-            index: IndexState::default(),
-            state: CommittedState::new(genesis.clone()),
+            index: IndexState::new(state),
+            state: state.clone(),
         }
     }
 

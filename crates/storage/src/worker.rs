@@ -6,7 +6,7 @@ use crossbeam_channel::{Receiver, Sender};
 const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
 
 /// Relative to the main thread. A failure only leaves the priority as it is.
-pub(crate) fn lower_thread_priority() {
+pub fn lower_thread_priority() {
     use rustix::process::{getpid, getpriority_process, setpriority_process};
     // Linux applies a priority without a process ID to the calling thread alone.
     getpriority_process(Some(getpid()))

@@ -125,6 +125,22 @@ impl RecoveryPlan {
     }
 }
 
+/// J2: the digest of the snapshot with which a plan starts its epoch. The nodes that could attest it
+/// are fewer than a quorum, so the operators sign it with the plan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedSnapshot {
+    pub digest: Digest,
+    pub signatures: Vec<OperatorSignature>,
+}
+
+impl PlannedSnapshot {
+    /// `header` is the plan's.
+    pub fn encode_signed_bytes(&self, header: &Header) -> Vec<u8> {
+        Domain::RecoverySnapshot.encode(&(header, self.digest))
+    }
+}
+
 impl Certificate {
     /// The signers of a recovery certificate are indexes into the epoch's list of operators.
     pub(crate) fn verify_operator_votes(&self, committee: &Committee) -> Result<(), VerifyError> {

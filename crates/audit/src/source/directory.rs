@@ -16,22 +16,31 @@ use crate::{AuditCheckpoint, AuditError};
 pub struct DirectorySource {
     path: PathBuf,
     log: LogReader,
+    /// Continues `log`, if the node has joined from a snapshot.
+    joined: Option<Box<Self>>,
 }
 
 impl DirectorySource {
     pub fn open(data_directory: &Path, ledger_id: LedgerId) -> Result<Self, StorageError> {
-        Self::from_log(data_directory.to_owned(), LogReader::open(data_directory)?, ledger_id)
+        Self::from_logs(data_directory.to_owned(), &LogReader::open_all(data_directory)?, ledger_id)
     }
 
     /// One source for each node's log in the archive at `url`.
     pub fn open_archive(url: &str, ledger_id: LedgerId) -> Result<Vec<Self>, StorageError> {
-        let logs = LogReader::open_archive(url)?.into_iter();
-        logs.map(|(url, log)| Self::from_log(url.into(), log, ledger_id)).collect()
+        let logs = LogReader::open_archived_copies(url)?.into_iter();
+        logs.map(|(url, logs)| Self::from_logs(url.into(), &logs, ledger_id)).collect()
     }
 
-    fn from_log(path: PathBuf, log: LogReader, ledger_id: LedgerId) -> Result<Self, StorageError> {
+    fn from_logs(
+        path: PathBuf,
+        logs: &[LogReader],
+        ledger_id: LedgerId,
+    ) -> Result<Self, StorageError> {
+        let (log, later) = logs.split_first().expect("a copy has a log");
+        let joined = (!later.is_empty()).then(|| Self::from_logs(path.clone(), later, ledger_id));
+        let (log, joined) = (log.clone(), joined.transpose()?.map(Box::new));
         match log.ledger_id() {
-            actual if actual == ledger_id => Ok(Self { path, log }),
+            actual if actual == ledger_id => Ok(Self { path, log, joined }),
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),
         }
     }
@@ -46,6 +55,9 @@ impl DirectorySource {
 
     /// Sums the segments from the one that is being written now, which has at most one after it.
     pub(super) fn build_length_probe(&self) -> Result<LengthProbe, AuditError> {
+        if let Some(joined) = &self.joined {
+            return joined.build_length_probe();
+        }
         let (log, first) = (self.log.clone(), self.log.get_segment_range()?.end.saturating_sub(2));
         Ok(Box::new(move || Some((first..).map_while(|index| log.find_segment_bytes(index)).sum())))
     }
@@ -56,12 +68,17 @@ impl DirectorySource {
         };
         let digest = certificate.committed_block().digest;
         let hint = start.block_offsets.get(&self.log.log_id());
-        let offset = match hint {
-            Some(&hint) if self.find_block(digest, hint, 1)?.is_some() => Some(hint),
-            _ => self.find_block(digest, LogOffset::START, usize::MAX)?,
-        };
-        // A block follows its parent in the log, so no descendant precedes this offset.
-        offset.map(|offset| self.read_from(offset)).transpose()
+        let searches =
+            hint.map(|hint| (*hint, 1)).into_iter().chain([(LogOffset::START, usize::MAX)]);
+        for (start, item_count) in searches {
+            for source in self.joined.as_deref().into_iter().chain([self]) {
+                if let Some(offset) = source.find_block(digest, start, item_count)? {
+                    // A block follows its parent in the log, so no descendant precedes this offset.
+                    return source.read_from(offset).map(Some);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Searches `item_count` items from `start` on, and hashes only their headers.
@@ -99,11 +116,10 @@ impl DirectorySource {
             Some(Item { content, offset: Some(offset), sender: None, fraction })
         };
         let items = self.log.scan_existing_segments(start)?;
-        Ok(Box::new(
-            items.filter_map(move |item| {
-                item.map(&convert_item).map_err(AuditError::from).transpose()
-            }),
-        ))
+        let items = items
+            .filter_map(move |item| item.map(&convert_item).map_err(AuditError::from).transpose());
+        let later = self.joined.as_ref().map(|joined| joined.read_from(LogOffset::START));
+        Ok(Box::new(items.chain(later.transpose()?.into_iter().flatten())))
     }
 }
 

@@ -146,12 +146,14 @@ impl Sources<'_> {
 
     /// A damaged log counts up to the damage: other nodes may hold the rest.
     fn scan_data_directory(&self, path: &Path) -> Result<LedgerSummary, SourceError> {
-        let log = LogReader::open(path)?;
+        let logs = LogReader::open_all(path)?;
+        let log = &logs[0];
         if log.ledger_id() != self.genesis.ledger_id() {
             return Err(format!("it holds ledger {}", log.ledger_id()).into());
         }
         let mut scan = LedgerScan::new(self.observations, self.genesis.clone());
-        let result = log.scan(LogOffset::START).try_for_each(|item| -> Result<(), SourceError> {
+        let mut items = logs.iter().flat_map(|log| log.scan(LogOffset::START));
+        let result = items.try_for_each(|item| -> Result<(), SourceError> {
             match item? {
                 LogItem::Record(raw) => {
                     Ok(raw.decode()?.map_or(Ok(()), |record| scan.push_record(record))?)

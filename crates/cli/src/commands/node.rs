@@ -1,19 +1,25 @@
 //! `nuvale node`: runs one node in the foreground.
 
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, read_key_file, read_toml_file};
-use nuvale_node::{EnclaveSource, MismatchError, NodeOptions, NodeSettings, run_node};
+use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
 use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
+use rustix::process::{WaitOptions, wait};
 
 use crate::exit::{ClassifyError, UsageError};
 use crate::options::ClusterDirectoryOption;
 use crate::runtime::listen_for_shutdown;
+
+const CHILD_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Where a node's keys and state are.
 #[derive(clap::Args)]
@@ -78,7 +84,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .build()?;
     let outcome = runtime.block_on(async { run_node(options, listen_for_shutdown()?).await });
     runtime.shutdown_background();
-    outcome.map_err(|error| if is_usage_error(&error) { UsageError(error).into() } else { error })
+    match outcome {
+        Ok(NodeExit::Stop) => Ok(()),
+        Ok(NodeExit::Restart) => restart_process(),
+        Err(error) if is_usage_error(&error) => Err(UsageError(error).into()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Keeps the process ID, so the node needs no supervisor, and one that exists sees no exit.
+fn restart_process() -> anyhow::Result<()> {
+    // The new image cannot reap this enclave, and its own needs the lock on the counter.
+    let deadline = Instant::now() + CHILD_EXIT_TIMEOUT;
+    while wait(WaitOptions::NOHANG).is_ok() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(crate::stderr::FlushGuard);
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot restart from the adopted snapshot: start the node again")
 }
 
 fn is_usage_error(error: &anyhow::Error) -> bool {

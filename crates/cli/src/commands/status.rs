@@ -52,6 +52,8 @@ struct NodeSummary {
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    missing_entry_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
 
@@ -116,6 +118,7 @@ fn summarize_node(report: &NodeReport) -> NodeSummary {
         version: status.map(|status| status.version.clone()),
         is_ready: cause.is_none(),
         cause,
+        missing_entry_count: status.and_then(|status| status.missing_entry_count),
         error,
     }
 }
@@ -152,6 +155,9 @@ impl fmt::Display for ClusterSummary {
                     format!("no: {}", format_cell(node.cause.as_ref()))
                 },
             )?;
+            if let Some(count) = node.missing_entry_count {
+                write!(formatter, " (fetching history: {count} entries missing)")?;
+            }
         }
         self.summary
             .iter()

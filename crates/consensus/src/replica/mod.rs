@@ -49,6 +49,7 @@ pub struct Replica {
     core: Core,
     pacemaker: Pacemaker,
     availability: Availability,
+    is_fetching_suspended: bool,
     /// Set while this node proposes.
     proposer: Option<Proposer>,
     repeater: Repeater,
@@ -76,6 +77,7 @@ impl Replica {
             environment: Environment::new(options.node_id, config.epoch(), now),
             pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
             availability: Availability::new(config.clone(), core.view(), now),
+            is_fetching_suspended: false,
             proposer: None,
             repeater: Repeater::default(),
             certificate_records: CertificateRecords::default(),
@@ -111,7 +113,9 @@ impl Replica {
         );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.advance_proposer();
-        self.request_missing_data();
+        if !self.is_fetching_suspended {
+            self.request_missing_data();
+        }
         self.advance_witness();
         let block_interval = self.config.settings.block_interval;
         if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_api::proto;
+use nuvale_api::{encode_hashes, proto};
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_types::encoding::{decode, encode};
@@ -71,6 +71,9 @@ impl Admin {
                 .into_iter()
                 .map(|node_id| node_id.0.into())
                 .collect(),
+            missing_entry_count: (call.served.ledger.find_history_status())
+                .filter(|history| !history.is_complete)
+                .map(|history| history.missing_entry_count),
             ..build_health_status(call.served.membership.node_id, &self.health)
         }
     }
@@ -142,6 +145,28 @@ impl Admin {
             .map_err(Status::failed_precondition)?;
         Ok(proto::SetFaultResponse {})
     }
+}
+
+/// J5.
+pub async fn challenge_history(
+    call: Call,
+    request: proto::ChallengeHistoryRequest,
+) -> Result<proto::ChallengeHistoryResponse, Status> {
+    call.require(matches!(call.role, ClientRole::Operator(_)), "only an operator may challenge")?;
+    let nonce = decode(&request.nonce).map_err(convert_invalid)?;
+    call.wait_for_size(proto::Freshness { min_size: request.size, ..Default::default() }).await?;
+    let status = call.served.ledger.get_status();
+    if status.damaged_block_count > 0 || status.archive.is_some_and(|it| it.damaged_file_count > 0)
+    {
+        return Err(Status::unavailable("the node has damage that is not yet repaired"));
+    }
+    call.read_ledger(0, move |reader| {
+        Ok(proto::ChallengeHistoryResponse {
+            digest: encode_hashes(&[reader.answer_challenge(nonce, request.size)?]),
+            archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
+        })
+    })
+    .await
 }
 
 pub fn get_epoch_proofs(

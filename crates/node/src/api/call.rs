@@ -201,6 +201,9 @@ fn find_role(served: &ServedLedger, caller: &Caller) -> Result<ClientRole, Statu
 
 /// The cause goes to the node's log. It names files, which are no concern of a client.
 fn convert_storage_error(error: StorageError) -> Status {
+    if matches!(error, StorageError::MissingHistory) {
+        return Status::unavailable(error.to_string());
+    }
     tracing::warn!(%error, "cannot read the ledger");
     let cause = match error {
         StorageError::Archive(error) => format!(" from its archive ({})", error.fault),

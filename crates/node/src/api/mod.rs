@@ -170,6 +170,14 @@ impl Ledger for Service {
         Ok(Response::new(self.admin.change_configuration(&call, request.get_ref())?))
     }
 
+    async fn challenge_history(
+        &self,
+        request: Request<ChallengeHistoryRequest>,
+    ) -> Reply<ChallengeHistoryResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(admin::challenge_history(call, request.into_inner()).await?))
+    }
+
     async fn set_fault(&self, request: Request<SetFaultRequest>) -> Reply<SetFaultResponse> {
         let call = Call::start_in_any_state(&self.served, &request)?;
         Ok(Response::new(self.admin.set_fault(call, request.into_inner()).await?))

@@ -9,7 +9,20 @@ use super::archive_gauges::register_archive;
 
 pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
     status.archive.inspect(|archive| register_archive(registry, archive));
+    let (snapshot_size, missing_entry_count, is_complete) = (status.history)
+        .map_or((0, 0, true), |it| (it.snapshot_size, it.missing_entry_count, it.is_complete));
     let gauges = [
+        (
+            "join_snapshot_entries",
+            "Entries before the snapshot from which the node joined",
+            snapshot_size as f64,
+        ),
+        (
+            "history_missing_entries",
+            "Entries that the node has yet to fetch",
+            missing_entry_count as f64,
+        ),
+        ("history_complete", "1 if the node has every block since genesis", is_complete.into()),
         (
             "storage_damaged_blocks",
             "Blocks that await a copy from a peer",

@@ -37,6 +37,8 @@ pub enum Frame {
     RepairReply(Bytes),
     /// The sender's `HealthReport`.
     Health(Bytes),
+    JoinRequest(Bytes),
+    JoinReply(Bytes),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -61,7 +63,10 @@ impl Frame {
             Self::Batch(_) | Self::RelayBatch(_) | Self::SpreadBatch(_) => {
                 channel != Channel::Control
             }
-            Self::RepairRequest(_) | Self::RepairReply(_) => channel == Channel::CatchUp,
+            Self::RepairRequest(_)
+            | Self::RepairReply(_)
+            | Self::JoinRequest(_)
+            | Self::JoinReply(_) => channel == Channel::CatchUp,
         }
     }
 
@@ -77,6 +82,8 @@ impl Frame {
             Self::RelayBatch(body) => (RELAY_BATCH_KIND, body),
             Self::RepairRequest(body) => (4, body),
             Self::RepairReply(body) => (5, body),
+            Self::JoinRequest(body) => (12, body),
+            Self::JoinReply(body) => (13, body),
             Self::RelayMessage(body) => (6, body),
             Self::SpreadBatch(body) => (SPREAD_BATCH_KIND, body),
             Self::Health(body) => (HEALTH_KIND, body),
@@ -110,6 +117,8 @@ impl Frame {
             Some(RELAY_BATCH_KIND) => Ok(Self::RelayBatch(body)),
             Some(4) => Ok(Self::RepairRequest(body)),
             Some(5) => Ok(Self::RepairReply(body)),
+            Some(12) => Ok(Self::JoinRequest(body)),
+            Some(13) => Ok(Self::JoinReply(body)),
             Some(6) => Ok(Self::RelayMessage(body)),
             Some(SPREAD_BATCH_KIND) => Ok(Self::SpreadBatch(body)),
             Some(HEALTH_KIND) => {

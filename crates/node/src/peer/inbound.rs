@@ -7,13 +7,15 @@ use std::time::Instant;
 
 use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
-use nuvale_consensus::{Envelope, Input};
+use nuvale_consensus::{Envelope, Input, JoinReply, JoinRequest};
 use nuvale_flow::limits::{
     CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
 };
 use nuvale_flow::peer::{Channel, Hop};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Batch, Committee, Epoch, Height, NodeId, VerifiedBatch, VerifyError};
+use nuvale_types::{
+    Batch, Committee, Epoch, Height, NodeId, PublicKey, VerifiedBatch, VerifyError,
+};
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
@@ -34,11 +36,19 @@ pub trait RepairHandler: Send + Sync {
     fn apply_repair(&self, block: RepairBlock) -> Result<(), VerifyError>;
 }
 
+/// Takes the frames of J1 to J4, and returns without waiting.
+pub trait JoinHandler: Send + Sync {
+    fn serve_request(&self, peer: NodeId, request: JoinRequest);
+
+    fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply);
+}
+
 /// Where the frames of all peers go.
 pub struct Inbound {
     pub membership: Membership,
     pub peers: Arc<Peers>,
     pub repairs: Box<dyn RepairHandler>,
+    pub joins: Box<dyn JoinHandler>,
     pub events: EventSender,
     pub forwarded_frames: Counter,
 }
@@ -158,6 +168,10 @@ fn process_frames(
             }
             Frame::RepairRequest(body) => inbound.repairs.serve_repairs(sender, decode(&body)?),
             Frame::RepairReply(body) => inbound.repairs.apply_repair(decode(&body)?)?,
+            Frame::JoinRequest(body) => inbound.joins.serve_request(sender, decode(&body)?),
+            Frame::JoinReply(body) => {
+                inbound.joins.queue_reply(sender, link.host_key, decode(&body)?)
+            }
         }
     }
     let mut verified = verify_batches(&decoded, &committee).into_iter();

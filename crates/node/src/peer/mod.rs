@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 pub use self::connection::Connector;
 pub use self::frame::{Frame, RepairBlock};
 use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
-pub use self::inbound::{Inbound, RepairHandler};
+pub use self::inbound::{Inbound, JoinHandler, RepairHandler};
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::topology::Peers;
 use crate::listener::{accept_connections, accept_tls};

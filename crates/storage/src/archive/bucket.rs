@@ -71,6 +71,12 @@ impl Bucket {
         self.url.to_file_path().ok().filter(|_| self.url.scheme() == "file")
     }
 
+    /// The endpoint and the bucket, without the prefix.
+    pub fn describe_s3_bucket(&self) -> String {
+        let endpoint = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::Endpoint);
+        format!("{}/{}", endpoint.unwrap_or_default(), self.url.authority())
+    }
+
     pub fn get_path(&self, name: &str) -> Path {
         self.prefix.parts().chain(Path::from(name).parts()).collect()
     }

@@ -15,6 +15,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_types::Digest;
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
 
@@ -28,6 +29,7 @@ use tags::TagKey;
 pub(crate) use write::ArchiveWriter;
 
 use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::{StorageError, file};
 
 /// The scrubber finds further damaged files again.
 const MAX_DAMAGED_FILES: usize = 1 << 16;
@@ -96,6 +98,25 @@ impl ArchiveStatus {
     pub fn get_error_total(&self, fault: ArchiveFault) -> u64 {
         self.error_totals[fault as usize]
     }
+
+    pub(crate) fn add_history(mut self, history: Self) -> Self {
+        self.is_failing |= history.is_failing;
+        self.archived_bytes += history.archived_bytes;
+        self.local_bytes += history.local_bytes;
+        self.max_local_bytes += history.max_local_bytes;
+        self.backlog_bytes += history.backlog_bytes;
+        self.damaged_file_count += history.damaged_file_count;
+        self.uploaded_file_total += history.uploaded_file_total;
+        self.evicted_file_total += history.evicted_file_total;
+        self.restored_file_total += history.restored_file_total;
+        self.downloaded_bytes_total += history.downloaded_bytes_total;
+        self.scrub_pass_total = self.scrub_pass_total.min(history.scrub_pass_total);
+        self.scrub_progress = self.scrub_progress.min(history.scrub_progress);
+        for (total, added) in self.error_totals.iter_mut().zip(history.error_totals) {
+            *total += added;
+        }
+        self
+    }
 }
 
 pub(crate) struct Archive {
@@ -163,6 +184,20 @@ impl Archive {
             return Err(bucket.build_error(ArchiveFault::Misconfigured, "", "it has no segment"));
         }
         Ok(copies)
+    }
+
+    /// One path names different directories on different machines, and different paths may name
+    /// one. A directory is therefore identified by the name of its first copy, which is random.
+    pub fn compute_store_id(&self) -> Result<Digest, StorageError> {
+        let name = match self.bucket.find_directory() {
+            Some(directory) => {
+                let copies = file::list_directory(&directory)?.into_iter();
+                let first = copies.filter(|path| path.join(LOG_DIRECTORY).is_dir()).min();
+                first.unwrap_or_default().file_name().unwrap_or_default().display().to_string()
+            }
+            None => self.bucket.describe_s3_bucket(),
+        };
+        Ok(Digest::hash_parts(&[name.as_bytes()]))
     }
 
     pub fn get_url(&self) -> String {

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{Commit, CommittedState, ExecutedBlock};
 use nuvale_types::merkle::Frontier;
-use nuvale_types::{Digest, Epoch, EpochChain, Height, StreamKey, Submission, VerifiedCertificate};
+use nuvale_types::{
+    BlockRef, Digest, Epoch, EpochChain, Height, StreamKey, Submission, VerifiedCertificate,
+};
 
 pub(crate) use files::IndexFiles;
 use recent_tree::RecentTree;
@@ -39,18 +41,17 @@ pub(crate) struct IndexState {
     pub committed_end: LogOffset,
 }
 
-impl Default for IndexState {
-    fn default() -> Self {
+impl IndexState {
+    /// Of an empty log that continues `state`.
+    pub fn new(state: &CommittedState) -> Self {
         Self {
             tables: TableId::iter_all().map(|_| TableState::default()).collect(),
-            streams: BTreeMap::new(),
-            first_block_rows: vec![0],
+            streams: state.streams().iter_heads().map(|(key, _)| (key, Arc::default())).collect(),
+            first_block_rows: vec![0; state.committee().epoch().0 as usize + 1],
             committed_end: LogOffset::START,
         }
     }
-}
 
-impl IndexState {
     pub fn get_page_count(&self, id: TableId) -> u64 {
         self.tables[id.get_index()].full_page_count
     }
@@ -81,12 +82,12 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub fn new(index_state: IndexState, state: &CommittedState) -> Self {
+    pub fn new(index_state: IndexState, state: &CommittedState, initial_tip: BlockRef) -> Self {
         let IndexState { tables, streams, first_block_rows, committed_end } = index_state;
         Self {
             tables: TableId::iter_all()
                 .zip(tables)
-                .map(|(id, table)| Table::new(id, table))
+                .map(|(id, table)| Table::new(id, table, id.get_first_row(initial_tip)))
                 .collect(),
             streams,
             first_block_rows,
@@ -123,6 +124,12 @@ impl Index {
             *start
                 ..later.first().copied().unwrap_or(self.get_table(TableId::Blocks).get_row_count()),
         )
+    }
+
+    /// Of the committed tip.
+    pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
+        let (epoch, next) = self.get_block_height(self.get_table(TableId::Blocks).get_row_count());
+        (epoch, Height(next.0 - 1))
     }
 
     pub fn get_block_height(&self, row: u64) -> (Epoch, Height) {

@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{Digest, MemberId, Submission};
+use nuvale_types::{BlockRef, Digest, MemberId, Submission};
 
 use crate::Extent;
 
@@ -59,6 +59,18 @@ impl TableId {
             Self::Submissions => 42,
             Self::Positions => COUNT_BYTES,
             Self::EntryEnds => size_of::<EntryEnd>(),
+        }
+    }
+
+    /// The number of the first row of a log that continues `initial_tip`.
+    pub fn get_first_row(self, initial_tip: BlockRef) -> u64 {
+        let size = initial_tip.checkpoint.size;
+        match self {
+            Self::Blocks => initial_tip.height.0,
+            Self::Submissions => 0,
+            Self::Positions => size.div_ceil(POSITION_STRIDE),
+            Self::Tree { level } => size >> level,
+            Self::EntryEnds => size,
         }
     }
 

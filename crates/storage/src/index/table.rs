@@ -39,6 +39,8 @@ impl TableState {
 
 pub(crate) struct Table {
     id: TableId,
+    /// The number of the row at the start of page 0.
+    pub first_row: u64,
     pub state: TableState,
     pub written_page_count: u64,
     /// The last full pages, which include all that are not yet written.
@@ -67,13 +69,22 @@ impl TableId {
 }
 
 impl Table {
-    pub fn new(id: TableId, state: TableState) -> Self {
-        Self { id, written_page_count: state.full_page_count, state, recent_pages: VecDeque::new() }
+    pub fn new(id: TableId, state: TableState, first_row: u64) -> Self {
+        Self {
+            id,
+            first_row,
+            written_page_count: state.full_page_count,
+            state,
+            recent_pages: VecDeque::new(),
+        }
     }
 
+    /// With the rows below `first_row`.
     pub fn get_row_count(&self) -> u64 {
         let partial_row_count = self.state.partial_page.len() / self.id.get_row_bytes();
-        self.state.full_page_count * self.id.get_rows_per_page() + partial_row_count as u64
+        self.first_row
+            + self.state.full_page_count * self.id.get_rows_per_page()
+            + partial_row_count as u64
     }
 
     pub fn push(&mut self, row: &impl BorshSerialize) {
@@ -91,9 +102,13 @@ impl Table {
         self.state.full_page_count - self.recent_pages.len() as u64
     }
 
-    /// Returns the suffix of `rows` that is in memory.
+    /// Returns the suffix of `rows`, which count from `first_row`, that is in memory.
     pub fn get_recent_rows<Row: BorshDeserialize>(&self, rows: &Range<u64>) -> Vec<Row> {
-        assert!(rows.end <= self.get_row_count(), "rows {rows:?} exceed {:?}", self.id);
+        assert!(
+            self.first_row + rows.end <= self.get_row_count(),
+            "rows {rows:?} exceed {:?}",
+            self.id
+        );
         let (rows_per_page, first_page) =
             (self.id.get_rows_per_page(), self.get_first_recent_page());
         let pages = first_page.max(rows.start / rows_per_page)..rows.end.div_ceil(rows_per_page);

@@ -10,7 +10,7 @@ const LARGE_COUNT: u64 = 5 << 40;
 fn rows_above_32_bits_keep_their_values_and_addresses() {
     let id = TableId::Submissions;
     let state = decode(&encode(&(LARGE_COUNT, Vec::<u8>::new()))).unwrap();
-    let mut table = Table::new(id, state);
+    let mut table = Table::new(id, state, 0);
     let first_row = table.get_row_count();
     for offset in 0..200 {
         let count = Count(LARGE_COUNT + offset);

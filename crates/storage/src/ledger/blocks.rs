@@ -44,6 +44,9 @@ impl Ledger {
         max_count: u64,
         max_bytes: usize,
     ) -> Result<BlockPage, StorageError> {
+        if let Some(history) = self.find_history_of(epoch, from_height.max(Height(1))) {
+            return history.read_blocks(epoch, from_height, max_count, max_bytes);
+        }
         let max_count =
             if max_count == 0 { MAX_READ_BLOCKS } else { max_count.min(MAX_READ_BLOCKS) };
         let index = self.index.read();
@@ -87,6 +90,9 @@ impl Ledger {
         epoch: Epoch,
         height: Height,
     ) -> Result<Option<Header>, StorageError> {
+        if let Some(history) = self.find_history_of(epoch, height) {
+            return history.read_header(epoch, height);
+        }
         let mut epoch_rows = self.index.read().get_block_rows(epoch).unwrap_or_default();
         let row_index = height.0.checked_sub(1).and_then(|offset| epoch_rows.nth(offset as usize));
         let Some(row_index) = row_index else { return Ok(None) };
@@ -104,7 +110,7 @@ impl Ledger {
     /// The number of committed blocks that end at or before `offset`. A block follows its parent
     /// in the log, so the rows are sorted by offset.
     pub(super) fn count_blocks_before(&self, offset: LogOffset) -> Result<u64, StorageError> {
-        let mut rows = 0..self.get_row_count(TableId::Blocks);
+        let mut rows = self.get_rows(TableId::Blocks);
         while !rows.is_empty() {
             let middle = rows.start.midpoint(rows.end);
             if self.get_reader().read_row::<BlockRow>(TableId::Blocks, middle)?.extent.get_end()

@@ -82,6 +82,11 @@ impl LedgerReader<'_> {
         if positions.is_empty() {
             return Ok(Vec::new());
         }
+        if let Some(history) = &self.ledger.history
+            && positions.start < history.get_size()
+        {
+            return history.read_leaves(self, positions, max_bytes, &is_visible);
+        }
         let start = positions.start;
         let max_count = ((max_bytes / LEAF_BYTES) as u64).clamp(1, MAX_READ_LEAVES);
         let mut end = positions.end.min(start + max_count);
@@ -126,14 +131,32 @@ impl LedgerReader<'_> {
         max_bytes: usize,
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
+        if max_count == 0 {
+            return Ok(Vec::new());
+        }
+        let history = self.ledger.history.as_ref();
+        let first_sequence =
+            history.map_or(0, |history| history.state().streams().get_head(stream).next_sequence);
+        let read_history = || match history.filter(|_| from_sequence.unwrap_or(0) < first_sequence)
+        {
+            Some(history) => {
+                history.read_stream(self, stream, from_sequence, (max_count, max_bytes), size)
+            }
+            None => Ok(Vec::new()),
+        };
+        if from_sequence.is_some_and(|sequence| sequence < first_sequence) {
+            return read_history();
+        }
         let last_row =
             self.ledger.index.read().streams.get(&stream).and_then(|chain| chain.get_last_row());
-        let Some(last_row) = last_row.filter(|_| max_count > 0) else { return Ok(Vec::new()) };
+        let Some(last_row) = last_row else { return read_history() };
         let limit = from_sequence
             .map_or(u64::MAX, |start| start.saturating_add(max_count.min(MAX_READ_LEAVES)));
         let is_beyond =
             |row: &SubmissionRow| row.first_sequence.0 >= limit || row.first_position.0 >= size;
-        let Some(last) = self.search_stream(last_row, is_beyond)? else { return Ok(Vec::new()) };
+        let Some(last) = self.search_stream(last_row, first_sequence, is_beyond)? else {
+            return read_history();
+        };
         let end = limit
             .min(last.get_end_sequence())
             .min(last.first_sequence.0.saturating_add(size - last.first_position.0));
@@ -199,11 +222,11 @@ impl LedgerReader<'_> {
     fn find_submissions(self, positions: Range<u64>) -> Result<Vec<SubmissionRow>, StorageError> {
         let row_count = self.ledger.get_row_count(TableId::Submissions);
         // No submission after the one that holds a stride's first leaf starts below that leaf.
-        let count_rows_before =
-            |stride| match stride < self.ledger.get_row_count(TableId::Positions) {
-                true => self.read_row(TableId::Positions, stride).map(|Count(count)| count),
-                false => Ok(row_count),
-            };
+        let count_rows_before = |stride| match self.ledger.get_rows(TableId::Positions) {
+            strides if stride < strides.start => Ok(0),
+            strides if stride >= strides.end => Ok(row_count),
+            _ => self.read_row(TableId::Positions, stride).map(|Count(count)| count),
+        };
         let first_row = count_rows_before(positions.start / POSITION_STRIDE)?;
         let end_row =
             row_count.min(count_rows_before(positions.end.div_ceil(POSITION_STRIDE))? + 1);
@@ -216,15 +239,17 @@ impl LedgerReader<'_> {
     }
 
     /// The newest submission of a stream for which `is_beyond`, a monotonic predicate, is false.
+    /// This log has the stream from `first_sequence` on.
     fn search_stream(
         self,
         last_row: Count,
+        first_sequence: u64,
         is_beyond: impl Fn(&SubmissionRow) -> bool,
     ) -> Result<Option<SubmissionRow>, StorageError> {
         let read = |row: Count| self.read_row::<SubmissionRow>(TableId::Submissions, row.0);
         let mut row = read(last_row)?;
         while is_beyond(&row) {
-            if row.first_sequence.0 == 0 {
+            if row.first_sequence.0 == first_sequence {
                 return Ok(None);
             }
             let target = read(row.jump_row)?;

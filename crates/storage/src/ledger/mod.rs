@@ -2,8 +2,10 @@
 
 mod archiver;
 mod blocks;
+mod challenge;
 mod check;
 mod entries;
+mod history;
 mod pacer;
 mod payloads;
 mod proofs;
@@ -25,6 +27,8 @@ use quick_cache::sync::Cache;
 
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use entries::{Leaf, MAX_READ_LEAVES};
+pub(crate) use history::History;
+pub use history::HistoryStatus;
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
 pub use status::StorageStatus;
@@ -46,6 +50,8 @@ const CACHED_PAGE_COUNT: usize = 16_384;
 /// The committed ledger. Reads may block on the disk, and never return damaged data.
 pub struct Ledger {
     log: Arc<Log>,
+    /// What precedes the log, if the node has joined from a snapshot.
+    history: Option<History>,
     /// Never held during I/O.
     index: RwLock<Index>,
     files: IndexFiles,
@@ -63,12 +69,14 @@ pub struct Ledger {
 impl Ledger {
     pub(crate) fn new(
         log: Arc<Log>,
+        history: Option<History>,
         index: Index,
         files: IndexFiles,
         snapshot_bounds: SnapshotBounds,
     ) -> Self {
         Self {
             log,
+            history,
             index: RwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),
@@ -104,6 +112,11 @@ impl Ledger {
 
     fn get_row_count(&self, id: TableId) -> u64 {
         self.index.read().get_table(id).get_row_count()
+    }
+
+    fn get_rows(&self, id: TableId) -> Range<u64> {
+        let index = self.index.read();
+        index.get_table(id).first_row..index.get_table(id).get_row_count()
     }
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use nuvale_types::Digest;
-use nuvale_types::merkle::{Frontier, RangeProof, Subtree, SubtreeSource};
+use nuvale_types::merkle::{Frontier, RangeProof, Subtree, SubtreeSource, hash_children};
 
 use super::{LedgerReader, check_positions};
 use crate::StorageError;
@@ -70,6 +70,18 @@ impl SubtreeSource for LedgerReader<'_> {
             return Err(StorageError::OutOfRange { positions, size });
         }
         let depth = subtree.level % LEVEL_STRIDE;
+        if let Some(history) = &self.ledger.history {
+            let leaves = subtree.get_leaf_range();
+            if leaves.end <= history.get_size() {
+                return history.get_subtree_hash(*self, subtree);
+            }
+            if leaves.start < history.get_size() && depth > 0 {
+                let (level, index) = (subtree.level - 1, 2 * subtree.index);
+                let [left, right] =
+                    [index, index + 1].map(|index| self.get_subtree_hash(Subtree { level, index }));
+                return Ok(hash_children(&left?, &right?));
+            }
+        }
         let rows = subtree.index << depth..(subtree.index + 1) << depth;
         let mut frontier = Frontier::default();
         frontier

@@ -57,7 +57,12 @@ impl<'read> LedgerReader<'read> {
         id: TableId,
         rows: Range<u64>,
     ) -> Result<Vec<Row>, StorageError> {
-        let recent_rows = self.ledger.index.read().get_table(id).get_recent_rows(&rows);
+        let index = self.ledger.index.read();
+        let table = index.get_table(id);
+        assert!(rows.start >= table.first_row, "rows {rows:?} precede {id:?}");
+        let rows = rows.start - table.first_row..rows.end - table.first_row;
+        let recent_rows = table.get_recent_rows(&rows);
+        drop(index);
         let rows = rows.start..rows.end - recent_rows.len() as u64;
         if rows.is_empty() {
             return Ok(recent_rows);

@@ -26,9 +26,10 @@ impl Ledger {
         let snapshot = Snapshot::find_archived(&log.segments, genesis, |snapshot| {
             pending.iter().all(|(id, page)| snapshot.index.get_page_count(*id) <= *page)
         })?;
-        let snapshot = snapshot.unwrap_or_else(|| Snapshot::from_genesis(genesis));
+        let initial_state = self.get_initial_state();
+        let snapshot = snapshot.unwrap_or_else(|| Snapshot::from_initial_state(&initial_state));
         let scanner = LogScanner::new(log.segments.clone(), snapshot.replay_offset);
-        let mut replayer = Replayer::new(snapshot);
+        let mut replayer = Replayer::new(snapshot, initial_state.tip());
         for item in scanner.stop_at(log.get_durable_end()) {
             stop.sleep(Duration::ZERO)?;
             let LogItem::Record(record) = item? else { continue };

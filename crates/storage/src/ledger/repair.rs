@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use nuvale_execution::{FullBlock, LogRecord};
+use nuvale_execution::{FullBlock, LogRecord, verify_block_signatures};
 use nuvale_types::{Epoch, Height, VerifyError};
 
 use super::Ledger;
@@ -23,7 +23,15 @@ impl Ledger {
         let blocks = self.damaged_blocks.lock();
         let above =
             blocks.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        above.chain(&*blocks).take(max_count.min(blocks.len())).copied().collect()
+        let own = above.chain(&*blocks).take(max_count.min(blocks.len())).copied();
+        let history = self.history.iter();
+        let mut listed: Vec<_> = history
+            .flat_map(|it| it.ledger.list_damaged_blocks(after, max_count))
+            .chain(own)
+            .collect();
+        listed.sort_by_key(|block| (Some(*block) <= after, *block));
+        listed.truncate(max_count);
+        listed
     }
 
     /// Whether a block or a page of `file` is known to be damaged, or is not yet committed and
@@ -52,6 +60,13 @@ impl Ledger {
     /// which is false if `block` is not exactly a committed block with valid signatures.
     pub fn repair_block(&self, block: &FullBlock) -> Result<bool, StorageError> {
         let header = &block.block.header;
+        // Both stores have the first blocks above the snapshot.
+        if let Some(history) = &self.history {
+            let is_intact = history.ledger.repair_block(block)?;
+            if self.find_history_of(header.epoch, header.height).is_some() {
+                return Ok(is_intact);
+            }
+        }
         let rows = self.index.read().get_block_rows(header.epoch);
         let row = rows
             .zip(header.height.0.checked_sub(1))
@@ -85,11 +100,7 @@ impl Ledger {
             return Ok(());
         }
         full_block.check_batch_list()?;
-        block.verify_proposal(committee)?;
-        block
-            .justification
-            .iter()
-            .try_for_each(|justification| justification.verify(&block.header, committee))
+        verify_block_signatures(block, committee)
     }
 
     /// Queues the committed blocks within `damage` for repair, and replaces the other records.

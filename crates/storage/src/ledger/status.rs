@@ -1,7 +1,7 @@
 //! The progress of repairs and of the scrubber, for monitoring.
 
 use super::Ledger;
-use crate::ArchiveStatus;
+use crate::{ArchiveStatus, HistoryStatus};
 
 /// The totals count from the opening of the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -27,19 +27,42 @@ pub struct StorageStatus {
     /// Whether a write is waiting for disk space.
     pub is_disk_full: bool,
     pub archive: Option<ArchiveStatus>,
+    /// Set if the node has joined from a snapshot.
+    pub history: Option<HistoryStatus>,
 }
 
 impl Ledger {
     pub fn get_status(&self) -> StorageStatus {
         let totals = *self.status.lock();
         let damaged_block_count = self.damaged_blocks.lock().len() as u64;
-        StorageStatus {
+        let status = StorageStatus {
             damaged_block_count,
             damaged_page_count: self.damaged_pages.lock().len() as u64,
             unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
             is_disk_full: self.space().is_exhausted(),
             archive: self.tiers().archive.as_ref().map(|archive| archive.get_status()),
+            history: self.find_history_status(),
             ..totals
-        }
+        };
+        self.history.iter().fold(status, |status, it| status.add_history(it.ledger.get_status()))
+    }
+}
+
+impl StorageStatus {
+    fn add_history(mut self, history: Self) -> Self {
+        self.damaged_block_count += history.damaged_block_count;
+        self.damaged_page_count += history.damaged_page_count;
+        self.found_damage_total += history.found_damage_total;
+        self.unreadable_page_total += history.unreadable_page_total;
+        self.repaired_block_total += history.repaired_block_total;
+        self.rebuilt_page_total += history.rebuilt_page_total;
+        self.scrubbed_bytes_total += history.scrubbed_bytes_total;
+        self.scrub_error_total += history.scrub_error_total;
+        self.scrub_bytes_per_second += history.scrub_bytes_per_second;
+        self.scrub_pass_total = self.scrub_pass_total.min(history.scrub_pass_total);
+        self.scrub_progress = self.scrub_progress.min(history.scrub_progress);
+        self.archive =
+            self.archive.into_iter().chain(history.archive).reduce(ArchiveStatus::add_history);
+        self
     }
 }

@@ -12,10 +12,10 @@ use super::Ledger;
 use super::archiver::Archiver;
 use super::scrubber::start_scrubbers;
 use crate::archive::ArchiveWriter;
-use crate::log::locate_batches;
+use crate::log::{Catalog, locate_batches};
 use crate::snapshot::{Snapshot, estimate_replay_cost};
 use crate::worker::Worker;
-use crate::{Extent, StorageError, StorageOptions};
+use crate::{Extent, LogOffset, StorageError, StorageOptions};
 
 /// Makes commits readable. Dropping it stops the ledger's background threads.
 pub struct LedgerWriter {
@@ -83,6 +83,14 @@ impl LedgerWriter {
         self.replay_cost += estimate_replay_cost(commit);
         self.request_flush(is_flush_due);
         Ok(())
+    }
+
+    /// Writes a snapshot whose replay starts at `log_end`, for a log that gets no more blocks.
+    pub(crate) fn release_segments(&mut self, log_end: LogOffset) {
+        *self.ledger.log.catalog.lock() = Catalog::new(None);
+        self.ledger.index.write().committed_end = log_end;
+        *self.next_snapshot.lock() = Some(self.capture_snapshot());
+        self.request_flush(true);
     }
 
     /// Copies each batch, because it may be a slice of a much longer network buffer.

@@ -55,6 +55,18 @@ impl LogWriter {
         }
     }
 
+    /// Ends the log with a segment that has only an empty padding record. Returns the log's end.
+    pub(crate) fn seal_segment(&mut self) -> LogOffset {
+        let (padding, mut append) = (RecordContent::Padding { body_bytes: 0 }, Append::new());
+        if self.end != LogOffset::from_segment(self.end.segment).advance(padding.get_length()) {
+            self.assign_extent(RecordContent::Seal, &mut append);
+            self.end = LogOffset::from_segment(self.end.segment + 1);
+            self.assign_extent(padding, &mut append);
+            self.worker.sender.send(append).ok();
+        }
+        self.end
+    }
+
     fn assign_extent(&mut self, content: RecordContent, append: &mut Append) {
         let extent = Extent { offset: self.end, length: content.get_length() as u32 };
         if let RecordContent::Record(record) = &content {

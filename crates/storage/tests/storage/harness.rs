@@ -216,20 +216,25 @@ impl History {
                 .verify(Frontier::default(), [(position, &[hash_leaf(leaf)][..])], checkpoint)
                 .unwrap();
         }
-        let stream = build_stream(1, 0);
-        let expected = self.get_stream_entries(stream);
-        assert_eq!(
-            ledger
-                .get_reader()
-                .read_stream(stream, Some(0), u64::MAX, usize::MAX, u64::MAX)
-                .unwrap(),
-            expected
-        );
+        let (stream, mut entries) = (build_stream(1, 0), Vec::new());
+        let read_page = |from| {
+            ledger.get_reader().read_stream(stream, Some(from), u64::MAX, usize::MAX, u64::MAX)
+        };
+        while let page @ [_, ..] = &read_page(entries.len() as u64).unwrap()[..] {
+            entries.extend_from_slice(page);
+        }
+        assert_eq!(entries, self.get_stream_entries(stream));
 
-        let epochs = (0..=ledger.get_epochs().current().epoch().0).map(Epoch);
-        let stored = epochs
-            .flat_map(|epoch| ledger.read_blocks(epoch, Height(1), usize::MAX).unwrap().blocks);
-        let blocks: Vec<_> = stored.map(|block| Arc::new(block.hash_batches().unwrap())).collect();
+        let mut blocks = Vec::new();
+        for epoch in (0..=ledger.get_epochs().current().epoch().0).map(Epoch) {
+            let mut height = Height(1);
+            while let page @ [.., last] =
+                &ledger.read_blocks(epoch, height, usize::MAX).unwrap().blocks[..]
+            {
+                height = last.block.header.height.next();
+                blocks.extend(page.iter().map(|it| Arc::new(it.clone().hash_batches().unwrap())));
+            }
+        }
         assert!(blocks.iter().eq(self.iter_blocks()));
     }
 }

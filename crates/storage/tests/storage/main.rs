@@ -8,4 +8,5 @@ mod disk_faults;
 mod faulty_store;
 mod full_disk;
 mod harness;
+mod join;
 mod reads;

@@ -183,7 +183,9 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
             _ => UnavailableError(error.into()).into(),
         },
         AuditError::Client(error) => error.into(),
-        AuditError::MissingBlock { .. } => UnavailableError(error.into()).into(),
+        AuditError::MissingBlock { .. } | AuditError::Storage(StorageError::MissingHistory) => {
+            UnavailableError(error.into()).into()
+        }
         _ => error.into(),
     }
 }

@@ -3,6 +3,7 @@
 mod carried_blocks;
 mod diff;
 mod edits;
+mod holders;
 mod proposal;
 mod readiness;
 
@@ -79,6 +80,9 @@ enum Command {
         /// The proposal file
         #[arg(value_name = "PROPOSAL")]
         path: PathBuf,
+        /// Remove nodes only if this many copies of the whole ledger remain [default: max_faulty + 1]
+        #[arg(long, value_name = "N")]
+        min_history_copies: Option<usize>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -114,7 +118,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Sign { key, proposal } => sign_proposal(&proposal, &key),
         Command::Merge { proposal, copies } => merge_proposals(&proposal, &copies),
-        Command::Submit { path, client } => block_on(submit_change(&client, &path)),
+        Command::Submit { path, min_history_copies, client } => {
+            block_on(submit_change(&client, &path, min_history_copies))
+        }
     }
 }
 
@@ -176,7 +182,8 @@ fn sign_proposal(options: &ProposalOptions, key_file: &Path) -> anyhow::Result<(
 
 /// C5: nothing orders recovery plans, so an operator signs at most one for each epoch.
 fn record_signed_plan(proposal: &Proposal, key_file: &Path) -> anyhow::Result<()> {
-    let (epoch, digest) = (proposal.committee().epoch(), proposal.compute_digest().to_string());
+    let (epoch, digest) =
+        (proposal.committee().epoch(), proposal.action().compute_digest().to_string());
     let path = key_file.with_added_extension(format!("recovery-{epoch}"));
     match create_file(&path, 0o644, digest.as_bytes()) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => ensure!(
@@ -200,7 +207,11 @@ fn merge_proposals(options: &ProposalOptions, copies: &[PathBuf]) -> anyhow::Res
 }
 
 /// Repeating the command after an unknown outcome is safe.
-async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<()> {
+async fn submit_change(
+    options: &ClientOptions,
+    path: &Path,
+    min_history_copies: Option<usize>,
+) -> anyhow::Result<()> {
     let proposal = Proposal::read(path, &mut options.cluster.load_epochs()?)?;
     let Action::Change(change) = proposal.action().clone() else {
         bail!("{path:?} is a recovery plan, which `nuvale recovery install` applies");
@@ -211,9 +222,23 @@ async fn submit_change(options: &ClientOptions, path: &Path) -> anyhow::Result<(
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
         let timeout = options.timeout.duration;
-        readiness::wait_until_ready(&client, proposal.committee(), &next.configuration, timeout)
-            .await
-            .context("the change was not submitted")?;
+        let size = readiness::wait_until_ready(
+            &client,
+            proposal.committee(),
+            &next.configuration,
+            timeout,
+        )
+        .await
+        .context("the change was not submitted")?;
+        holders::check_history_holders(
+            &client,
+            proposal.committee(),
+            &next.configuration,
+            size,
+            min_history_copies,
+        )
+        .await
+        .context("the change was not submitted")?;
         client.change_configuration(&record).await?;
     }
     let epochs = client.cluster().get_epochs();

@@ -9,7 +9,8 @@ use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
 use nuvale_execution::FullBlock;
 use nuvale_types::{
     ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch, EpochChain,
-    EpochProof, FORMAT_VERSION, OperatorSignature, RecoveryPlan, SigningKey, VerifyError,
+    EpochProof, FORMAT_VERSION, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
+    VerifyError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,10 @@ impl Action {
         epochs.check_identities(&change.configuration).err().filter(|_| is_open)
     }
 
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_parts(&[&self.encode_signed_bytes()])
+    }
+
     fn encode_signed_bytes(&self) -> Vec<u8> {
         match self {
             Self::Change(change) => change.encode_signed_bytes(),
@@ -71,6 +76,8 @@ struct ProposalFile {
     epoch_proofs: Vec<Arc<EpochProof>>,
     #[serde(default, skip_serializing_if = "CarriedBlocks::is_empty")]
     blocks: CarriedBlocks,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    snapshot: Option<PlannedSnapshot>,
 }
 
 /// A valid action with valid signatures, which may be fewer than a quorum.
@@ -97,9 +104,21 @@ impl Proposal {
             signatures: Vec::new(),
             epoch_proofs: epochs.proofs().to_vec(),
             blocks: CarriedBlocks(blocks),
+            snapshot: None,
         };
         let proposal = Self { file, epochs: epochs.clone(), identity_error };
         proposal.check_identities().map(|()| proposal)
+    }
+
+    pub fn with_snapshot(mut self, digest: Digest) -> Self {
+        self.file.snapshot = Some(PlannedSnapshot { digest, signatures: Vec::new() });
+        self
+    }
+
+    /// The snapshot of a recovery plan, if a quorum has signed it.
+    pub fn find_signed_snapshot(&self) -> Option<&PlannedSnapshot> {
+        let required = self.committee().configuration().get_operator_quorum();
+        self.file.snapshot.as_ref().filter(|snapshot| snapshot.signatures.len() >= required)
     }
 
     /// Verifies the file against `epochs`, and adds its epoch proofs to them.
@@ -123,8 +142,15 @@ impl Proposal {
         committee
             .verify_operator_signatures(&file.action.encode_signed_bytes(), &file.signatures)?;
         match &file.action {
-            Action::Recovery(plan) => file.blocks.verify(plan, &epochs)?,
+            Action::Recovery(plan) => {
+                file.blocks.verify(plan, &epochs)?;
+                if let Some(snapshot) = &file.snapshot {
+                    let signed_bytes = snapshot.encode_signed_bytes(&plan.header);
+                    committee.verify_operator_signatures(&signed_bytes, &snapshot.signatures)?;
+                }
+            }
             Action::Change(_) => {
+                VerifyError::check_limit("the snapshot count", file.snapshot.iter().len(), 0)?;
                 VerifyError::check_limit("the block count", file.blocks.0.len(), 0)?
             }
         }
@@ -171,8 +197,10 @@ impl Proposal {
     }
 
     /// Identifies what operators sign.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::hash_parts(&[&self.action().encode_signed_bytes()])
+    fn compute_digest(&self) -> Digest {
+        let digest = self.action().compute_digest();
+        (self.file.snapshot.as_ref())
+            .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &it.digest.0]))
     }
 
     pub fn sign(&mut self, key: &SigningKey) -> anyhow::Result<()> {
@@ -185,25 +213,36 @@ impl Proposal {
             Action::Change(change) => change.sign(operator_id, key),
             Action::Recovery(plan) => plan.sign(operator_id, key),
         };
-        self.add_signatures(&[signed]);
-        Ok(())
-    }
-
-    pub fn merge(&mut self, other: &Self) -> anyhow::Result<()> {
-        let (actual, expected) = (other.compute_digest(), self.compute_digest());
-        ensure!(actual == expected, "it is proposal {actual}, expected {expected}");
-        self.add_signatures(&other.file.signatures);
-        if other.carried_blocks().len() > self.carried_blocks().len() {
-            self.file.blocks = other.file.blocks.clone();
+        add_signatures(&mut self.file.signatures, &[signed]);
+        if let (Action::Recovery(plan), Some(snapshot)) =
+            (&self.file.action, &mut self.file.snapshot)
+        {
+            let signature = key.sign(&snapshot.encode_signed_bytes(&plan.header));
+            add_signatures(
+                &mut snapshot.signatures,
+                &[OperatorSignature { operator_id, signature }],
+            );
         }
         Ok(())
     }
 
-    fn add_signatures(&mut self, added: &[OperatorSignature]) {
-        let signatures = &mut self.file.signatures;
-        signatures.extend(added);
-        signatures.sort_by_key(|signed| signed.operator_id);
-        signatures.dedup_by_key(|signed| signed.operator_id);
+    pub fn merge(&mut self, other: &Self) -> anyhow::Result<()> {
+        // A plan of version 0.1.0 has no snapshot.
+        let has_snapshots = self.file.snapshot.is_some() && other.file.snapshot.is_some();
+        let [actual, expected] = [other, self].map(|proposal| match has_snapshots {
+            true => proposal.compute_digest(),
+            false => proposal.action().compute_digest(),
+        });
+        ensure!(actual == expected, "it is proposal {actual}, expected {expected}");
+        add_signatures(&mut self.file.signatures, &other.file.signatures);
+        if let Some(added) = &other.file.snapshot {
+            let snapshot = self.file.snapshot.get_or_insert_with(|| added.clone());
+            add_signatures(&mut snapshot.signatures, &added.signatures);
+        }
+        if other.carried_blocks().len() > self.carried_blocks().len() {
+            self.file.blocks = other.file.blocks.clone();
+        }
+        Ok(())
     }
 
     /// Fails unless a quorum of operators has signed.
@@ -221,6 +260,12 @@ impl Proposal {
             (signers.len(), self.committee().configuration().get_operator_quorum());
         format!("signed by {count} of the {required} operators that it needs: {signers:?}")
     }
+}
+
+fn add_signatures(signatures: &mut Vec<OperatorSignature>, added: &[OperatorSignature]) {
+    signatures.extend(added);
+    signatures.sort_by_key(|signed| signed.operator_id);
+    signatures.dedup_by_key(|signed| signed.operator_id);
 }
 
 impl fmt::Display for Proposal {

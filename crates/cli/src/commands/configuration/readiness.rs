@@ -15,13 +15,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 type Statuses = BTreeMap<NodeId, NodeStatus>;
 
 /// Waits up to `timeout` until every promoted node has caught up, and a quorum of the voting nodes of
-/// `next` is ready.
+/// `next` is ready. Returns the ledger's size.
 pub async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
     timeout: Duration,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     for node in &next.nodes {
         ensure!(
             current.get_voter(node.id).is_ok() || current.find_node(node.id) == Some(node),
@@ -36,7 +36,8 @@ pub async fn wait_until_ready(
         let reference_size = find_reference_size(current, &statuses);
         tokio::time::sleep(POLL_INTERVAL).await;
         statuses = fetch_statuses(client, current).await;
-        let result = reference_size.and_then(|size| check_nodes(current, next, &statuses, size));
+        let result = reference_size
+            .and_then(|size| check_nodes(current, next, &statuses, size).map(|()| size));
         if result.is_ok() || Instant::now() >= deadline {
             return result;
         }

@@ -25,6 +25,12 @@ pub fn export_report(location: &NodeLocation, output: &Path) -> anyhow::Result<(
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
             .with_context(|| format!("node {node_id} cannot count as a survivor"))?;
+    if let Some(history) = ledger.find_history_status().filter(|history| !history.is_complete) {
+        print_progress(format_args!(
+            "warning: node {node_id} lacks history, so another survivor must have the first {} entries",
+            history.snapshot_size
+        ));
+    }
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let result = SurvivorReport::write(output, node_id, &host_key, &recovered);

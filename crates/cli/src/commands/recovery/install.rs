@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use nuvale_api::epoch_file::{get_epoch_file, get_recovery_block_file};
+use nuvale_api::epoch_file::{get_epoch_file, get_planned_snapshot_file, get_recovery_block_file};
 use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_json_file};
 use nuvale_execution::FullBlock;
 use nuvale_types::encoding::encode;
@@ -36,6 +36,15 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
             proposal.carried_blocks(),
             &next.configuration,
         )?;
+    }
+    match proposal.find_signed_snapshot() {
+        Some(snapshot) => replace_json_file(
+            &get_planned_snapshot_file(&cluster_file, plan.header.epoch),
+            snapshot,
+        )?,
+        None => print_progress(
+            "no quorum has signed the plan's snapshot: new nodes will copy the ledger before they vote",
+        ),
     }
     let epoch_file = get_epoch_file(&cluster_file);
     replace_json_file(&epoch_file, &epochs.proofs())?;

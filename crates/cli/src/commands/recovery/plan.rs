@@ -64,7 +64,10 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
              survivors, so one of those must start too"
         ));
     }
-    let proposal = Proposal::new(chain.epochs(), Action::Recovery(Box::new(plan)), blocks)?;
+    let snapshot_id =
+        chain.compute_snapshot_id(&plan.validate(committee).context("the change is refused")?);
+    let proposal = Proposal::new(chain.epochs(), Action::Recovery(Box::new(plan)), blocks)?
+        .with_snapshot(snapshot_id.digest);
     proposal.create(&arguments.output)?;
     print_line(proposal)
 }

@@ -61,7 +61,7 @@ pub async fn install_plan(cluster: &TestCluster, reports: &[String], edits: &str
     cluster.reload_epochs().unwrap();
 }
 
-async fn generate_replacements(cluster: &mut TestCluster, lost: [NodeId; 3]) -> String {
+pub async fn generate_replacements(cluster: &mut TestCluster, lost: [NodeId; 3]) -> String {
     let [first, second, third] = lost;
     let add = cluster.generate_nodes(&[7, 8, 9]).await;
     format!("{add} --replace {first}=7 --replace {second}=8 --replace {third}=9")

@@ -5,6 +5,7 @@ mod disaster;
 mod epoch_file;
 mod false_reports;
 mod identities;
+mod join;
 mod nodes;
 mod operators;
 mod proposals;

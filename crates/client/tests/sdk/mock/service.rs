@@ -234,6 +234,13 @@ impl Ledger for MockService {
         refuse_role()
     }
 
+    async fn challenge_history(
+        &self,
+        _: Request<ChallengeHistoryRequest>,
+    ) -> Answer<ChallengeHistoryResponse> {
+        refuse_role()
+    }
+
     async fn set_fault(&self, _: Request<SetFaultRequest>) -> Answer<SetFaultResponse> {
         refuse_role()
     }

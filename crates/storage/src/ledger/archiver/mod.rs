@@ -206,7 +206,8 @@ impl Archiver {
             manifest.files.insert(file);
             manifest.archived_bytes += file_bytes;
             if let FileId::Table { id: id @ TableId::Blocks, first_page } = file {
-                let row_count = get_file_pages(first_page).end * id.get_rows_per_page();
+                let row_count = self.ledger.get_rows(id).start
+                    + get_file_pages(first_page).end * id.get_rows_per_page();
                 manifest.first_block_rows = first_block_rows;
                 manifest.first_block_rows.retain(|row| *row < row_count);
             }

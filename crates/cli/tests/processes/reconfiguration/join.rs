@@ -1,0 +1,155 @@
+//! New and wiped nodes join from a snapshot, and fetch the history afterward (J1 to J5).
+
+use std::fs;
+
+use nuvale_client::ClientOptions;
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::{MemberId, NodeId, StreamId, StreamKey};
+use serde_json::Value;
+
+use super::disaster::{destroy_site, generate_replacements, install_plan};
+use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
+
+/// `Load` leaves this member idle.
+const OLD_MEMBER: u32 = 3;
+/// These make several pages of history.
+const OLD_ENTRY_COUNT: usize = 1500;
+const OLD_ENTRY_BYTES: usize = 10_000;
+
+#[derive(Clone, Copy)]
+enum Backfill {
+    /// The node fetches one page at each start.
+    Suspended = 1,
+    Running = 1_000_000_000,
+}
+
+fn write_settings(cluster: &TestCluster, node_id: NodeId, backfill: Backfill) {
+    let rate = backfill as u64;
+    let settings = format!("[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = {rate}");
+    fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+}
+
+async fn start_filled_cluster(node_count: u16) -> (TestCluster, Vec<Value>) {
+    let cluster = TestCluster::start(node_count).await;
+    let line = "x".repeat(OLD_ENTRY_BYTES) + "\n";
+    let receipts = cluster.append_lines(OLD_MEMBER, &line.repeat(OLD_ENTRY_COUNT)).await;
+    (cluster, receipts)
+}
+
+async fn find_missing_count(cluster: &TestCluster, node_id: NodeId) -> Option<u64> {
+    let status = cluster.invoke_as_operator(&format!("status --json --node {node_id}"));
+    status.read_json().await[0]["nodes"][0]["missing_entry_count"].as_u64()
+}
+
+/// Kills the node, and waits until its next run has fetched the rest of the history.
+async fn complete_history(cluster: &mut TestCluster, node_id: NodeId) {
+    cluster.kill_nodes(&[node_id]).unwrap();
+    write_settings(cluster, node_id, Backfill::Running);
+    cluster.start_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "the history is complete").await;
+}
+
+#[tokio::test]
+async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it() {
+    let (mut cluster, old_receipts) = start_filled_cluster(7).await;
+    let load = Load::start_after(&cluster, old_receipts).await;
+    let (culprit, new_id) = (cluster.find_leader().await.unwrap(), NodeId(7));
+    cluster.run_as_operator(&format!("fault --cluster-dir . --node {culprit} equivocate")).await;
+    let has_evidence = async |cluster: &TestCluster, options| {
+        let evidence = cluster.invoke_as_auditor(&format!("evidence --timeout 60s {options}"));
+        !evidence.read_json().await.is_empty()
+    };
+    wait_until("there is evidence", async || has_evidence(&cluster, "").await).await;
+    let edits = cluster.generate_nodes(&[7]).await;
+    cluster.change_configuration(&edits).await;
+    let stopped = [culprit, NodeId((culprit.0 + 3) % 7)];
+    cluster.kill_nodes(&stopped).unwrap();
+    write_settings(&cluster, new_id, Backfill::Suspended);
+    cluster.start_node(new_id).unwrap();
+    cluster.change_configuration(&format!("--replace {culprit}=7")).await;
+
+    // Every commit now needs the new node, and so does every answer of a quorum.
+    let running_ids = cluster.list_running_nodes();
+    cluster.kill_nodes(&running_ids[..1]).unwrap();
+    load.wait_for_progress().await;
+    assert!(find_missing_count(&cluster, new_id).await > Some(0));
+    wait_until("node 7 has the evidence", async || has_evidence(&cluster, "--node 7").await).await;
+    let last = OLD_ENTRY_COUNT - 1;
+    for command in [format!("receipt --sequence {last}"), format!("read --from {last} --count 1")] {
+        let pinned = format!("{command} --node 7 --timeout 2s");
+        let refusal = cluster.invoke_as_member(OLD_MEMBER, &pinned).run().await.expect_exit_code(3);
+        assert!(refusal.stderr.contains("not yet fetched this part"), "{}", refusal.stderr);
+        let unpinned = cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --timeout 60s"));
+        assert_eq!(unpinned.read_json().await[0]["position"], last);
+    }
+    let (member_id, stream_id) = (MemberId(OLD_MEMBER), StreamId(0));
+    let key_file = cluster.get_directory().get_member_key_file(member_id);
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = cluster.create_client(&key_file, options).unwrap();
+    let next_sequence = client.get_next_sequence(StreamKey { member_id, stream_id }).await;
+    assert_eq!(next_sequence.unwrap(), OLD_ENTRY_COUNT as u64);
+    cluster.invoke_as_auditor("audit --timeout 60s").run().await.expect_exit_code(0);
+    let refusal = cluster.invoke_offline_audit(new_id).run().await.expect_exit_code(3);
+    assert!(refusal.stderr.contains("not yet fetched this part"), "{}", refusal.stderr);
+
+    complete_history(&mut cluster, new_id).await;
+    let receipts = load.finish().await;
+    let votes = receipts[receipts.len() - 1]["certificate"]["votes"].as_array().unwrap();
+    assert!(get_numbers(votes, "node_id").contains(&7));
+    cluster.verify_from_genesis(&receipts).await;
+    let report =
+        cluster.audit_running_nodes("--data-dir nodes/7/data --receipts verified.jsonl").await;
+    assert_eq!(report["entry_count"], receipts.len() + 2);
+    assert_eq!(find_missing_count(&cluster, new_id).await, None);
+}
+
+#[tokio::test]
+async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() {
+    let (mut cluster, old_receipts) = start_filled_cluster(5).await;
+    let load = Load::start_after(&cluster, old_receipts).await;
+    cluster.change_configuration("--max-streams-per-member 9").await;
+    // The wiped nodes must learn of epoch 1 from their peers.
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    let losses = [&StatePart::ALL[..], &[StatePart::Data], &StatePart::ALL];
+    for (node_id, parts) in (0..).map(NodeId).zip(losses) {
+        cluster.kill_nodes(&[node_id]).unwrap();
+        cluster.wipe_state(node_id, parts).unwrap();
+        write_settings(&cluster, node_id, Backfill::Suspended);
+        cluster.start_and_wait().await;
+        assert_eq!(cluster.read_metric(node_id, "nuvale_history_complete").await, 0.0);
+    }
+
+    cluster.prepare_change("--remove 4").await;
+    let submit = "configuration submit change.json";
+    let refusal = cluster.invoke_as_operator(&format!("{submit} --timeout 3s")).run().await;
+    assert!(refusal.stderr.contains("hold 1 independent copies"), "{}", refusal.stderr);
+    refusal.expect_exit_code(1);
+    complete_history(&mut cluster, NodeId(0)).await;
+    cluster.run_as_operator(&format!("{submit} --timeout 60s")).await;
+    cluster.reload_epochs().unwrap();
+
+    // The other two get their history from one that has joined itself.
+    cluster.kill_nodes(&[NodeId(3), NodeId(4)]).unwrap();
+    complete_history(&mut cluster, NodeId(1)).await;
+    complete_history(&mut cluster, NodeId(2)).await;
+    cluster.finish_and_audit(load, 2).await;
+}
+
+#[tokio::test]
+async fn after_a_disaster_new_nodes_join_from_the_snapshot_of_the_signed_plan() {
+    let (mut cluster, old_receipts) = start_filled_cluster(7).await;
+    let load = Load::start_after(&cluster, old_receipts).await;
+    let (lost, reports) = destroy_site(&mut cluster, Default::default()).await;
+    let edits = generate_replacements(&mut cluster, lost).await;
+    install_plan(&cluster, &reports, &edits).await;
+    let new_ids = [7, 8, 9].map(NodeId);
+    new_ids.iter().for_each(|node_id| write_settings(&cluster, *node_id, Backfill::Suspended));
+    cluster.start_and_wait().await;
+    load.wait_for_progress().await;
+
+    for node_id in new_ids {
+        assert!(find_missing_count(&cluster, node_id).await > Some(0));
+        complete_history(&mut cluster, node_id).await;
+    }
+    cluster.finish_and_audit(load, 1).await;
+}

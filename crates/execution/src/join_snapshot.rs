@@ -1,0 +1,96 @@
+//! J1: the state after one committed block, from which a node can continue without earlier blocks.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::encoding::{decode, encode};
+use nuvale_types::{Block, BlockRef, Committee, Digest, Domain, Epoch, Height, VerifyError};
+
+use crate::{
+    CommittedState, RECENT_BLOCK_COUNT, StreamTable, check_justification_kind,
+    verify_block_signatures,
+};
+
+/// Names a committed state. It is equal on all nodes that have committed the same block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotId {
+    pub epoch: Epoch,
+    pub height: Height,
+    pub size: u64,
+    /// Covers the block and the stream heads, which no certificate covers.
+    pub digest: Digest,
+}
+
+impl SnapshotId {
+    pub fn compute(epoch: Epoch, tip: BlockRef, streams: &StreamTable) -> Self {
+        let digest = Domain::Snapshot.hash(&(tip, streams.list_sorted_heads()));
+        Self { epoch, height: tip.height, size: tip.checkpoint.size, digest }
+    }
+}
+
+impl CommittedState {
+    pub fn compute_snapshot_id(&self) -> SnapshotId {
+        SnapshotId::compute(self.committee().epoch(), self.tip, &self.streams)
+    }
+}
+
+/// Its size depends on the number of streams and epochs, and not on the number of entries.
+#[derive(Clone, Debug)]
+pub struct JoinSnapshot {
+    /// Without a certificate, because nodes hold none for most blocks.
+    state: CommittedState,
+    /// The tip and its ancestors, lowest first: `RECENT_BLOCK_COUNT`, or all of the epoch.
+    blocks: Vec<Arc<Block>>,
+}
+
+impl JoinSnapshot {
+    /// `chain` is consecutive committed blocks up to the tip of `state`, lowest first. Returns `None`
+    /// if they are too few.
+    pub fn new(state: CommittedState, chain: &[Arc<Block>]) -> Option<Self> {
+        let start = chain.len().checked_sub(count_blocks(&state))?;
+        Some(Self { state: state.apply_uncertified(&[]), blocks: chain[start..].to_vec() })
+    }
+
+    pub fn state(&self) -> &CommittedState {
+        &self.state
+    }
+
+    /// The blocks against which the next ones are validated (S2), lowest first. A block whose parent
+    /// is absent is left out, because nothing shows which justification it needs.
+    pub fn get_recent_blocks(&self) -> &[Arc<Block>] {
+        &self.blocks[usize::from(self.state.tip.height.0 > RECENT_BLOCK_COUNT)..]
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(self.state.encode(), &self.blocks))
+    }
+
+    /// Verifies everything that [`CommittedState::compute_snapshot_id`] does not cover. The caller
+    /// must compare that ID with one that it trusts.
+    pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
+        let (state, blocks): (Vec<u8>, Vec<Arc<Block>>) = decode(bytes)?;
+        let tip = blocks.last().map(|block| block.header.compute_ref());
+        let state = CommittedState::decode_with_tip(genesis, &state, tip)?;
+        if state.certificate().is_some() || blocks.len() != count_blocks(&state) {
+            return Err(VerifyError::InvalidBlock(
+                "a snapshot has other blocks than its last ones",
+            ));
+        }
+        let mut parent: Option<&Block> = None;
+        for block in &blocks {
+            verify_block_signatures(block, state.committee())?;
+            if parent.is_some_and(|parent| parent.header.compute_digest() != block.header.parent) {
+                return Err(VerifyError::InvalidBlock("a snapshot's blocks are not one chain"));
+            }
+            if parent.is_some() || block.header.height == Height(1) {
+                check_justification_kind(block, parent.map(|parent| &parent.header))?;
+            }
+            parent = Some(block);
+        }
+        Ok(Self { state, blocks })
+    }
+}
+
+fn count_blocks(state: &CommittedState) -> usize {
+    state.tip.height.0.min(RECENT_BLOCK_COUNT) as usize
+}

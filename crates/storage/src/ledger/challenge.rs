@@ -1,0 +1,39 @@
+//! J5: shows an operator that this node can read its whole history, and where it keeps it.
+
+use nuvale_types::{Digest, Domain};
+
+use super::{Leaf, Ledger, LedgerReader};
+use crate::StorageError;
+
+/// A node that has lost a quarter of its entries passes once in 10,000 challenges.
+const SAMPLE_COUNT: u64 = 32;
+
+impl LedgerReader<'_> {
+    /// Hashes `nonce` with entries below `size` that it selects. Complete copies give one result,
+    /// leaf hashes alone cannot give it, and the entries' salts keep it from revealing a payload.
+    pub fn answer_challenge(self, nonce: Digest, size: u64) -> Result<Digest, StorageError> {
+        if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
+            return Err(StorageError::MissingHistory);
+        }
+        let mut digest = nonce;
+        for _ in 0..SAMPLE_COUNT.min(size) {
+            let position = u64::from_le_bytes(digest.0.as_chunks().0[0]) % size;
+            let content = match self.read_leaves(position..position + 1, 0, |_, _| true)?.pop() {
+                Some(Leaf::Entry(entry)) => Some((entry.salt, entry.payload.to_vec())),
+                _ => None,
+            };
+            digest = Domain::Challenge.hash(&(digest, content));
+        }
+        Ok(digest)
+    }
+}
+
+impl Ledger {
+    /// Equal for nodes that archive to one bucket or directory. `None` if nothing is archived.
+    pub fn find_archive_id(&self) -> Result<Option<Digest>, StorageError> {
+        let ledgers = [self].into_iter().chain(self.history.iter().map(|history| &*history.ledger));
+        let mut archives = ledgers.filter_map(|ledger| ledger.tiers().archive.as_ref());
+        let archive = archives.find(|archive| archive.get_files().get_segment_end() > 0);
+        archive.map(|archive| archive.compute_store_id()).transpose()
+    }
+}

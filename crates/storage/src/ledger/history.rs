@@ -1,0 +1,157 @@
+//! J4: reads of what precedes the snapshot from which the node joined. Where the history does not
+//! reach yet, they fail with [`StorageError::MissingHistory`], and never report anything as absent.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use nuvale_execution::{CommittedState, JoinSnapshot};
+use nuvale_types::merkle::{Subtree, SubtreeSource};
+use nuvale_types::{
+    Committee, Digest, Entry, Epoch, Header, Height, MemberId, Position, StreamKey,
+};
+
+use super::{BlockPage, Leaf, Ledger, LedgerReader};
+use crate::StorageError;
+
+pub(crate) struct History {
+    /// From genesis. It ends a few blocks above the snapshot once it is complete.
+    pub ledger: Arc<Ledger>,
+    pub snapshot: JoinSnapshot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryStatus {
+    /// The entries that precede the snapshot from which the node joined.
+    pub snapshot_size: u64,
+    /// The last of those, which the node has yet to fetch.
+    pub missing_entry_count: u64,
+    /// Whether it has every block, and has confirmed the snapshot by executing them.
+    pub is_complete: bool,
+}
+
+impl Ledger {
+    /// Returns `None` unless the node has joined from a snapshot.
+    pub fn find_history_status(&self) -> Option<HistoryStatus> {
+        self.history.as_ref().map(History::get_status)
+    }
+
+    /// The state that this store's log continues.
+    pub(super) fn get_initial_state(&self) -> CommittedState {
+        let epochs = self.get_epochs();
+        let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
+        History::get_initial_state(self.history.as_ref(), genesis)
+    }
+
+    /// The history, if the block belongs to it.
+    pub(super) fn find_history_of(&self, epoch: Epoch, height: Height) -> Option<&History> {
+        (self.history.as_ref())
+            .filter(|history| (epoch, height) <= history.state().get_epoch_and_height())
+    }
+}
+
+impl History {
+    pub fn get_initial_state(history: Option<&Self>, genesis: &Committee) -> CommittedState {
+        history.map_or_else(|| CommittedState::new(genesis.clone()), |it| it.state().clone())
+    }
+
+    /// The state after the whole history.
+    pub(super) fn state(&self) -> &CommittedState {
+        self.snapshot.state()
+    }
+
+    pub(super) fn get_size(&self) -> u64 {
+        self.state().frontier().size()
+    }
+
+    fn get_status(&self) -> HistoryStatus {
+        let index = self.ledger.index.read();
+        HistoryStatus {
+            snapshot_size: self.get_size(),
+            missing_entry_count: self.get_size().saturating_sub(index.size()),
+            is_complete: index.get_epoch_and_height() >= self.state().get_epoch_and_height(),
+        }
+    }
+
+    fn get_reader<'read>(&'read self, reader: LedgerReader<'read>) -> LedgerReader<'read> {
+        LedgerReader { ledger: &self.ledger, ..reader }
+    }
+
+    pub(super) fn read_blocks(
+        &self,
+        epoch: Epoch,
+        from_height: Height,
+        max_count: u64,
+        max_bytes: usize,
+    ) -> Result<BlockPage, StorageError> {
+        let (last_epoch, last_height) = self.state().get_epoch_and_height();
+        let has_epoch_ended = epoch < last_epoch.min(self.ledger.get_epochs().current().epoch());
+        let mut page = self.ledger.read_limited_blocks(epoch, from_height, max_count, max_bytes)?;
+        if has_epoch_ended {
+            return Ok(page);
+        }
+        // A certificate would tell the reader that the epoch has no later block.
+        page.certificate = None;
+        page.blocks.retain(|it| (epoch, it.block.header.height) <= (last_epoch, last_height));
+        if page.blocks.is_empty() { Err(StorageError::MissingHistory) } else { Ok(page) }
+    }
+
+    pub(super) fn read_header(
+        &self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<Option<Header>, StorageError> {
+        let mut headers = self.snapshot.get_recent_blocks().iter().map(|block| block.header);
+        match headers.find(|header| (header.epoch, header.height) == (epoch, height)) {
+            None => self.ledger.read_header(epoch, height),
+            header => Ok(header),
+        }
+    }
+
+    pub(super) fn read_leaves(
+        &self,
+        reader: LedgerReader<'_>,
+        positions: Range<u64>,
+        max_bytes: usize,
+        is_visible: &dyn Fn(MemberId, Position) -> bool,
+    ) -> Result<Vec<Leaf>, StorageError> {
+        let stored = positions.start..positions.end.min(self.ledger.index.read().size());
+        match stored.is_empty() {
+            true => Err(StorageError::MissingHistory),
+            false => self.get_reader(reader).read_leaves(stored, max_bytes, is_visible),
+        }
+    }
+
+    /// For a read whose first entry is known to be in the history.
+    pub(super) fn read_stream(
+        &self,
+        reader: LedgerReader<'_>,
+        stream: StreamKey,
+        from_sequence: Option<u64>,
+        (max_count, max_bytes): (u64, usize),
+        size: u64,
+    ) -> Result<Vec<(Position, Entry)>, StorageError> {
+        let is_complete = self.get_status().missing_entry_count == 0;
+        let last_sequence = self.state().streams().get_head(stream).next_sequence - 1;
+        let from_sequence = from_sequence.or((!is_complete).then_some(last_sequence));
+        let reader = self.get_reader(reader);
+        match reader.read_stream(stream, from_sequence, max_count, max_bytes, size)? {
+            entries if entries.is_empty() && !is_complete => Err(StorageError::MissingHistory),
+            entries => Ok(entries),
+        }
+    }
+
+    /// The snapshot's frontier has every hash that a proof of later entries needs.
+    pub(super) fn get_subtree_hash(
+        &self,
+        reader: LedgerReader<'_>,
+        subtree: Subtree,
+    ) -> Result<Digest, StorageError> {
+        if let Some(index) = Subtree::cover_range(0..self.get_size()).position(|it| it == subtree) {
+            return Ok(self.state().frontier().hashes()[index]);
+        }
+        match self.get_reader(reader).get_subtree_hash(subtree) {
+            Err(StorageError::OutOfRange { .. }) => Err(StorageError::MissingHistory),
+            result => result,
+        }
+    }
+}

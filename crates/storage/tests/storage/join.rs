@@ -1,0 +1,209 @@
+//! A directory that starts from a snapshot, and whose history is filled afterward (J3, J4).
+
+use std::fmt::Debug;
+use std::fs;
+use std::path::Path;
+
+use nuvale_execution::{CommittedState, JoinSnapshot};
+use nuvale_storage::{
+    ArchiveOptions, Ledger, LogReader, RecordKind, StorageError, StorageOptions,
+    install_join_snapshot,
+};
+use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
+use nuvale_types::{Digest, MemberId};
+use tempfile::tempdir;
+
+use crate::harness::*;
+
+/// Three epochs, which end after 41 and 302 commits. Stream 7 has entries only in the first.
+fn build_history() -> History {
+    let mut history = History::with_blocks(39);
+    history.add_entries(build_stream(0, 7), &["first", "last"]);
+    history.end_epoch();
+    history.add_blocks(260);
+    history.end_epoch();
+    history.add_blocks(20);
+    history
+}
+
+/// Joins after `commit_count` commits, and commits the others.
+fn join(
+    history: &History,
+    commit_count: usize,
+    directory: &Path,
+    options: StorageOptions,
+) -> TestNode {
+    let (before, after) = history.commits.split_at(commit_count);
+    let mut state = CommittedState::new(build_genesis());
+    before.iter().for_each(|commit| state.apply_commit(commit));
+    let chain: Vec<_> =
+        history.iter_blocks().take(commit_count).map(|it| it.block.clone()).collect();
+    let id = state.compute_snapshot_id();
+    install_join_snapshot(directory, &JoinSnapshot::new(state, &chain).unwrap()).unwrap();
+
+    let mut node = TestNode::open(directory, options);
+    let recovered = &node.storage.recovered;
+    assert_eq!(recovered.state.compute_snapshot_id(), id);
+    assert!(recovered.list_committed_blocks().len() as u64 >= id.height.0.min(191));
+    after.chunks(3).for_each(|commits| node.commit(commits));
+    node
+}
+
+fn fill_history(node: &mut TestNode, history: &History, commit_count: usize) {
+    let status = node.storage.ledger.find_history_status().unwrap();
+    let size = status.snapshot_size - status.missing_entry_count;
+    let start = history.commits.partition_point(|it| it.certificate.checkpoint().size <= size);
+    for commits in history.commits[start..commit_count].chunks(5) {
+        node.storage.history.as_mut().unwrap().append_commits(commits).unwrap();
+    }
+}
+
+/// Asserts that `actual` is a refusal if `is_missing`, and otherwise a prefix of `expected` that is
+/// empty only if that is.
+#[track_caller]
+fn assert_answer<T: PartialEq + Debug>(
+    [actual, expected]: [Result<Vec<T>, StorageError>; 2],
+    is_missing: bool,
+) {
+    if is_missing {
+        return assert!(matches!(actual, Err(StorageError::MissingHistory)), "{actual:?}");
+    }
+    let (actual, expected) = (actual.unwrap(), expected.unwrap());
+    assert!(expected.starts_with(&actual) && actual.is_empty() == expected.is_empty());
+}
+
+fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
+    let status = joined.find_history_status().unwrap();
+    let missing = status.snapshot_size - status.missing_entry_count..status.snapshot_size;
+    let (readers, size) = ([joined, complete].map(Ledger::get_reader), history.leaves.len() as u64);
+    let near_snapshot = missing.end.saturating_sub(130)..size.min(missing.end + 130);
+    for position in (0..size).step_by(37).chain(near_snapshot) {
+        let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
+        assert_answer(leaves, missing.contains(&position));
+        let proofs = readers.map(|reader| {
+            [
+                prove_inclusion(&reader, position, size),
+                prove_consistency(&reader, position, size),
+                reader.get_range_hashes(0..position),
+            ]
+        });
+        for (actual, expected) in proofs[0].iter().zip(&proofs[1]) {
+            match actual {
+                Err(StorageError::MissingHistory) => {
+                    assert!(position < missing.end && !missing.is_empty())
+                }
+                _ => assert_eq!(actual.as_ref().unwrap(), expected.as_ref().unwrap()),
+            }
+        }
+    }
+    for stream in [build_stream(0, 7), build_stream(0, 8), build_stream(2, 1)] {
+        let entries = history.get_stream_entries(stream);
+        let sequences = (0..=entries.len()).map(|index| (Some(index as u64), entries.get(index)));
+        for (from, first) in sequences.chain([(None, entries.last())]) {
+            let pages = readers.map(|reader| reader.read_stream(stream, from, 7, usize::MAX, size));
+            assert_answer(pages, first.is_some_and(|(position, _)| missing.contains(&position.0)));
+        }
+    }
+    let answers = readers.map(|it| it.answer_challenge(Digest::ZERO, size).map(|it| vec![it]));
+    assert_answer(answers, !status.is_complete);
+    assert_eq!(joined.list_streams(MemberId(0)), complete.list_streams(MemberId(0)));
+    for header in history.iter_blocks().map(|block| block.block.header) {
+        let pages = [joined, complete].map(|it| it.read_blocks(header.epoch, header.height, 0));
+        let is_missing = missing.contains(&(header.checkpoint.size - 1));
+        assert_answer(pages.map(|page| page.map(|page| vec![page])), is_missing);
+    }
+}
+
+#[test]
+fn a_joined_ledger_refuses_exactly_the_reads_of_missing_history() {
+    let (history, reference_directory) = (build_history(), tempdir().unwrap());
+    let mut reference = TestNode::open(reference_directory.path(), build_options());
+    reference.commit(&history.commits);
+    // Within the first epoch, at the start of an epoch, and above the recent blocks of one.
+    for commit_count in [17, 41, 290] {
+        let directory = tempdir().unwrap();
+        TestNode::open(directory.path(), build_options()).commit(&history.commits[..2]);
+        let mut node = join(&history, commit_count, directory.path(), build_options());
+        for filled_count in [2, commit_count - 1, commit_count + 2] {
+            fill_history(&mut node, &history, filled_count);
+            drop(node);
+            node = TestNode::open(directory.path(), build_options());
+            let status = node.storage.ledger.find_history_status().unwrap();
+            assert_eq!(status.is_complete, filled_count >= commit_count);
+            compare_reads(&history, &node.storage.ledger, &reference.storage.ledger);
+        }
+        history.assert_matches(&node.storage.ledger);
+    }
+}
+
+#[test]
+fn both_stores_rebuild_their_indexes_and_are_repaired() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
+    fill_history(&mut join(&history, 100, directory.path(), options.clone()), &history, 100);
+    let stores = [directory.path().to_owned(), directory.path().join("joined")];
+    stores.iter().for_each(|store| fs::remove_dir_all(store.join("index")).unwrap());
+    history.assert_matches(&TestNode::open(directory.path(), options.clone()).storage.ledger);
+
+    let node = TestNode::open(directory.path(), enable_scrubber(options));
+    let get_status = || node.storage.ledger.get_status();
+    stores.iter().for_each(|store| flip_bit(&store.join("index/tree-00.table"), 5000));
+    wait_until("both pages are rebuilt", || get_status().rebuilt_page_total >= 2);
+    for store in &stores {
+        let records = read_records(store);
+        damage_record(store, records.iter().find(|it| it.kind == RecordKind::Block).unwrap());
+    }
+    wait_until("both blocks are found damaged", || get_status().damaged_block_count == 2);
+    assert_eq!(node.repair_from(&history), 2);
+    history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn the_snapshot_needs_one_intact_copy_and_an_unfinished_installation_changes_nothing() {
+    let (history, directory) = (build_history(), tempdir().unwrap());
+    let joined = directory.path().join("joined");
+    fs::create_dir_all(joined.join("log")).unwrap();
+    fs::write(joined.join("join.tmp"), "torn").unwrap();
+    assert!(TestNode::open(directory.path(), build_options()).storage.history.is_none());
+
+    drop(join(&history, 100, directory.path(), build_options()));
+    let copies = ["join.snapshot", "log/join.snapshot"].map(|name| joined.join(name));
+    for copy in &copies {
+        flip_bit(copy, 100);
+        let node = TestNode::open(directory.path(), build_options());
+        assert_eq!(node.get_size(), history.leaves.len() as u64);
+    }
+    copies.iter().for_each(|copy| flip_bit(copy, 100));
+    let result = nuvale_storage::open(directory.path(), build_genesis(), build_options(), drop);
+    assert!(matches!(result, Err(StorageError::UnusableJoinSnapshot(_))));
+}
+
+#[test]
+fn the_history_is_archived_while_it_is_fetched() {
+    let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+    let url = format!("file://{}", archive.path().display());
+    let archive = ArchiveOptions::new(url.clone(), "node-0".into());
+    let archive = Some(ArchiveOptions { max_local_bytes: 0, ..archive });
+    let options = StorageOptions { archive, segment_bytes: 16 << 10, ..build_options() };
+    let mut node = join(&history, 290, directory.path(), options.clone());
+    fill_history(&mut node, &history, 280);
+    for store in [directory.path().to_owned(), directory.path().join("joined")] {
+        wait_until("the first segment is evicted", || !get_segment_path(&store, 0).exists());
+    }
+    assert!(matches!(LogReader::open_all(directory.path()), Err(StorageError::MissingHistory)));
+    let count_archived_logs = || LogReader::open_archived_copies(&url).unwrap()[0].1.len();
+    assert_eq!(count_archived_logs(), 1);
+
+    fill_history(&mut node, &history, 290);
+    for _ in 0..2 {
+        node.storage.history.as_mut().unwrap().seal().unwrap();
+        wait_until("the archive has the whole history", || count_archived_logs() == 2);
+        drop(node);
+        node = TestNode::open(directory.path(), options.clone());
+        history.assert_matches(&node.storage.ledger);
+    }
+    let records = read_records(directory.path());
+    assert_eq!(records.iter().filter(|record| record.kind == RecordKind::Padding).count(), 1);
+    assert_eq!(LogReader::open_all(directory.path()).unwrap().len(), 2);
+    assert!(node.storage.ledger.find_archive_id().unwrap().is_some());
+}
