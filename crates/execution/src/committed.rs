@@ -70,7 +70,7 @@ impl StreamTable {
         }
     }
 
-    fn set_head(&mut self, stream: StreamKey, head: StreamHead) {
+    pub(crate) fn set_head(&mut self, stream: StreamKey, head: StreamHead) {
         if self.heads.insert(stream, head).is_none() {
             *self.stream_counts.entry(stream.member_id).or_default() += 1;
         }

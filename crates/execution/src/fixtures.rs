@@ -10,12 +10,24 @@ use nuvale_types::fixtures::{
 };
 use nuvale_types::{
     Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, FORMAT_VERSION,
-    Header, Justification, NodeId, Statement, StreamKey, Submission, View,
+    Header, Justification, MemberId, NodeId, Statement, StreamHead, StreamId, StreamKey,
+    Submission, View,
 };
 
 pub use self::branch::Branch;
 pub use self::tampering::Tampering;
 use crate::{Commit, CommittedState, ExecutedBlock, Execution, FullBlock};
+
+const FALSE_STREAM: StreamKey = StreamKey { member_id: MemberId(u32::MAX), stream_id: StreamId(0) };
+
+/// Adds the head of a stream that has no entry, and that no commit changes.
+pub fn add_false_stream_head(state: &mut CommittedState) {
+    state.streams.set_head(FALSE_STREAM, StreamHead { next_sequence: 1, ..StreamHead::EMPTY });
+}
+
+pub fn has_false_stream_head(state: &CommittedState) -> bool {
+    state.streams.get_head(FALSE_STREAM) != StreamHead::EMPTY
+}
 
 /// Commits one block at a time in view 1, with the keys of `nuvale_types::fixtures`.
 #[derive(Clone)]

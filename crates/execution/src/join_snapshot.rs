@@ -7,7 +7,7 @@ use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Block, BlockRef, Committee, Digest, Domain, Epoch, Height, VerifyError};
 
 use crate::{
-    CommittedState, RECENT_BLOCK_COUNT, StreamTable, check_justification_kind,
+    CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable, check_justification_kind,
     verify_block_signatures,
 };
 
@@ -59,6 +59,16 @@ impl JoinSnapshot {
     /// is absent is left out, because nothing shows which justification it needs.
     pub fn get_recent_blocks(&self) -> &[Arc<Block>] {
         &self.blocks[usize::from(self.state.tip.height.0 > RECENT_BLOCK_COUNT)..]
+    }
+
+    /// Completes `recovered`, the replay of a log that continues this snapshot.
+    pub fn add_recent_blocks(&self, recovered: &mut Recovered) {
+        let (epoch, tip_height) = recovered.state.get_epoch_and_height();
+        let recent_blocks = self.get_recent_blocks().iter().filter(|block| {
+            block.header.epoch == epoch
+                && block.header.height.0 + RECENT_BLOCK_COUNT >= tip_height.0
+        });
+        recovered.recent_blocks.splice(0..0, recent_blocks.cloned());
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -37,6 +37,14 @@ impl LogRecord {
     }
 }
 
+impl Commit {
+    /// The records whose replay gives this commit.
+    pub fn iter_records(&self) -> impl Iterator<Item = LogRecord> {
+        let blocks = self.blocks.iter().map(|block| LogRecord::Block(block.full_block.clone()));
+        blocks.chain([LogRecord::Certificate(self.certificate.as_shared().clone())])
+    }
+}
+
 /// The state from which consensus restarts.
 #[derive(Clone, Debug)]
 pub struct Recovered {

@@ -16,10 +16,13 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Let new and wiped nodes join from snapshots
+    #[arg(long)]
+    joins: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { nodes, first_seed, seed_count } = Arguments::parse();
+    let Arguments { nodes, first_seed, seed_count, joins } = Arguments::parse();
     // By default, each failure is logged when it happens, and the replicas log nothing.
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("nuvale_simulator=error"));
@@ -32,7 +35,10 @@ fn main() -> ExitCode {
 
     let started_at = Instant::now();
     let seeds = first_seed..first_seed.saturating_add(seed_count);
-    let summary = run_scenarios(seeds.clone(), |seed| Scenario::generate(nodes, seed));
+    let summary = run_scenarios(seeds.clone(), |seed| {
+        let scenario = Scenario::generate(nodes, seed);
+        if joins { scenario.with_joins() } else { scenario }
+    });
     let thread_count = seed_count.min(rayon::current_num_threads() as u64);
     let core_seconds = started_at.elapsed().as_secs_f64() * thread_count as f64;
 

@@ -82,7 +82,9 @@ impl Simulation {
             return Ok(());
         };
         let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
-        let plans = InstalledPlans { epochs: self.end_epoch(&chain, &reports)?, blocks };
+        let epochs = self.end_epoch(&chain, &reports)?;
+        let snapshot_id = Some(chain.compute_snapshot_id(epochs.current()));
+        let plans = InstalledPlans { epochs, blocks, snapshot_id };
         self.end_benign_faults();
         let committee = plans.epochs.current();
         for index in 0..self.hosts.len() {
@@ -101,14 +103,16 @@ impl Simulation {
         self.wait_for_convergence()
     }
 
-    /// The voters whose logs may lack a block that they voted for, and the others.
+    /// The voters whose logs may lack history or a block that they voted for, and the others.
     fn partition_voters(&self, committee: &Committee) -> (Vec<HostIndex>, Vec<HostIndex>) {
         let is_voter = |host: &Host| {
             host.identity.is_listed(committee)
                 && committee.get_voter(host.identity.node_id()).is_ok()
         };
         let checker = &self.environment.checker;
-        let is_faulty = |host: &Host| host.is_byzantine || checker.has_lost_data(&host.identity);
+        let is_faulty = |host: &Host| {
+            host.is_byzantine || host.disk.lacks_history() || checker.has_lost_data(&host.identity)
+        };
         let voters = (0..self.hosts.len()).filter(|index| is_voter(&self.hosts[*index]));
         voters.partition(|index| is_faulty(&self.hosts[*index]))
     }

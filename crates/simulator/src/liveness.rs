@@ -93,6 +93,11 @@ impl Simulation {
         if !self.run_until(10 * POLL_INTERVAL, IDLE_TIMEOUT, is_idle)? {
             return Err(Violation::NeverIdle(self.describe_cluster()));
         }
+        let has_history =
+            |it: &Self| it.iter_required_hosts().all(|host| !host.disk.lacks_history());
+        if !self.run_until(10 * POLL_INTERVAL, RECOVERY_TIMEOUT, has_history)? {
+            return Err(Violation::NoProgress(format!("J4: {}", self.describe_cluster())));
+        }
         let checker = &self.environment.checker;
         checker.check_entry_count(self.clients.count_submitted_entries())?;
         self.check_evidence()

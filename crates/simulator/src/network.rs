@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Message, Timestamp};
+use nuvale_consensus::{Envelope, JoinReply, JoinRequest, Message, Timestamp};
 use nuvale_types::Batch;
 
 use crate::random::Random;
@@ -19,13 +19,15 @@ pub(crate) type Link = (HostIndex, HostIndex);
 pub enum Packet {
     Message(Envelope),
     Batch(Arc<Batch>),
+    JoinRequest(JoinRequest),
+    JoinReply(JoinReply),
 }
 
 impl Packet {
     pub fn find_message(&self) -> Option<&Message> {
         match self {
             Self::Message(envelope) => Some(&envelope.message),
-            Self::Batch(_) => None,
+            _ => None,
         }
     }
 }

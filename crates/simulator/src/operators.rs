@@ -1,6 +1,6 @@
 //! Operators who change the configuration (C1). No change lowers `f`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,7 +60,25 @@ impl Simulation {
             ])
         };
         let voter_index = self.environment.random.draw_index(0..configuration.nodes.len());
-        self.submit_change(change, voter_index);
+        let loses_disk = matches!(change, Change::Remove | Change::Rekey);
+        if !loses_disk || self.may_lose_disk(configuration.nodes[voter_index].id) {
+            self.submit_change(change, voter_index);
+        }
+    }
+
+    /// J5: whether `f + 1` other nodes would answer a challenge.
+    pub(crate) fn may_lose_disk(&self, node_id: NodeId) -> bool {
+        let is_holder = |host: &&Host| {
+            host.is_serving()
+                && host.identity.is_listed(self.get_committee())
+                && !host.disk.lacks_history()
+        };
+        let mut holder_ids: BTreeSet<_> =
+            self.hosts.iter().filter(is_holder).map(|host| host.identity.node_id()).collect();
+        holder_ids.remove(&node_id);
+        let scenario = &self.environment.scenario;
+        scenario.min_join_lag_entries.is_none()
+            || holder_ids.len() > scenario.get_max_faulty() && self.operators.pending.is_none()
     }
 
     /// `voter_index` selects the node for `Remove` and `Rekey`. No other change may be pending.

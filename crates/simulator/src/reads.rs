@@ -71,9 +71,9 @@ impl Simulation {
         let min_size = acknowledgement.certificate.checkpoint().size;
         let is_answered = self.read_ledger(index)?.is_some_and(|served| served.size >= min_size);
         let position = acknowledgement.first_position;
-        if is_answered
-            && self.hosts[index].find_position(&acknowledgement.submission) != Some(position)
-        {
+        let (host, submission) = (&self.hosts[index], &acknowledgement.submission);
+        let is_refused = host.disk.lacks_history() && host.find_position(submission).is_none();
+        if is_answered && !is_refused && host.find_position(submission) != Some(position) {
             return Err(Violation::ForkedLedger(position.0));
         }
         Ok(())

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub fault_count: usize,
     pub defect: Option<Defect>,
+    /// A node that lacks this many entries joins from a snapshot (J3). `None` turns that off.
+    pub min_join_lag_entries: Option<u64>,
 }
 
 impl Scenario {
@@ -61,6 +63,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_count: 0,
             defect: None,
+            min_join_lag_entries: None,
         }
     }
 
@@ -95,6 +98,12 @@ impl Scenario {
             fault_count: random.draw_index(3..12),
             ..default
         }
+    }
+
+    /// Adds the faults that give new and wiped nodes, and lets those join at almost any lag.
+    pub fn with_joins(mut self) -> Self {
+        self.faults.extend([Fault::ConfigurationChange, Fault::StateLoss]);
+        Self { min_join_lag_entries: Some(1 + self.seed % 3), ..self }
     }
 
     pub fn get_max_faulty(&self) -> usize {

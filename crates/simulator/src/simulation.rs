@@ -86,6 +86,11 @@ impl Simulation {
         self.hosts[host_index].disk.get_records()
     }
 
+    /// Whether the host has joined from a snapshot, and has yet to fetch what precedes it.
+    pub fn lacks_history(&self, host_index: HostIndex) -> bool {
+        self.hosts[host_index].disk.lacks_history()
+    }
+
     pub fn get_evidence(&self, host_index: HostIndex) -> &[VerifiedEvidence] {
         &self.hosts[host_index].disk.evidence
     }

@@ -63,7 +63,9 @@ impl Simulation {
         let environment = &mut self.environment;
         let faulty_count =
             environment.scenario.byzantine_count + environment.checker.count_rejoining_nodes();
-        if faulty_count >= environment.scenario.get_max_faulty() {
+        if faulty_count >= environment.scenario.get_max_faulty()
+            || !self.may_lose_disk(self.hosts[index].identity.node_id())
+        {
             return Ok(());
         }
         self.hide_history(index, downtime + LONE_VIEW_TIMEOUT)?;

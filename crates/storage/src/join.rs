@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use crossbeam_channel::Receiver;
-use nuvale_execution::{Commit, JoinSnapshot, LogRecord, Recovered, SnapshotId};
+use nuvale_execution::{Commit, JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::{Committee, Header, Height};
 
 use crate::file_id::{FileId, LOG_DIRECTORY};
@@ -190,11 +190,7 @@ impl HistoryWriter {
 
     /// Returns once `commits` are durable and readable. An error is fatal (R5).
     pub fn append_commits(&mut self, commits: &[Commit]) -> Result<(), StorageError> {
-        let mut records = Vec::new();
-        for Commit { blocks, certificate } in commits {
-            records.extend(blocks.iter().map(|block| LogRecord::Block(block.full_block.clone())));
-            records.push(LogRecord::Certificate(certificate.as_shared().clone()));
-        }
+        let records: Vec<_> = commits.iter().flat_map(Commit::iter_records).collect();
         let mut durable_count = self.record_count;
         self.record_count += records.len() as u64;
         self.store.log.append(records);

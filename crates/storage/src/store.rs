@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nuvale_execution::{RECENT_BLOCK_COUNT, Recovered};
+use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
 use crate::file::DirectoryLock;
@@ -38,12 +38,7 @@ impl Store {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
         }
         if let Some(History { snapshot, .. }) = &history {
-            let (epoch, tip_height) = recovery.recovered.state.get_epoch_and_height();
-            let recent_blocks = snapshot.get_recent_blocks().iter().filter(|block| {
-                block.header.epoch == epoch
-                    && block.header.height.0 + RECENT_BLOCK_COUNT >= tip_height.0
-            });
-            recovery.recovered.recent_blocks.splice(0..0, recent_blocks.cloned());
+            snapshot.add_recent_blocks(&mut recovery.recovered);
         }
 
         let space = DiskSpace::new(directory, options);

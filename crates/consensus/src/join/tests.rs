@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use nuvale_enclave::{Counter, LastVote};
-use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_execution::fixtures::{ChainBuilder, add_false_stream_head};
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, Replay};
 use nuvale_types::fixtures::{build_committee, sign_configuration_record};
 use nuvale_types::{ControlRecord, MemberId, NodeId, Signature, StreamId, StreamKey};
@@ -70,11 +70,10 @@ impl TestLedger {
     }
 }
 
-/// Changes one stream's head, which no certificate covers.
 fn forge_snapshot(snapshot: &JoinSnapshot) -> JoinSnapshot {
-    let mut bytes = snapshot.encode();
-    bytes[size_of::<u32>() + snapshot.state().encode().len() - 1] ^= 1;
-    JoinSnapshot::decode(build_committee(7, 1), &bytes).unwrap()
+    let mut state = snapshot.state().clone();
+    add_false_stream_head(&mut state);
+    JoinSnapshot::new(state, snapshot.get_recent_blocks()).unwrap()
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -63,6 +63,8 @@ pub enum Violation {
         "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
     )]
     SignedInTerminatedEpoch { node_id: NodeId, epoch: Epoch },
+    #[error("J2: node {0} adopted a snapshot that the ledger does not give")]
+    FalseSnapshot(NodeId),
     #[error("C6: the disaster recovery failed: {0}")]
     FailedRecovery(String),
     #[error("the cluster did not converge: {0}")]
@@ -100,6 +102,14 @@ impl Checker {
 
     pub fn get_newest_committee(&self) -> &Arc<Committee> {
         self.epochs.current()
+    }
+
+    pub fn get_epochs_up_to(&self, epoch: Epoch) -> EpochChain {
+        let mut epochs = EpochChain::from_committee(Committee::clone(self.get_committee(Epoch(0))));
+        for proof in &self.epochs.proofs()[..epoch.0 as usize] {
+            epochs.extend(proof.clone()).expect("the proof was verified");
+        }
+        epochs
     }
 
     fn get_committee(&self, epoch: Epoch) -> &Arc<Committee> {

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_consensus::{CommittedBlocks, MAX_PAGE_BLOCKS, MemoryStore, Message};
-use nuvale_execution::{Commit, CommittedState, FullBlock, LogRecord, Recovered, Replay};
+use nuvale_consensus::{CommittedBlocks, HistoryFetcher, MAX_PAGE_BLOCKS, MemoryStore, Message};
+use nuvale_execution::{
+    Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, Recovered, Replay,
+};
 use nuvale_types::{
     Block, Certificate, Committee, Digest, Epoch, Header, Height, Position, VerifiedEvidence,
     VerifyError,
@@ -14,8 +16,8 @@ use crate::checker::Observation;
 
 #[derive(Clone, Debug, Default)]
 struct EpochBlocks {
-    /// The block of height `h` is at index `h - 1`.
-    blocks: Vec<Arc<FullBlock>>,
+    /// The block of height `h` is at index `h - 1`. It is `None` in missing history.
+    blocks: Vec<Option<Arc<FullBlock>>>,
     certificate: Option<Arc<Certificate>>,
 }
 
@@ -31,8 +33,27 @@ impl Index {
     pub fn apply_commit(&mut self, commit: &Commit) {
         let epoch = self.epochs.entry(commit.certificate.header.epoch).or_default();
         epoch.certificate = Some(commit.certificate.as_shared().clone());
-        for block in &commit.blocks {
-            epoch.blocks.push(block.full_block.clone());
+        self.insert_blocks(&commit.blocks);
+    }
+
+    /// Adds the part of `commit` that precedes `snapshot`.
+    fn apply_history(&mut self, commit: &Commit, snapshot: &JoinSnapshot) {
+        let (epoch, height) = snapshot.state().get_epoch_and_height();
+        if commit.ends_epoch() && commit.certificate.header.epoch < epoch {
+            return self.apply_commit(commit);
+        }
+        let count = commit.blocks.partition_point(|block| {
+            (commit.certificate.header.epoch, block.full_block.id.height) <= (epoch, height)
+        });
+        self.insert_blocks(&commit.blocks[..count]);
+    }
+
+    fn insert_blocks(&mut self, blocks: &[Arc<ExecutedBlock>]) {
+        for block in blocks {
+            let Header { epoch, height, .. } = block.full_block.block.header;
+            let stored = &mut self.epochs.entry(epoch).or_default().blocks;
+            stored.resize(stored.len().max(height.0 as usize), None);
+            stored[height.0 as usize - 1] = Some(block.full_block.clone());
             let appended = block.iter_appended();
             self.positions.extend(appended.map(|(position, entries)| (entries.digest(), position)));
         }
@@ -40,14 +61,18 @@ impl Index {
 
     /// The last `count` committed blocks that leaders proposed, lowest first.
     pub fn list_last_blocks(&self, count: usize) -> Vec<Arc<FullBlock>> {
-        let blocks = self.epochs.values().flat_map(|epoch| &epoch.blocks);
+        let blocks = self.epochs.values().flat_map(|epoch| &epoch.blocks).flatten();
         let blocks: Vec<_> =
             blocks.filter(|block| !block.block.header.is_recovery()).cloned().collect();
         blocks[blocks.len().saturating_sub(count)..].to_vec()
     }
 
     pub fn iter_headers(&self) -> impl Iterator<Item = Header> {
-        self.epochs.values().flat_map(|epoch| &epoch.blocks).map(|block| block.block.header)
+        self.epochs
+            .values()
+            .flat_map(|epoch| &epoch.blocks)
+            .flatten()
+            .map(|block| block.block.header)
     }
 
     /// Up to `block_count` committed blocks, and the `PageEnd` that follows them.
@@ -56,21 +81,22 @@ impl Index {
         epoch: Epoch,
         from_height: Height,
         block_count: usize,
-    ) -> (&[Arc<FullBlock>], Message) {
+    ) -> (Vec<Arc<FullBlock>>, Message) {
         let Some(EpochBlocks { blocks, certificate }) = self.epochs.get(&epoch) else {
-            return (&[], Message::PageEnd { certificate: None });
+            return (Vec::new(), Message::PageEnd { certificate: None });
         };
         let start = (from_height.0.saturating_sub(1) as usize).min(blocks.len());
-        let end = blocks.len().min(start + block_count.min(MAX_PAGE_BLOCKS));
-        let certificate = certificate.clone().filter(|_| end == blocks.len());
-        (&blocks[start..end], Message::PageEnd { certificate })
+        let stored = blocks[start..].iter().map_while(Clone::clone);
+        let page: Vec<_> = stored.take(block_count.min(MAX_PAGE_BLOCKS)).collect();
+        let certificate = certificate.clone().filter(|_| start + page.len() == blocks.len());
+        (page, Message::PageEnd { certificate })
     }
 }
 
 impl CommittedBlocks for Index {
     fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
         let blocks = &self.epochs.get(&epoch)?.blocks;
-        Some(blocks.get(height.0.checked_sub(1)? as usize)?.block.clone())
+        Some(blocks.get(height.0.checked_sub(1)? as usize)?.as_ref()?.block.clone())
     }
 }
 
@@ -82,8 +108,17 @@ struct Snapshot {
     record_count: usize,
 }
 
+/// What precedes the log of a host that has joined.
+#[derive(Clone, Debug)]
+struct History {
+    snapshot: JoinSnapshot,
+    records: Vec<LogRecord>,
+    is_complete: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
+    history: Option<History>,
     records: Vec<LogRecord>,
     durable_count: usize,
     durable_blocks: BTreeSet<Digest>,
@@ -134,6 +169,35 @@ impl Disk {
         self.snapshots.retain(|snapshot| snapshot.record_count <= self.durable_count);
     }
 
+    pub fn lacks_history(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| !history.is_complete)
+    }
+
+    /// The log so far becomes the start of the history.
+    pub fn install_join_snapshot(&mut self, snapshot: JoinSnapshot) {
+        let records = std::mem::take(&mut self.records);
+        self.history = Some(History { snapshot, records, is_complete: false });
+        (self.durable_count, self.snapshots) = (0, Vec::new());
+    }
+
+    pub fn build_history_fetcher(&self, genesis: &Committee) -> Option<HistoryFetcher> {
+        let History { snapshot, records, .. } = self.history.as_ref()?;
+        let (recovered, _) = replay_records(CommittedState::new(genesis.clone()), records).ok()?;
+        Some(HistoryFetcher::new(&recovered, snapshot.state().compute_snapshot_id()))
+    }
+
+    pub fn append_history(&mut self, commit: &Commit, index: &mut Index) {
+        let History { snapshot, records, is_complete } =
+            self.history.as_mut().expect("it has joined");
+        records.extend(commit.iter_records());
+        index.apply_history(commit, snapshot);
+        let end = match (commit.certificate.header.epoch, commit.ends_epoch()) {
+            (epoch, true) => (epoch.next(), Height(0)),
+            (epoch, false) => (epoch, commit.certificate.committed_block().height),
+        };
+        *is_complete = end >= snapshot.state().get_epoch_and_height();
+    }
+
     /// Replays the log on top of the newest snapshot. Also returns the commits that this repeats.
     pub fn replay_log(
         &self,
@@ -143,13 +207,29 @@ impl Disk {
             Some(Snapshot { encoded_state, index, .. }) => {
                 (CommittedState::decode(genesis.clone(), encoded_state)?, index.clone())
             }
-            None => (CommittedState::new(genesis.clone()), Index::default()),
+            None => match &self.history {
+                Some(history) => (history.snapshot.state().clone(), Index::default()),
+                None => (CommittedState::new(genesis.clone()), Index::default()),
+            },
         };
-        let (mut replay, mut commits) = (Replay::new(state), Vec::new());
-        for record in &self.records {
-            commits.extend(replay.push_record(record.clone())?);
-        }
+        let (mut recovered, commits) = replay_records(state, &self.records)?;
         commits.iter().for_each(|commit| index.apply_commit(commit));
-        Ok((replay.finish(), index, commits))
+        if let Some(History { snapshot, records, .. }) = &self.history {
+            snapshot.add_recent_blocks(&mut recovered);
+            let (_, history) = replay_records(CommittedState::new(genesis.clone()), records)?;
+            history.iter().for_each(|commit| index.apply_history(commit, snapshot));
+        }
+        Ok((recovered, index, commits))
     }
+}
+
+fn replay_records(
+    state: CommittedState,
+    records: &[LogRecord],
+) -> Result<(Recovered, Vec<Commit>), VerifyError> {
+    let (mut replay, mut commits) = (Replay::new(state), Vec::new());
+    for record in records {
+        commits.extend(replay.push_record(record.clone())?);
+    }
+    Ok((replay.finish(), commits))
 }

@@ -67,6 +67,17 @@ impl Host {
             Event::Packet { sender, packet: Packet::Batch(batch) } => {
                 self.verify_batch(sender, batch, environment)
             }
+            Event::Packet { sender, packet: Packet::JoinRequest(request) } => {
+                self.serve_join_request(sender, request, environment);
+                None
+            }
+            Event::Packet { sender, packet: Packet::JoinReply(reply) } => {
+                return self.handle_join_reply(sender, reply, environment);
+            }
+            Event::JoinTick => {
+                self.handle_join_tick(environment);
+                None
+            }
             Event::Client(key, request) => {
                 self.handle_client_request(key, request, environment);
                 None
@@ -213,7 +224,7 @@ impl Host {
         Ok(())
     }
 
-    fn count_write(&mut self, environment: &mut Environment) {
+    pub(super) fn count_write(&mut self, environment: &mut Environment) {
         match &mut self.writes_until_power_loss {
             Some(0) => {
                 self.cut_power(environment.random.draw_duration(1000..1_000_000), environment)
@@ -291,6 +302,7 @@ impl Host {
         let process = self.process.as_mut().expect("the process is running");
         process.state.apply_commit(commit);
         process.index.apply_commit(commit);
+        process.join.iter_mut().for_each(|join| join.apply_commit(commit));
         tracing::debug!(tip = ?process.state.tip(), view = %commit.certificate.header.view, "committed");
         process.server.handle_commit(commit, &process.state, environment.now + self.clock_offset);
         if environment.random.draw_bool(SNAPSHOT_PROBABILITY) {

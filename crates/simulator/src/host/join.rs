@@ -47,12 +47,19 @@ impl Host {
         let attesters = [recovered, &forged]
             .map(|it| (SnapshotRecorder::new(it, HEIGHT_INTERVAL), SnapshotProvider::default()));
         let fetcher = self.disk.build_history_fetcher(&environment.genesis);
-        let joiner = (fetcher.is_none() && !self.is_byzantine && may_join(recovered, counter)).then(|| {
-            let known_epoch = self.saved_committee.epoch().max(recovered.state.committee().epoch());
-            let epochs = environment.checker.get_epochs_up_to(known_epoch);
-            let planned_id = self.plans.as_ref().and_then(|plans| plans.snapshot_id);
-            Joiner::new(self.identity.node_id(), epochs, planned_id, self.read_clock(environment))
-        });
+        let joiner = (fetcher.is_none() && !self.is_byzantine && may_join(recovered, counter))
+            .then(|| {
+                let known_epoch =
+                    self.saved_committee.epoch().max(recovered.state.committee().epoch());
+                let epochs = environment.checker.get_epochs_up_to(known_epoch);
+                let planned_id = self.plans.as_ref().and_then(|plans| plans.snapshot_id);
+                Joiner::new(
+                    self.identity.node_id(),
+                    epochs,
+                    planned_id,
+                    self.read_clock(environment),
+                )
+            });
         Some(JoinState { min_lag_entries, attesters, joiner, fetcher })
     }
 
@@ -104,11 +111,13 @@ impl Host {
         let is_false = self.is_byzantine && random.draw_bool(0.7);
         let reply = match request {
             JoinRequest::Snapshot(request) => {
-                let (recorder, provider) = &mut self.get_join_state().attesters[usize::from(is_false)];
+                let (recorder, provider) =
+                    &mut self.get_join_state().attesters[usize::from(is_false)];
                 JoinReply::Snapshot(provider.handle_request(clock, sender, request, || recorder))
             }
             JoinRequest::History { epoch, from_height } => {
-                let mut page = self.read_history_page(epoch, from_height, random.choose_from([1, 8, 96]));
+                let mut page =
+                    self.read_history_page(epoch, from_height, random.choose_from([1, 8, 96]));
                 let batches = page.blocks.iter_mut().flat_map(|(_, batches)| batches);
                 if let Some(batch) = batches.last().filter(|_| is_false) {
                     let index = random.draw_index(0..batch.len());
@@ -120,8 +129,14 @@ impl Host {
         environment.outbox.push((Recipients::One(sender), Packet::JoinReply(reply)));
     }
 
-    fn read_history_page(&mut self, epoch: Epoch, from_height: Height, block_count: usize) -> HistoryPage {
-        let (blocks, page_end) = self.get_process().index.read_page(epoch, from_height, block_count);
+    fn read_history_page(
+        &mut self,
+        epoch: Epoch,
+        from_height: Height,
+        block_count: usize,
+    ) -> HistoryPage {
+        let (blocks, page_end) =
+            self.get_process().index.read_page(epoch, from_height, block_count);
         let Message::PageEnd { certificate } = page_end else { unreachable!("{page_end:?}") };
         let blocks = blocks.iter().map(|it| {
             (it.block.clone(), it.batches.iter().map(|batch| batch.encoded().to_vec()).collect())
@@ -173,7 +188,8 @@ impl Host {
             return Err(Violation::FalseSnapshot(self.identity.node_id()));
         }
         let id = snapshot.state().compute_snapshot_id();
-        let is_behind = !self.is_serving() && self.find_status().is_some_and(|it| it.committed_size < id.size);
+        let is_behind =
+            !self.is_serving() && self.find_status().is_some_and(|it| it.committed_size < id.size);
         self.cut_power(environment.random.draw_duration(1000..500_000), environment);
         if is_behind && environment.random.draw_bool(0.9) {
             let is_planned = self.plans.as_ref().is_some_and(|plans| plans.snapshot_id == Some(id));

@@ -4,6 +4,7 @@ mod disk;
 mod driver;
 mod enclave;
 mod ingress;
+mod join;
 mod machine;
 mod plans;
 mod read;
@@ -25,6 +26,7 @@ use self::disk::Index;
 use self::enclave::{Enclave, WriteIndex};
 use self::ingress::Server;
 pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
+use self::join::JoinState;
 use self::machine::Machine;
 pub(crate) use self::plans::InstalledPlans;
 use crate::checker::{Checker, Observation, Observations};
@@ -66,6 +68,7 @@ pub(crate) enum Event {
     EnclaveResponse(EnclaveChannel, Response, Option<WriteIndex>),
     EnclaveStart,
     Archive(ArchiveRequest),
+    JoinTick,
 }
 
 /// Identifies one run of a peer's process, so that a restart breaks the connection.
@@ -89,6 +92,7 @@ struct Process {
     connections: BTreeMap<NodeId, ConnectionId>,
     server: Server,
     observations: Observations,
+    join: Option<JoinState>,
 }
 
 /// A copy of what was durable at some time.
@@ -224,6 +228,7 @@ impl Host {
         };
         tracing::debug!(tip = ?recovered.state.tip(), ?counter, "started");
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
+        let join = self.build_join_state(&recovered, &counter, environment);
         let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
         self.load_plans(&mut replica);
         replica.handle_input(
@@ -247,7 +252,9 @@ impl Host {
             is_serving: false,
             connections: BTreeMap::new(),
             observations: Observations::default(),
+            join,
         });
+        self.handle_join_tick(environment);
         if let Some(names) = self.behaviors.take() {
             self.set_behaviors(names);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nuvale_consensus::{Output, Replica};
 use nuvale_enclave::Request;
-use nuvale_execution::FullBlock;
+use nuvale_execution::{FullBlock, SnapshotId};
 use nuvale_types::{Epoch, EpochChain};
 
 use super::Host;
@@ -15,6 +15,7 @@ use crate::Violation;
 pub(crate) struct InstalledPlans {
     pub epochs: EpochChain,
     pub blocks: Vec<Arc<FullBlock>>,
+    pub snapshot_id: Option<SnapshotId>,
 }
 
 impl Host {
@@ -24,14 +25,14 @@ impl Host {
     }
 
     pub(super) fn load_plans(&self, replica: &mut Replica) {
-        if let Some(InstalledPlans { epochs, blocks }) = &self.plans {
+        if let Some(InstalledPlans { epochs, blocks, .. }) = &self.plans {
             replica.install_recovery_plans(epochs, blocks.clone());
         }
     }
 
     pub(super) fn store_epochs(&mut self, epochs: EpochChain) {
         let blocks = self.plans.take().map(|plans| plans.blocks).unwrap_or_default();
-        self.plans = Some(InstalledPlans { epochs, blocks });
+        self.plans = Some(InstalledPlans { epochs, blocks, snapshot_id: None });
     }
 
     /// C5: an honest node asks for no signature in an epoch whose recovery proof it has.

@@ -10,7 +10,8 @@ use nuvale_simulator::{Change, Packet, Scenario, Simulation, StatePart, Violatio
 const NEW_HOST: usize = 7;
 
 fn start_filled_cluster(seed: u64, block_count: usize) -> Result<Simulation, Violation> {
-    let mut simulation = Simulation::new(Scenario { min_join_lag_entries: Some(10), ..Scenario::new(7, seed) });
+    let mut simulation =
+        Simulation::new(Scenario { min_join_lag_entries: Some(10), ..Scenario::new(7, seed) });
     simulation.wait_for_convergence()?;
     for _ in 0..block_count {
         simulation.submit_entries(0, 3, 1);
@@ -47,7 +48,9 @@ fn two_byzantine_attesters_neither_forge_nor_block_a_join() -> Result<(), Violat
     for seed in 0..8 {
         let mut simulation = start_filled_cluster(seed, 30)?;
         (0..2).try_for_each(|index| simulation.corrupt_host(index))?;
-        simulation.set_packet_filter(|_, _, packet| !matches!(packet, Packet::JoinReply(JoinReply::History(_))));
+        simulation.set_packet_filter(|_, _, packet| {
+            !matches!(packet, Packet::JoinReply(JoinReply::History(_)))
+        });
         simulation.submit_change(Change::AddStandby, 0);
         simulation.run_for(Duration::from_secs(9))?;
         assert!(simulation.lacks_history(NEW_HOST), "seed {seed}");
@@ -61,7 +64,9 @@ fn two_byzantine_attesters_neither_forge_nor_block_a_join() -> Result<(), Violat
 fn the_checker_notices_a_snapshot_that_a_quorum_has_forged() -> Result<(), Violation> {
     let mut simulation = start_filled_cluster(0, 30)?;
     (0..5).try_for_each(|index| simulation.corrupt_host(index))?;
-    simulation.set_packet_filter(|sender, _, packet| sender < 5 || !matches!(packet, Packet::JoinReply(_)));
+    simulation.set_packet_filter(|sender, _, packet| {
+        sender < 5 || !matches!(packet, Packet::JoinReply(_))
+    });
     simulation.wipe_host(6, StatePart::Both);
     let result = simulation.run_for(Duration::from_secs(9));
     assert!(matches!(result, Err(Violation::FalseSnapshot(_))), "{result:?}");

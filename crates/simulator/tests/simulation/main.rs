@@ -7,6 +7,7 @@ mod disaster;
 mod epoch_change;
 mod equivocation;
 mod faulty_load;
+mod join;
 mod late_evidence;
 mod leader_change;
 mod random_faults;

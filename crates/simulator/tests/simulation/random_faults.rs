@@ -47,6 +47,19 @@ fn seven_nodes_keep_every_invariant() {
 }
 
 #[test]
+fn nodes_that_join_from_snapshots_keep_every_invariant() {
+    for (node_count, seeds_per_core) in [(4, 40), (7, 20)] {
+        let seeds = 0..seeds_per_core * rayon::current_num_threads() as u64;
+        let summary =
+            run_scenarios(seeds, |seed| Scenario::generate(node_count, seed).with_joins());
+        assert_eq!(summary.failures, [], "run_seeds --joins --nodes {node_count} repeats one");
+        for event in ["join: from an attested snapshot", "join: from a plan's snapshot"] {
+            assert!(summary.coverage.get_count(event) > 0, "no run reached {event:?}");
+        }
+    }
+}
+
+#[test]
 fn nine_nodes_keep_every_invariant() {
     check_seeds(9, 640);
 }
