@@ -42,6 +42,12 @@ fn verify_batch_with_zebra(signatures: &[(PublicKey, Signature)]) {
 fn measure_signatures() {
     let keys = (0..MEMBER_COUNT).map(MemberId).map(derive_member_key);
     let signatures: Vec<_> = keys.map(|key| (key.public_key(), key.sign(MESSAGE))).collect();
+    for _ in 0..nuvale_ed25519::MIN_USE_COUNT - 1 {
+        verify_batch(&signatures);
+    }
+    let start = Instant::now();
+    verify_batch(&signatures);
+    println!("building the table of a key: {:.0?}", start.elapsed() / MEMBER_COUNT);
     let (key, signature) = signatures[0];
     let zebra_key = ed25519_zebra::VerificationKey::try_from(*key.as_bytes()).unwrap();
     let zebra_us = measure_us(1, || zebra_key.verify(&signature.0.into(), MESSAGE).unwrap());

@@ -1,7 +1,8 @@
 //! Ed25519 signatures, verified under ZIP 215 so that single and batch verification agree.
 //!
-//! Verification calls `curve25519-dalek` directly. All public keys are known in advance, so each is
-//! decompressed once, and a batch needs one multiplication per distinct key.
+//! `nuvale-ed25519` confirms most valid signatures, and `curve25519-dalek` decides the rest. All public
+//! keys are known in advance, so each is decompressed once, and a batch needs one multiplication per
+//! distinct key.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -12,6 +13,7 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use nuvale_ed25519::{Equation, confirm_equations};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 
@@ -137,31 +139,67 @@ impl BorshDeserialize for PublicKey {
     }
 }
 
+/// Signatures that are verified together, which costs less than verifying each.
+#[derive(Default)]
+pub struct SignatureBatch<'key> {
+    equations: Vec<Equation>,
+    /// The key of each equation.
+    keys: Vec<&'key PublicKey>,
+}
+
+impl<'key> SignatureBatch<'key> {
+    /// Adds a signature. Fails at once if its scalar is not canonical.
+    pub fn push(
+        &mut self,
+        key: &'key PublicKey,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        #[cfg(feature = "meter")]
+        if crate::meter::record_signature(&key.bytes, message, signature) {
+            return Ok(());
+        }
+        let ([r_bytes, s_bytes], []) = signature.0.as_chunks::<32>() else {
+            unreachable!("a signature has 64 bytes")
+        };
+        let s = Scalar::from_canonical_bytes(*s_bytes).into_option();
+        let challenge =
+            Sha512::new().chain_update(r_bytes).chain_update(key.bytes).chain_update(message);
+        self.equations.push(Equation {
+            key: CompressedEdwardsY(key.bytes),
+            r: CompressedEdwardsY(*r_bytes),
+            s: s.ok_or(VerifyError::InvalidSignature)?,
+            k: Scalar::from_bytes_mod_order_wide(&challenge.finalize().into()),
+        });
+        self.keys.push(key);
+        Ok(())
+    }
+
+    /// Succeeds if every signature is valid.
+    pub fn verify(self) -> Result<(), VerifyError> {
+        #[cfg(feature = "meter")]
+        crate::meter::finish_verification();
+        let mut unconfirmed = Vec::new();
+        for (index, is_confirmed) in confirm_equations(&self.equations).into_iter().enumerate() {
+            if !is_confirmed {
+                let Equation { r, s, k, .. } = self.equations[index];
+                let r = r.decompress().ok_or(VerifyError::InvalidSignature)?;
+                unconfirmed.push(CofactoredEquation { key: self.keys[index], r, s, k });
+            }
+        }
+        verify_cofactored(unconfirmed)
+    }
+}
+
 /// The terms of `[8]([s]B - [k]A - R) = 0`, where `A` is the key.
-struct Equation<'key> {
+struct CofactoredEquation<'key> {
     key: &'key PublicKey,
     r: EdwardsPoint,
     s: Scalar,
     k: Scalar,
 }
 
-impl<'key> Equation<'key> {
-    fn new(
-        key: &'key PublicKey,
-        message: &[u8],
-        signature: &Signature,
-    ) -> Result<Self, VerifyError> {
-        let ([r_bytes, s_bytes], []) = signature.0.as_chunks::<32>() else {
-            unreachable!("a signature has 64 bytes")
-        };
-        let r = CompressedEdwardsY(*r_bytes).decompress();
-        let s = Scalar::from_canonical_bytes(*s_bytes).into_option();
-        let (r, s) = r.zip(s).ok_or(VerifyError::InvalidSignature)?;
-        let challenge =
-            Sha512::new().chain_update(r_bytes).chain_update(key.bytes).chain_update(message);
-        Ok(Self { key, r, s, k: Scalar::from_bytes_mod_order_wide(&challenge.finalize().into()) })
-    }
-
+impl CofactoredEquation<'_> {
     fn verify(&self) -> Result<(), VerifyError> {
         let expected_r =
             EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-self.key.point, &self.s);
@@ -173,64 +211,39 @@ fn check_small_order(point: EdwardsPoint) -> Result<(), VerifyError> {
     point.mul_by_cofactor().is_identity().then_some(()).ok_or(VerifyError::InvalidSignature)
 }
 
-/// Signatures that are verified together, at about half the cost of verifying each.
-#[derive(Default)]
-pub struct SignatureBatch<'key> {
-    equations: Vec<Equation<'key>>,
-}
-
-impl<'key> SignatureBatch<'key> {
-    /// Adds a signature. Fails at once if its encoding is invalid.
-    pub fn push(
-        &mut self,
-        key: &'key PublicKey,
-        message: &[u8],
-        signature: &Signature,
-    ) -> Result<(), VerifyError> {
-        #[cfg(feature = "meter")]
-        if crate::meter::record_signature(&key.bytes, message, signature) {
-            return Ok(());
-        }
-        self.equations.push(Equation::new(key, message, signature)?);
-        Ok(())
+/// Verifies one random linear combination of `equations`.
+fn verify_cofactored(mut equations: Vec<CofactoredEquation>) -> Result<(), VerifyError> {
+    if equations.len() < 2 {
+        return equations.iter().try_for_each(CofactoredEquation::verify);
     }
+    equations.sort_unstable_by_key(|equation| &equation.key.bytes);
 
-    /// Succeeds if every signature is valid.
-    pub fn verify(mut self) -> Result<(), VerifyError> {
-        #[cfg(feature = "meter")]
-        crate::meter::finish_verification();
-        if self.equations.len() < 2 {
-            return self.equations.iter().try_for_each(Equation::verify);
-        }
-        self.equations.sort_unstable_by_key(|equation| &equation.key.bytes);
-
-        // The 128-bit coefficients derive from every `k` and `s`, and `k` commits to the key, the
-        // message and `R`. No signer can therefore choose errors that cancel.
-        let mut transcript = Sha512::new();
-        for equation in &self.equations {
-            transcript.update(equation.k.as_bytes());
-            transcript.update(equation.s.as_bytes());
-        }
-        let seed = transcript.finalize();
-
-        let mut terms = Vec::with_capacity(2 * self.equations.len() + 1);
-        let mut basepoint_coefficient = Scalar::ZERO;
-        for same_key in self.equations.chunk_by(|left, right| left.key == right.key) {
-            let mut key_coefficient = Scalar::ZERO;
-            for equation in same_key {
-                let mut bytes = Digest::hash_parts(&[&seed[..32], &terms.len().to_le_bytes()]).0;
-                bytes[16..].fill(0);
-                let coefficient = Scalar::from_bytes_mod_order(bytes);
-                basepoint_coefficient -= coefficient * equation.s;
-                key_coefficient += coefficient * equation.k;
-                terms.push((coefficient, &equation.r));
-            }
-            terms.push((key_coefficient, &same_key[0].key.point));
-        }
-        terms.push((basepoint_coefficient, &ED25519_BASEPOINT_POINT));
-        check_small_order(EdwardsPoint::vartime_multiscalar_mul(
-            terms.iter().map(|(coefficient, _)| coefficient),
-            terms.iter().map(|(_, point)| *point),
-        ))
+    // The 128-bit coefficients derive from every `k` and `s`, and `k` commits to the key, the
+    // message and `R`. No signer can therefore choose errors that cancel.
+    let mut transcript = Sha512::new();
+    for equation in &equations {
+        transcript.update(equation.k.as_bytes());
+        transcript.update(equation.s.as_bytes());
     }
+    let seed = transcript.finalize();
+
+    let mut terms = Vec::with_capacity(2 * equations.len() + 1);
+    let mut basepoint_coefficient = Scalar::ZERO;
+    for same_key in equations.chunk_by(|left, right| left.key == right.key) {
+        let mut key_coefficient = Scalar::ZERO;
+        for equation in same_key {
+            let mut bytes = Digest::hash_parts(&[&seed[..32], &terms.len().to_le_bytes()]).0;
+            bytes[16..].fill(0);
+            let coefficient = Scalar::from_bytes_mod_order(bytes);
+            basepoint_coefficient -= coefficient * equation.s;
+            key_coefficient += coefficient * equation.k;
+            terms.push((coefficient, &equation.r));
+        }
+        terms.push((key_coefficient, &same_key[0].key.point));
+    }
+    terms.push((basepoint_coefficient, &ED25519_BASEPOINT_POINT));
+    check_small_order(EdwardsPoint::vartime_multiscalar_mul(
+        terms.iter().map(|(coefficient, _)| coefficient),
+        terms.iter().map(|(_, point)| *point),
+    ))
 }

@@ -25,7 +25,10 @@ fn sign_with_seed(seed: u8) -> (PublicKey, Signature) {
 fn get_verdict(key: PublicKey, signature: Signature) -> bool {
     let reference_key = ed25519_zebra::VerificationKey::try_from(*key.as_bytes()).unwrap();
     let expected = reference_key.verify(&signature.0.into(), MESSAGE).is_ok();
-    assert_eq!(key.verify(MESSAGE, &signature).is_ok(), expected);
+    // The last of these verifications uses the table of the key.
+    for _ in 0..nuvale_ed25519::MIN_USE_COUNT {
+        assert_eq!(key.verify(MESSAGE, &signature).is_ok(), expected);
+    }
     let case = (key, signature);
     for batch in [&[case][..], &[case, case], &[sign_with_seed(1), case, sign_with_seed(2)]] {
         assert_eq!(verify_batch(batch), expected, "in a batch of {}", batch.len());

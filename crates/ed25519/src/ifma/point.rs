@@ -1,0 +1,108 @@
+//! Eight points of the curve `-x² + y² = 1 + dx²y²` at a time.
+//!
+//! The formulas are those of RFC 8032, section 5.1.4, with their variable names. They are complete,
+//! so equal points, the identity and points of small order need no special case.
+
+use super::LANE_COUNT;
+use super::field::{Elements, Encoding};
+
+/// `2d`, where `d = -121665 / 121666`.
+const TWICE_D: Encoding = bytemuck::must_cast([
+    0xebd6_9b94_26b2_f159_u64,
+    0x00e0_149a_8283_b156,
+    0x198e_80f2_eef3_d130,
+    0x2406_d9dc_56df_fce7,
+]);
+
+/// Affine points in the form that makes an addition cheapest.
+pub struct Addends {
+    pub y_plus_x: Elements,
+    pub y_minus_x: Elements,
+    pub twice_dxy: Elements,
+}
+
+impl Addends {
+    #[target_feature(enable = "avx512ifma")]
+    pub fn from_coordinates(x: &Elements, y: &Elements, xy: &Elements) -> Self {
+        let twice_dxy = xy.multiply(&Elements::decode([TWICE_D; LANE_COUNT]));
+        Self { y_plus_x: y.add(x), y_minus_x: y.subtract(x), twice_dxy }
+    }
+}
+
+/// Extended coordinates: a point is `(x / z, y / z)`, and `t = xy / z`.
+#[derive(Clone, Copy)]
+pub struct Points {
+    x: Elements,
+    y: Elements,
+    z: Elements,
+    t: Elements,
+}
+
+impl Points {
+    pub fn build_identity() -> Self {
+        Self { x: Elements::ZERO, y: Elements::ONE, z: Elements::ONE, t: Elements::ZERO }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_affine(&self, addends: &Addends) -> Self {
+        let a = self.y.subtract(&self.x).multiply(&addends.y_minus_x);
+        let b = self.y.add(&self.x).multiply(&addends.y_plus_x);
+        let c = self.t.multiply(&addends.twice_dxy);
+        let d = self.z.add(&self.z);
+        let (e, f, g, h) = (b.subtract(&a), d.subtract(&c), d.add(&c), b.add(&a));
+        Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn double(&self) -> Self {
+        let (a, b) = (self.x.multiply(&self.x), self.y.multiply(&self.y));
+        let c = self.z.multiply(&self.z.add(&self.z));
+        let (x_plus_y, h, g) = (self.x.add(&self.y), a.add(&b), a.subtract(&b));
+        let (e, f) = (h.subtract(&x_plus_y.multiply(&x_plus_y)), c.add(&g));
+        Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) }
+    }
+
+    /// The formulas use the two values of `z` only as their product.
+    #[target_feature(enable = "avx512ifma")]
+    fn add(&self, other: &Self) -> Self {
+        let addends = Addends::from_coordinates(&other.x, &other.y, &other.t);
+        Self { z: self.z.multiply(&other.z), ..*self }.add_affine(&addends)
+    }
+
+    /// Lane `i` of the result is the sum of lanes `2i` and `2i + 1` of the 16 in `self` and `high`.
+    #[target_feature(enable = "avx512ifma")]
+    fn add_adjacent_lanes(&self, high: &Self) -> Self {
+        let (mut even, mut odd) = (*self, *high);
+        [even.x, odd.x] = self.x.deinterleave_lanes(&high.x);
+        [even.y, odd.y] = self.y.deinterleave_lanes(&high.y);
+        [even.z, odd.z] = self.z.deinterleave_lanes(&high.z);
+        [even.t, odd.t] = self.t.deinterleave_lanes(&high.t);
+        even.add(&odd)
+    }
+
+    /// Lane `i` of the result is the sum of all lanes of `vectors[i]`, for one to eight `vectors`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn sum_lanes(mut vectors: Vec<Self>) -> Self {
+        assert!((1..=LANE_COUNT).contains(&vectors.len()));
+        for _ in 0..LANE_COUNT.ilog2() {
+            let pair_count = vectors.len().div_ceil(2);
+            for index in 0..pair_count {
+                let low = &vectors[2 * index];
+                vectors[index] = low.add_adjacent_lanes(vectors.get(2 * index + 1).unwrap_or(low));
+            }
+            vectors.truncate(pair_count);
+        }
+        vectors[0]
+    }
+
+    /// Returns the canonical encodings: `y`, with the lowest bit of `x` in bit 255.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compress(&self) -> [Encoding; LANE_COUNT] {
+        let inverse_z = self.z.invert();
+        let mut encodings = self.y.multiply(&inverse_z).encode();
+        for (encoding, x) in encodings.iter_mut().zip(self.x.multiply(&inverse_z).encode()) {
+            encoding[31] |= x[0] << 7;
+        }
+        encodings
+    }
+}
