@@ -3,7 +3,11 @@
 //! The credit is a fixed part plus what the node has committed within the target latency. While
 //! commits take less than the target, it therefore exceeds the bytes in flight at any steady rate.
 //! Over all nodes it is the fixed parts plus what the cluster commits within the target, however
-//! uneven the load is and however long an outage lasts. See `journal/flow-control.md`.
+//! uneven the load is and however long an outage lasts.
+//!
+//! Near its capacity a cluster needs more latency than the target, and limiting the busiest origin
+//! would not lower that. So the target stretches with the latency, unless a backlog persists all the
+//! same, which is overload. See `journal/flow-control.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +31,11 @@ const MIN_TARGET_LATENCY: Duration = Duration::from_millis(25);
 const TARGET_LATENCY_PER_NODE: Duration = Duration::from_millis(3);
 /// The target is at least this multiple of the latency without load.
 const TARGET_LATENCY_FACTOR: u32 = 4;
+/// The target stretches to this multiple of the average latency, and by at most `MAX_TARGET_STRETCH`.
+const AVERAGE_LATENCY_FACTOR: u32 = 2;
+const MAX_TARGET_STRETCH: f64 = 4.0;
+/// The stretch ends once the time with a backlog exceeds the time without one by this much.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(1000);
 /// The limit while the latency without load is measured.
 const MEASUREMENT_LIMIT_BYTES: usize = 32 << 10;
 
@@ -43,6 +52,9 @@ pub struct Credit {
     /// This node's batches that committed within the target latency before the last commit.
     recent_commits: VecDeque<(Timestamp, usize)>,
     recent_bytes: usize,
+    /// The time with a backlog less the time without one, from zero to `OVERLOAD_DURATION`.
+    backlog_duration: Duration,
+    committed_at: Timestamp,
     /// Since when `MEASUREMENT_LIMIT_BYTES` applies.
     measurement_start: Option<Timestamp>,
 }
@@ -83,6 +95,14 @@ impl Credit {
         now: Timestamp,
     ) {
         self.used_bytes -= bytes;
+        // An outage says nothing about the capacity.
+        let gap = now
+            .saturating_sub(std::mem::replace(&mut self.committed_at, now))
+            .min(self.get_target_latency());
+        self.backlog_duration = match is_backlogged {
+            true => (self.backlog_duration + gap).min(OVERLOAD_DURATION),
+            false => self.backlog_duration.saturating_sub(gap),
+        };
         let latency = now.saturating_sub(formed_at);
         // A late batch counts in part, or one large commit per round would always raise the credit.
         let share = self.get_target_latency().div_duration_f64(latency).min(1.0);
@@ -96,9 +116,14 @@ impl Credit {
     }
 
     fn get_target_latency(&self) -> Duration {
-        MIN_TARGET_LATENCY
+        let target = MIN_TARGET_LATENCY
             .max(TARGET_LATENCY_PER_NODE * self.node_count as u32)
-            .max(TARGET_LATENCY_FACTOR * self.latency.get_minimum())
+            .max(TARGET_LATENCY_FACTOR * self.latency.get_minimum());
+        let overload_share = self.backlog_duration.div_duration_f64(OVERLOAD_DURATION);
+        let max_stretch = MAX_TARGET_STRETCH - (MAX_TARGET_STRETCH - 1.0) * overload_share;
+        (AVERAGE_LATENCY_FACTOR * self.latency.get_average())
+            .min(target.mul_f64(max_stretch))
+            .max(target)
     }
 
     /// Forgets the commits that are older than the target latency.

@@ -186,6 +186,24 @@ fn credit_grows_to_fill_a_long_path() {
 }
 
 #[test]
+fn latency_that_other_origins_cause_does_not_limit_a_steady_rate() {
+    let (mut world, mut in_flight) = (World::new(), VecDeque::new());
+    for step_index in 0..1500 {
+        // From 5 ms to three times the target within a second.
+        let latency = Duration::from_micros(5000 + 140 * step_index.min(500));
+        world.now += Duration::from_millis(2);
+        assert!(world.calls[0].2, "the call is not read at a latency of {latency:?}");
+        world.send_next(0, LARGE_BYTES);
+        in_flight.extend(world.take_batches());
+        while let Some(batch) =
+            in_flight.pop_front_if(|batch| world.now >= get_batch_time(batch) + latency)
+        {
+            world.commit_batches(vec![batch]);
+        }
+    }
+}
+
+#[test]
 fn lasting_overload_does_not_raise_the_target_latency() {
     let (bytes_per_ms, latency) =
         World::new().run_saturated(10_000, Duration::from_millis(2), 35_000);
