@@ -44,7 +44,7 @@ pub struct StreamOptions {
     pub first_sequence: Option<u64>,
     /// The limit for entries without an outcome: their payloads and 64 bytes each.
     pub max_queued_bytes: usize,
-    /// A busy writer signs at most one submission per interval. Higher values save node CPU.
+    /// A busy writer signs one submission per interval, after a burst of 8. Higher values save node CPU.
     pub min_group_interval: Duration,
     /// For tests: the fraction of submissions that are also sent to a second node.
     pub duplicate_fraction: f64,

@@ -41,7 +41,7 @@ pub trait Sealer {
 pub struct WriterOptions {
     /// Whether the first entry must get the head's sequence number and no later one.
     pub has_fixed_sequences: bool,
-    /// A busy writer signs at most one submission per interval.
+    /// A busy writer signs one submission per interval, after a short burst.
     pub min_group_interval: Duration,
     /// The fraction of submissions that are also sent to a second node.
     pub duplicate_fraction: f64,

@@ -10,6 +10,9 @@ const GROUP_INTERVAL_PERCENT: u32 = 75;
 const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(10);
 /// Spreads the submissions that a writer may have in flight over the latency.
 const MAX_GROUPS_PER_LATENCY: u32 = 48;
+/// The least interval holds on average over this many groups. Entries that arrive at random, at a
+/// lower rate, then rarely wait for a timer.
+const MAX_BURST_COUNT: u32 = 8;
 /// A writer counts as busy for this long after an entry arrived while another was in flight.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 /// How late a timer may expire.
@@ -25,6 +28,8 @@ pub(super) struct Pacing {
     /// From sending a submission to its receipt.
     latency: LatencyEstimator,
     next_group_time: Timestamp,
+    /// When the writer may sign `MAX_BURST_COUNT` groups at once again.
+    refill_time: Timestamp,
     busy_end: Timestamp,
     /// Nothing is sent before this time.
     resume_time: Timestamp,
@@ -38,6 +43,7 @@ impl Pacing {
             min_group_interval,
             latency: LatencyEstimator::default(),
             next_group_time: now,
+            refill_time: now,
             busy_end: now,
             resume_time: now,
             refusal_count: 0,
@@ -64,8 +70,7 @@ impl Pacing {
 
     fn get_group_interval(&self) -> Duration {
         let interval = self.latency.get_queueing_delay() * GROUP_INTERVAL_PERCENT / 100;
-        let interval = interval.max(self.get_latency() / MAX_GROUPS_PER_LATENCY);
-        interval.min(MAX_GROUP_INTERVAL).max(self.min_group_interval)
+        interval.min(MAX_GROUP_INTERVAL)
     }
 
     /// Counts the interval from a group's first entry: the longest wait stays, and groups grow. A
@@ -83,7 +88,9 @@ impl Pacing {
     }
 
     pub fn record_group(&mut self, now: Timestamp) {
-        self.next_group_time = now + self.get_group_interval();
+        let interval = self.min_group_interval.max(self.get_latency() / MAX_GROUPS_PER_LATENCY);
+        self.refill_time = self.refill_time.max(now) + interval;
+        self.next_group_time = self.refill_time.saturating_sub((MAX_BURST_COUNT - 1) * interval);
     }
 
     pub fn record_latency(&mut self, sample: Duration, now: Timestamp) {
@@ -105,5 +112,25 @@ impl Pacing {
     /// One node's refusals delay nothing on the next.
     pub fn clear_refusals(&mut self, now: Timestamp) {
         (self.refusal_count, self.resume_time) = (0, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_interval_applies_only_after_a_burst() {
+        let interval = Duration::from_millis(1);
+        let mut pacing = Pacing::new(interval, Timestamp::ZERO);
+        for start in [Timestamp::from_secs(1), Timestamp::from_secs(2)] {
+            let mut now = start;
+            for group_count in 1..20u32 {
+                pacing.record_first_entry(true, now);
+                now = now.max(pacing.next_group_time());
+                assert_eq!(now, start + group_count.saturating_sub(MAX_BURST_COUNT) * interval);
+                pacing.record_group(now);
+            }
+        }
     }
 }

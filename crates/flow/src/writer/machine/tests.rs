@@ -280,10 +280,12 @@ fn get_entry_counts(transmissions: &[Transmission]) -> Vec<u64> {
 }
 
 #[test]
-fn isolated_entry_is_sent_at_once_and_followers_are_grouped() {
+fn short_burst_is_sent_at_once_and_followers_are_grouped() {
     let mut world = World::new(false);
-    world.append_entries(0, 1);
-    assert_eq!(get_entry_counts(&world.poll_transmissions(0)), [1]);
+    for _ in 0..8 {
+        world.append_entries(0, 1);
+        assert_eq!(get_entry_counts(&world.poll_transmissions(0)), [1]);
+    }
 
     world.append_entries(0, MAX_SUBMISSION_ENTRIES + 5);
     assert!(world.poll_transmissions(0).is_empty());
@@ -315,7 +317,7 @@ fn caller_that_awaits_each_receipt_never_waits() {
 
 #[test]
 fn group_interval_rises_with_queueing_and_not_with_distance() {
-    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 5), (32, 40, 5), (40, 40, 1)] {
+    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 4), (32, 40, 4), (40, 40, 0)] {
         let mut world = World::new(false);
         record_latencies(&mut world, minimum_ms, average_ms);
         world.append_entries(0, 1);
