@@ -4,9 +4,8 @@ use std::time::Duration;
 
 /// The most nodes for which every node sends its votes to every other.
 const MAX_NODES_FOR_BROADCAST_VOTES: usize = 12;
-/// An interval stretches to half of the commit latency above this, up to `MAX_STRETCHED_INTERVAL`.
-const UNLOADED_COMMIT_LATENCY: Duration = Duration::from_millis(3);
-const MAX_STRETCHED_INTERVAL: Duration = Duration::from_millis(4);
+/// How long after a proposal the leader may wait for its own disk.
+const MAX_DISK_WAIT: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VoteRouting {
@@ -84,6 +83,12 @@ impl Settings {
         }
     }
 
+    /// The time from one proposal to the next. A block that reaches a busy disk only waits there, so the
+    /// leader waits for its own. The limit keeps one slow disk from pacing the whole cluster.
+    pub(crate) fn get_proposal_interval(&self, is_disk_busy: bool) -> Duration {
+        self.block_interval.max(if is_disk_busy { MAX_DISK_WAIT } else { Duration::ZERO })
+    }
+
     /// How long the leader waits for a batch that a later one has overtaken. In a small cluster only a
     /// loss causes that. In a large one relays do all the time, and a skip there costs the stream's
     /// successors too: see `journal/faulty-load.md`.
@@ -91,12 +96,4 @@ impl Settings {
         let round_count = if self.vote_routing == VoteRouting::Leader { 4 } else { 1 };
         round_count * self.fetch_delay.max(round_delay)
     }
-}
-
-/// Stretches a batch or block interval when commits are slow. Fewer, larger messages then relieve
-/// the processors, the network and the disks: see `journal/latency.md`.
-pub fn stretch_interval(interval: Duration, commit_latency: Duration) -> Duration {
-    interval.max(
-        (commit_latency.saturating_sub(UNLOADED_COMMIT_LATENCY) / 2).min(MAX_STRETCHED_INTERVAL),
-    )
 }

@@ -133,6 +133,11 @@ impl Core {
         true
     }
 
+    /// Whether a validated block waits for the log, or for the enclave to take it.
+    pub fn has_queued_vote(&self) -> bool {
+        !self.view.vote_queue.queued.is_empty()
+    }
+
     /// Whether `permission`, the counter and the log allow signing in the current view.
     fn can_sign(&self, permission: SigningPermission) -> bool {
         let counter = self.counter();

@@ -21,7 +21,7 @@ use crate::core::{Chain, VoteCollector, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
-use crate::{Message, Timestamp, VoteRouting, stretch_interval};
+use crate::{Message, Timestamp, VoteRouting};
 
 /// While blocks commit in one round, `prepared` advances only this often. That saves the space of a
 /// certificate in most blocks, and keeps reports short.
@@ -32,7 +32,8 @@ pub(crate) struct ProposerInputs<'a> {
     pub chain: &'a Chain,
     pub votes: &'a mut VoteCollector,
     pub pool: &'a Pool,
-    pub commit_latency: Duration,
+    /// Whether this node is still writing an earlier block.
+    pub is_disk_busy: bool,
     /// How long one round of messages and writes takes.
     pub round_delay: Duration,
 }
@@ -99,7 +100,7 @@ impl Proposer {
         inputs: ProposerInputs,
         environment: &mut Environment,
     ) -> Option<Header> {
-        let interval = stretch_interval(self.config.settings.block_interval, inputs.commit_latency);
+        let interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy);
         if !self.has_pipeline_capacity(inputs.chain, inputs.votes)
             || !environment.timers.is_due(Timer::Proposal, self.proposed_at + interval)
         {

@@ -15,12 +15,13 @@ fn get_proposer_inputs<'a>(
     pacemaker: &Pacemaker,
     now: Timestamp,
 ) -> ProposerInputs<'a> {
+    let is_disk_busy = core.has_queued_vote();
     let (chain, votes) = core.chain_and_votes();
     ProposerInputs {
         chain,
         votes,
         pool: availability.pool(),
-        commit_latency: pacemaker.get_commit_latency(),
+        is_disk_busy,
         round_delay: pacemaker.get_round_delay(now),
     }
 }
