@@ -5,6 +5,8 @@ mod convert;
 pub mod framing;
 pub mod resolver;
 pub mod sockets;
+#[cfg(target_os = "linux")]
+pub mod timer;
 pub mod tls;
 
 pub use convert::{decode_hashes, encode_hashes};

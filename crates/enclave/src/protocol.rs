@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
 use nuvale_types::{BlockId, Digest, Epoch, Header, Height, Signature, Statement, View};
 
-const MAX_FRAME_BYTES: usize = 4 << 20;
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
 
 /// The enclave's durable state. It only moves forward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

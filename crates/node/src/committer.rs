@@ -1,8 +1,8 @@
 //! The committer thread: makes commits readable, then acknowledges them.
 
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
-use crossbeam_channel::Receiver;
 use nuvale_consensus::SnapshotRecorder;
 use nuvale_execution::Commit;
 use nuvale_storage::{Ledger, LedgerWriter};

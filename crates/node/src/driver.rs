@@ -1,19 +1,25 @@
-//! The consensus thread: feeds events to the replica and performs its outputs.
+//! Feeds events to the replica and performs its outputs.
+//!
+//! The driver shares the consensus thread with the tasks of the enclave's sockets and of the peers'
+//! control connections, so a proposal or a vote wakes no other thread.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use nuvale_api::files::replace_json_file;
+use nuvale_api::timer::PreciseTimer;
 use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
 use nuvale_storage::{EvidenceStore, LogWriter};
+use tokio::task::yield_now;
 
 use crate::clock::Clock;
 use crate::committer::BatchOutcome;
 use crate::enclave::{EnclaveClient, EnclaveEvent, OpenedSession};
-use crate::events::Event;
+use crate::events::{Event, EventReceiver};
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::progress::{CommittedSize, SharedEvidence, SharedStatus};
@@ -31,7 +37,7 @@ pub struct Driver {
     pub log: LogWriter,
     pub enclave: EnclaveClient,
     pub peers: Arc<Peers>,
-    pub commits: Sender<BatchOutcome>,
+    pub commits: SyncSender<BatchOutcome>,
     pub evidence_store: EvidenceStore,
     pub evidence: SharedEvidence,
     pub received_epoch_file: PathBuf,
@@ -65,18 +71,33 @@ impl ServingGate {
 
 impl Driver {
     /// Returns after a shutdown or a failure.
-    pub fn run(mut self, events: &Receiver<Event>) -> anyhow::Result<()> {
+    pub async fn run(mut self, mut events: EventReceiver) -> anyhow::Result<()> {
+        self.enclave.start_channels()?;
+        let (mut timer, mut step_events) = (PreciseTimer::new()?, Vec::new());
         let (mut stop_at, mut serving_gate) = (None, ServingGate::default());
         let mut wall_offset_ms = 0;
         loop {
-            let first = events.recv_deadline(self.clock.to_instant(self.replica.get_deadline()));
+            if !events.is_empty() {
+                // Events from other threads must not keep the sockets from being polled.
+                yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                _ = events.recv_many(&mut step_events, MAX_EVENTS_PER_STEP) => {}
+                () = timer.sleep_until(self.clock.to_instant(self.replica.get_deadline())) => {}
+            }
             self.follow_wall_clock(&mut wall_offset_ms);
-            for event in first.into_iter().chain(events.try_iter().take(MAX_EVENTS_PER_STEP)) {
+            let mut has_sent_message = false;
+            for event in step_events.drain(..) {
                 if matches!(event, Event::Input(Input::Shutdown)) {
                     stop_at.get_or_insert(self.clock.read_time() + HANDOVER_TIME);
                 }
                 self.handle_event(event)?;
-                self.perform_outputs()?;
+                has_sent_message |= self.perform_outputs()?;
+            }
+            if has_sent_message {
+                // A proposal or a vote reaches the sockets before the next block is executed.
+                yield_now().await;
             }
             let now = self.clock.read_time();
             self.replica.advance(now);
@@ -129,7 +150,8 @@ impl Driver {
             }
             EnclaveEvent::Opened(opened) => {
                 let OpenedSession { session, counter, .. } = *opened?;
-                self.enclave.attach_session(session)?;
+                self.enclave.attach_session(session);
+                self.enclave.start_channels()?;
                 self.metrics.enclave_connected.set(1);
                 self.handle_input(now, Input::EnclaveRestarted(Box::new(counter)));
             }
@@ -142,11 +164,14 @@ impl Driver {
         self.replica.handle_input(now, input);
     }
 
-    fn perform_outputs(&mut self) -> anyhow::Result<()> {
+    /// Returns whether a message for a peer was among them.
+    fn perform_outputs(&mut self) -> anyhow::Result<bool> {
+        let mut has_sent_message = false;
         while let Some(output) = self.replica.poll_output() {
             self.timings.record_output(&output, self.clock.read_time());
             match output {
                 Output::Send(recipients, envelope) => {
+                    has_sent_message = true;
                     self.peers.send_message(recipients, &envelope)
                 }
                 Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
@@ -173,7 +198,7 @@ impl Driver {
                 Output::Archive(request) => drop(self.archive_requests.send(request)),
             }
         }
-        Ok(())
+        Ok(has_sent_message)
     }
 }
 

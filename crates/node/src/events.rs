@@ -1,8 +1,7 @@
 //! The queue of the consensus thread.
 
-use crossbeam_channel::{Receiver, Sender};
 use nuvale_consensus::Input;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::enclave::EnclaveEvent;
 
@@ -18,10 +17,12 @@ pub enum Event {
 
 /// Events are dropped once the consensus thread has stopped.
 #[derive(Clone)]
-pub struct EventSender(Sender<Event>);
+pub struct EventSender(mpsc::UnboundedSender<Event>);
 
-pub fn create_event_queue() -> (EventSender, Receiver<Event>) {
-    let (sender, receiver) = crossbeam_channel::unbounded();
+pub type EventReceiver = mpsc::UnboundedReceiver<Event>;
+
+pub fn create_event_queue() -> (EventSender, EventReceiver) {
+    let (sender, receiver) = mpsc::unbounded_channel();
     (EventSender(sender), receiver)
 }
 

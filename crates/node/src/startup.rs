@@ -1,6 +1,7 @@
 //! Starts a node's threads and tasks, and gives each the handles that it uses.
 
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use anyhow::Context as _;
 use crossbeam_channel::Sender;
@@ -18,6 +19,7 @@ use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::api::{
@@ -43,7 +45,7 @@ use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
 use crate::stored_blocks::StoredBlocks;
-use crate::threads::{DedicatedRuntime, spawn_thread};
+use crate::threads::{DedicatedRuntime, spawn_runtime_thread, spawn_thread};
 use crate::timings::Timings;
 
 /// What the process should do after [`run_node`].
@@ -113,10 +115,12 @@ pub async fn run_node(
         (wiring.start_archiver()?, wiring.start_committer(ledger_writer, committee));
     wiring.start_health(&monitor, &enclave)?;
     let driver = wiring.build_driver(replica, log, evidence, enclave, commits, archive_requests);
-    wiring.outcomes.push(spawn_thread("consensus", move || driver.run(&event_receiver)).boxed());
+    let (consensus_runtime, outcome) =
+        spawn_runtime_thread("consensus", driver.run(event_receiver))?;
+    wiring.outcomes.push(outcome.boxed());
     wiring.start_batcher();
     let joins = wiring.start_join(join_step);
-    wiring.start_peers(listeners.peers, listeners.limits, joins)?;
+    wiring.start_peers(listeners.peers, listeners.limits, joins, consensus_runtime)?;
     wiring.start_api(listeners.clients, listeners.limits)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     select_all(wiring.outcomes).await.0?;
@@ -209,7 +213,7 @@ impl Wiring {
         &mut self,
         ledger_writer: LedgerWriter,
         committee: watch::Sender<Arc<Committee>>,
-    ) -> Sender<BatchOutcome> {
+    ) -> SyncSender<BatchOutcome> {
         let committer = Committer {
             ledger_writer,
             snapshot_recorder: self.snapshot_recorder.clone(),
@@ -219,7 +223,7 @@ impl Wiring {
             committed_size: self.committed_size.clone(),
             metrics: self.metrics.clone(),
         };
-        let (commits, receiver) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
+        let (commits, receiver) = sync_channel(MAX_QUEUED_COMMITS);
         self.start_worker("committer", move || committer.run(&receiver));
         commits
     }
@@ -230,7 +234,7 @@ impl Wiring {
         log: LogWriter,
         evidence_store: EvidenceStore,
         enclave: EnclaveClient,
-        commits: Sender<BatchOutcome>,
+        commits: SyncSender<BatchOutcome>,
         archive_requests: Sender<ArchiveRequest>,
     ) -> Driver {
         Driver {
@@ -304,6 +308,7 @@ impl Wiring {
         listener: TcpListener,
         limits: SocketLimits,
         joins: Arc<JoinService>,
+        consensus_runtime: Handle,
     ) -> anyhow::Result<()> {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
@@ -320,7 +325,10 @@ impl Wiring {
             host_key: self.options.host_key.clone(),
             settings: self.settings.clone(),
             inbound,
-            control_runtime: DedicatedRuntime::start("control", control_thread_count)?,
+            consensus_runtime,
+            control_runtime: (control_thread_count > 0)
+                .then(|| DedicatedRuntime::start("control", control_thread_count))
+                .transpose()?,
             catch_up_runtime: DedicatedRuntime::start("catch-up", 1)?,
             metrics: self.metrics.clone(),
         };

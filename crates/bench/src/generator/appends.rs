@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{StreamExt, TryStreamExt};
 use nuvale_api::files::read_key_file;
+use nuvale_api::timer::PreciseTimer;
 use nuvale_client::{Completion, StreamOptions, StreamWriter};
 use nuvale_types::StreamId;
 
-use super::clock::{MIN_DISPATCH_INTERVAL_NS, PreciseTimer};
+use super::clock::MIN_DISPATCH_INTERVAL_NS;
 use super::reads::{ReadKind, ReadRequest, ScheduledReads, Session};
 use super::recorder::{OfferedEntry, Recorder, SharedRecorder};
 use super::worker::RunContext;

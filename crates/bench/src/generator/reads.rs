@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use nuvale_api::timer::PreciseTimer;
 use nuvale_client::{Client, Error};
 use nuvale_types::Position;
 use rand::RngExt;
@@ -11,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
 
-use super::clock::{MIN_DISPATCH_INTERVAL_NS, PreciseTimer};
+use super::clock::MIN_DISPATCH_INTERVAL_NS;
 use super::recorder::{Recorder, SharedRecorder};
 use crate::schedule::convert_to_ns;
 

@@ -1,15 +1,17 @@
 //! The host's side of the enclave's socket.
 
+mod channel;
 mod session;
 
-use std::io::{self, BufReader};
+use std::io;
 use std::sync::Arc;
 
 use anyhow::ensure;
 use nuvale_consensus::{EnclaveChannel, TestSwitch};
-use nuvale_enclave::{Identity, Request, Response, read_frame, write_frame};
+use nuvale_enclave::{Identity, Request, Response};
 use parking_lot::Mutex;
 
+use self::channel::Channel;
 pub use self::session::{
     EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
@@ -28,6 +30,8 @@ pub struct EnclaveClient {
     identity: Identity,
     send_event: Arc<dyn Fn(EnclaveEvent) + Send + Sync>,
     session: Arc<Mutex<Option<EnclaveSession>>>,
+    /// Indexed by `EnclaveChannel`.
+    channels: Option<[Channel; 2]>,
     /// Tells the current session's events from those of earlier ones.
     session_index: u64,
 }
@@ -43,26 +47,30 @@ impl EnclaveClient {
             identity,
             send_event: Arc::new(send_event),
             session: Arc::default(),
+            channels: None,
             session_index: 0,
         }
     }
 
-    pub fn attach_session(&mut self, session: EnclaveSession) -> io::Result<()> {
-        for channel in [EnclaveChannel::Proposal, EnclaveChannel::Counter] {
-            let mut reader = BufReader::new(session.get_stream(channel).try_clone()?);
-            let (send_event, session_index) = (self.send_event.clone(), self.session_index);
-            std::thread::Builder::new().name("enclave-reader".into()).spawn(move || {
-                while let Ok(response) = read_frame(&mut reader) {
-                    send_event(EnclaveEvent::Response {
-                        session_index,
-                        channel,
-                        response: Some(response),
-                    });
-                }
-                send_event(EnclaveEvent::Response { session_index, channel, response: None });
-            })?;
-        }
+    /// Requests are dropped until [`EnclaveClient::start_channels`] is called.
+    pub fn attach_session(&mut self, session: EnclaveSession) {
         *self.session.lock() = Some(session);
+    }
+
+    /// Makes the calling runtime serve the connections of the attached session.
+    pub fn start_channels(&mut self) -> io::Result<()> {
+        let session = self.session.lock();
+        let session = session.as_ref().expect("a session is attached");
+        let start_channel = |channel| {
+            let (send_event, session_index) = (self.send_event.clone(), self.session_index);
+            Channel::start(session.get_stream(channel).try_clone()?, move |response| {
+                send_event(EnclaveEvent::Response { session_index, channel, response });
+            })
+        };
+        self.channels = Some([
+            start_channel(EnclaveChannel::Proposal)?,
+            start_channel(EnclaveChannel::Counter)?,
+        ]);
         Ok(())
     }
 
@@ -72,8 +80,8 @@ impl EnclaveClient {
 
     /// A failed write shows up as the end of the session.
     pub fn send_request(&self, channel: EnclaveChannel, request: &Request) {
-        if let Some(session) = &*self.session.lock() {
-            let _ = write_frame(session.get_stream(channel), request);
+        if let Some(channels) = &self.channels {
+            channels[channel as usize].send_request(request);
         }
     }
 
@@ -81,6 +89,7 @@ impl EnclaveClient {
     pub fn replace_session(&mut self) {
         tracing::warn!("lost the connection to the enclave: reconnecting");
         self.session_index += 1;
+        self.channels = None;
         let (source, send_event, session) =
             (self.source.clone(), self.send_event.clone(), self.session.lock().take());
         let expected = self.identity;

@@ -35,7 +35,9 @@ pub struct Connector {
     pub settings: Arc<NodeSettings>,
     pub inbound: Arc<Inbound>,
     pub metrics: Arc<Metrics>,
-    pub control_runtime: DedicatedRuntime,
+    /// Serves the control connections unless there is a `control_runtime`.
+    pub consensus_runtime: Handle,
+    pub control_runtime: Option<DedicatedRuntime>,
     pub catch_up_runtime: DedicatedRuntime,
 }
 
@@ -46,7 +48,8 @@ impl Connector {
         let (link, accepted) = Link::new(identity, events, dropped_frames);
         for (channel, accepted) in Channel::ALL.into_iter().zip(accepted) {
             let runtime = match channel {
-                Channel::Control => self.control_runtime.get_handle(),
+                Channel::Control => (self.control_runtime.as_ref())
+                    .map_or(&self.consensus_runtime, DedicatedRuntime::get_handle),
                 Channel::Payload => &Handle::current(),
                 Channel::CatchUp => self.catch_up_runtime.get_handle(),
             };

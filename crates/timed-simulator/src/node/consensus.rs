@@ -35,14 +35,20 @@ pub struct Driver {
 impl Driver {
     pub async fn run_steps(mut self) {
         let resources = self.resources.clone();
-        let consensus_thread = resources.create_thread("consensus");
         loop {
             resources.events.wait_until(Some(self.replica.get_deadline())).await;
-            let mut thread = consensus_thread.acquire_thread().await;
+            let mut thread = resources.consensus.acquire_thread().await;
+            let mut has_sent_message = false;
             for _ in 0..MAX_EVENTS_PER_STEP {
                 let Some(event) = resources.events.pop_item() else { break };
                 self.handle_event(event, &mut thread);
-                self.perform_outputs(&mut thread).await;
+                has_sent_message |= self.perform_outputs(&mut thread).await;
+            }
+            if has_sent_message {
+                // The driver yields to the tasks that write to the control connections.
+                thread.spend_time(resources.get_costs().step_ns).await;
+                drop(thread);
+                thread = resources.consensus.acquire_thread().await;
             }
             self.call_replica(&mut thread, |replica| replica.advance(read_time()));
             thread.spend_time(0.0).await;
@@ -75,12 +81,16 @@ impl Driver {
         self.call_replica(thread, |replica| replica.handle_input(read_time(), input));
     }
 
-    /// An output takes effect after the work that has produced it.
-    async fn perform_outputs(&mut self, thread: &mut Thread<'_>) {
+    /// An output takes effect after the work that has produced it. Returns whether a message for a peer
+    /// was among them.
+    async fn perform_outputs(&mut self, thread: &mut Thread<'_>) -> bool {
+        let mut has_sent_message = false;
         while let Some(output) = self.replica.poll_output() {
             thread.spend_time(0.0).await;
+            has_sent_message |= matches!(output, Output::Send(..));
             self.perform_output(output).await;
         }
+        has_sent_message
     }
 
     async fn perform_output(&mut self, output: Output) {

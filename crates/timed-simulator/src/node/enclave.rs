@@ -49,7 +49,7 @@ impl Enclave {
 
     async fn serve_requests(self: Rc<Self>, channel: EnclaveChannel) {
         let (resources, costs) = (&self.resources, self.resources.get_costs());
-        let [server, reader] = ["enclave"; 2].map(|name| resources.create_thread(name));
+        let server = resources.create_thread("enclave");
         loop {
             let (request, sent_at) = self.requests[channel as usize].receive_item().await;
             let mut thread = server.acquire_thread().await;
@@ -59,7 +59,7 @@ impl Enclave {
             self.persist_counter(&request, &mut thread).await;
             thread.spend_time(0.0).await;
             drop(thread);
-            reader.spend_time(0.0).await;
+            resources.consensus.spend_time(0.0).await;
             let operation = match channel {
                 EnclaveChannel::Proposal => Operation::SignProposal,
                 EnclaveChannel::Counter => Operation::SignVote,

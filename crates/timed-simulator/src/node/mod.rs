@@ -44,16 +44,14 @@ const READ_NETWORK_THREAD_COUNT: usize = 4;
 pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
     let (machine, node_id) = (&host.interface.machine, host.node_id);
     let worker_count = cluster.profile.cpu.core_count.min(MAX_DEFAULT_WORKER_THREADS);
+    let control_count = count_control_threads(cluster.hosts.len(), worker_count);
     let resources = Rc::new(Resources {
         settings: Settings::derive(cluster.hosts.len(), &cluster.overrides),
         workers: Rc::new(Threads::new(machine, "workers", worker_count)),
         handshakes: Rc::new(Threads::new(machine, "handshake", worker_count.div_ceil(2))),
-        control: Threads::new(
-            machine,
-            "control",
-            count_control_threads(cluster.hosts.len(), worker_count),
-        ),
         read_network: Threads::new(machine, "read-network", READ_NETWORK_THREAD_COUNT),
+        consensus: Threads::new(machine, "consensus", 1),
+        control: (control_count > 0).then(|| Threads::new(machine, "control", control_count)),
         catch_up: Threads::new(machine, "catch-up", 1),
         blocking: Threads::new(machine, "blocking", MAX_BLOCKING_THREADS),
         cluster: cluster.clone(),

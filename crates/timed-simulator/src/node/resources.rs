@@ -22,7 +22,9 @@ pub struct Resources {
     pub handshakes: Rc<Threads>,
     /// For the connections on which clients read.
     pub read_network: Threads,
-    pub control: Threads,
+    pub consensus: Threads,
+    /// `None` if the consensus thread serves the control connections.
+    pub control: Option<Threads>,
     pub catch_up: Threads,
     pub blocking: Threads,
     pub events: Events,
@@ -35,7 +37,7 @@ impl Resources {
 
     pub fn get_threads(&self, channel: Channel) -> &Threads {
         match channel {
-            Channel::Control => &self.control,
+            Channel::Control => self.control.as_ref().unwrap_or(&self.consensus),
             Channel::Payload => &self.workers,
             Channel::CatchUp => &self.catch_up,
         }
