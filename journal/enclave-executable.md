@@ -27,8 +27,10 @@ kept running.
 
 The connection's greeting also has the enclave's key and ledger, which lets a node check an enclave whose files it cannot
 read. The counter's owner is in the counter's own slot, in bytes that were zero. A file beside the counter would miss a
-counter that is copied alone, as `install-node` does. A counter of version 0.1.0 has no owner, so a swap before its first
-start goes unnoticed.
+counter that is copied alone, as `install-node` does. A counter of version 0.1.0 has no owner, so the node compares it with
+its log, which must have the block of its last vote, and the enclave writes the owner only when the counter moves. Of two
+swapped counters the newer is refused, and R2 finds the older. Equal ones are interchangeable. Declaring every such counter
+lost would be simpler, and no cluster could then restart after its upgrade.
 
 A node opens its enclave twice. The first session checks the identity before anything is written. The second reads the
 counter under the data directory's lock: an earlier reading could be stale if the previous node was still running.

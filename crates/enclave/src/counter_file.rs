@@ -28,7 +28,7 @@ const LOCK_ATTEMPT_COUNT: u32 = 100;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The public key and the ledger that a counter belongs to. Each is zero until it is known, which in
-/// a file of version 0.1.0 is at the enclave's next start.
+/// a file of version 0.1.0 is when the counter next moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Owner {
     pub key: Digest,

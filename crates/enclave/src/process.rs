@@ -21,6 +21,8 @@ pub const PROTOCOL_VERSION: u32 = 2;
 pub struct Identity {
     pub ledger_id: LedgerId,
     pub key: PublicKey,
+    /// The enclave could not check that the counter is its own.
+    pub is_counter_unowned: bool,
 }
 
 pub struct ProcessOptions {
@@ -56,20 +58,23 @@ pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
     let (cluster_file, key_file) =
         (directory.get_cluster_file(), directory.get_enclave_key_file(*node_id));
     let (genesis, key) = (read_cluster_file(&cluster_file)?, read_key_file(&key_file)?);
-    let identity = Identity { ledger_id: genesis.compute_digest(), key: key.public_key() };
+    let (ledger_id, public_key) = (genesis.compute_digest(), key.public_key());
     let counter_directory = directory.get_counter_directory(*node_id, state_directory.as_deref());
-    let enclave = Enclave::open(key, identity.ledger_id, genesis.test_ledger, &counter_directory)
-        .map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => {
-            ProcessError::ForeignCounter { mismatch: error, key_file, cluster_file }
-        }
-        _ => describe_failure("open the counter in", &counter_directory)(error),
-    })?;
+    let enclave = Enclave::open(key, ledger_id, genesis.test_ledger, &counter_directory).map_err(
+        |error| match error.kind() {
+            io::ErrorKind::InvalidData => {
+                ProcessError::ForeignCounter { mismatch: error, key_file, cluster_file }
+            }
+            _ => describe_failure("open the counter in", &counter_directory)(error),
+        },
+    )?;
     if options.no_direct_io {
         enclave
             .disable_direct_io()
             .map_err(describe_failure("open the counter in", &counter_directory))?;
     }
+    let identity =
+        Identity { ledger_id, key: public_key, is_counter_unowned: enclave.is_counter_unowned() };
     let listener = bind_socket(socket).map_err(describe_failure("listen on", socket))?;
 
     // The first thread that reports an outcome ends the process.
@@ -93,7 +98,8 @@ fn accept_connections(
         let (enclave, outcomes) = (enclave.clone(), outcomes.clone());
         thread::spawn(move || {
             write_frame(&stream, &PROTOCOL_VERSION).ok()?;
-            write_frame(&stream, &identity).ok()?;
+            let is_counter_unowned = identity.is_counter_unowned && enclave.is_counter_unowned();
+            write_frame(&stream, &Identity { is_counter_unowned, ..identity }).ok()?;
             outcomes.send(Err(enclave.serve_connection(&stream).err()?)).ok()
         });
     }

@@ -42,6 +42,11 @@ impl Enclave {
         })
     }
 
+    /// True for a counter of version 0.1.0 until it first moves.
+    pub fn is_counter_unowned(&self) -> bool {
+        self.storage.lock().1.is_some_and(|(_, owner)| owner.key == Digest::ZERO)
+    }
+
     pub fn disable_direct_io(&self) -> io::Result<()> {
         self.storage.lock().0.disable_direct_io()
     }
@@ -78,7 +83,7 @@ impl Enclave {
     fn persist_counter(&self) -> io::Result<()> {
         let (file, stored) = &mut *self.storage.lock();
         let counter = *self.signer.lock().counter();
-        if *stored != Some((counter, self.owner)) {
+        if stored.is_none_or(|(stored_counter, _)| stored_counter != counter) {
             file.write(&counter, &self.owner)?;
             *stored = Some((counter, self.owner));
         }

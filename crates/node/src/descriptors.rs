@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use nuvale_api::sockets::raise_descriptor_limit;
 use nuvale_flow::limits::MAX_CONCURRENT_HANDSHAKES;
+use nuvale_types::Committee;
 use nuvale_types::limits::MAX_NODES;
 
 pub const MAX_MONITOR_CONNECTIONS: usize = 16;
@@ -24,7 +25,8 @@ pub struct SocketLimits {
 
 impl SocketLimits {
     /// Raises the soft limit to the hard one first.
-    pub fn from_process_limit(node_count: usize) -> anyhow::Result<Self> {
+    pub fn from_process_limit(committee: &Committee) -> anyhow::Result<Self> {
+        let node_count = committee.configuration().iter_all_nodes().count();
         Self::divide_limit(raise_descriptor_limit(), node_count)
     }
 

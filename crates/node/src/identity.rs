@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use nuvale_api::files::ClusterDirectory;
-use nuvale_enclave::Identity;
+use nuvale_enclave::{Counter, Identity};
+use nuvale_execution::Recovered;
 use nuvale_storage::{LogReader, StorageError};
 use nuvale_types::{Epoch, EpochChain, NodeId, NodeIdentity, PublicKey};
 
@@ -50,6 +51,37 @@ impl IdentityCheck<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// For a counter that names no owner. S3: a block is in the log before the enclave votes for it.
+    /// R2 covers a counter that is behind the log, and an empty log shows nothing.
+    pub fn check_unowned_counter(
+        &self,
+        counter: &Counter,
+        recovered: &Recovered,
+        data_directory: &Path,
+    ) -> Result<(), MismatchError> {
+        let (Some(vote), Some(certificate)) = (counter.last_vote, recovered.state.certificate())
+        else {
+            return Ok(());
+        };
+        let (vote, header) = (vote.block, &certificate.header);
+        let slots =
+            [(counter.epoch, vote.view, vote.height), (header.epoch, header.view, header.height)];
+        if slots[0] <= slots[1]
+            || counter.epoch < recovered.state.committee().epoch()
+            || recovered.uncommitted_blocks.iter().any(|block| block.id == vote)
+        {
+            return Ok(());
+        }
+        let [voted, logged] = slots
+            .map(|(epoch, view, height)| format!("epoch {epoch}, view {view}, height {height}"));
+        Err(MismatchError(format!(
+            "{}/enclave/counter has voted up to {voted}, and {} ends at {logged}. The counter is of \
+             version 0.1.0, and may be another node's: delete it, and this node rejoins with lost state",
+            self.node_id,
+            data_directory.display()
+        )))
     }
 
     /// A node that no known epoch lists may have any key that is not in use, so that it can start

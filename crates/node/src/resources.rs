@@ -74,6 +74,8 @@ impl Resources {
         let received_epoch_file = get_received_epoch_file(&options.data_directory);
         extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
         options.check_keys()?;
+        // A limit that is too low must not wait for the replay.
+        SocketLimits::from_process_limit(options.known_epochs.current())?;
 
         health.publish_start_step(StartStep::ReplayLog);
         let storage = options.open_storage(events.clone(), health)?;
@@ -88,6 +90,10 @@ impl Resources {
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter } =
             options.open_session(&epochs, options.is_restored)?;
+        if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
+            let check = options.build_check(&epochs);
+            check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
+        }
         let events = events.clone();
         let send_event = move |event| events.send_event(Event::Enclave(event));
         let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);
@@ -158,13 +164,12 @@ impl NodeOptions {
     }
 
     pub(crate) fn bind_listeners(&self, committee: &Committee) -> anyhow::Result<Listeners> {
-        let node_count = committee.configuration().iter_all_nodes().count();
         let peer_address = (self.settings.peer_listen_address).map_or_else(
             || derive_listen_address(&self.find_identity(committee)?.peer_address),
             Ok,
         );
         Ok(Listeners {
-            limits: SocketLimits::from_process_limit(node_count)?,
+            limits: SocketLimits::from_process_limit(committee)?,
             peers: bind_listener(peer_address?)?,
             clients: bind_listener(self.get_client_address(committee)?)?,
         })

@@ -4,9 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use nuvale_api::files::{generate_key, read_key_file, write_key_file};
-use nuvale_testkit::local_cluster::{
-    ClusterSpecification, LocalCluster, StatePart, copy_directory,
-};
+use nuvale_testkit::local_cluster::{ClusterSpecification, LocalCluster, StatePart};
 use nuvale_types::NodeId;
 
 use crate::support::{EXECUTABLE, Invocation, TestCluster};
@@ -126,18 +124,6 @@ async fn the_data_and_counter_of_another_genesis_are_refused() {
         &[&get_counter_file(&cluster, NODE_ID).display(), &old_id, &new_id],
     )
     .await;
-}
-
-#[tokio::test]
-async fn a_version_1_counter_belongs_to_the_first_enclave_that_opens_it() {
-    let mut cluster = TestCluster::create(4).await;
-    let fixture = Path::new("tests/fixtures/version-1/enclave");
-    copy_directory(fixture, &cluster.get_state_path(OTHER_ID, StatePart::Counter)).unwrap();
-    cluster.start_node(OTHER_ID).unwrap();
-    cluster.wait_for_log(OTHER_ID, "starting").await;
-    cluster.stop_nodes(&[OTHER_ID]).await.unwrap();
-    fs::copy(get_counter_file(&cluster, OTHER_ID), get_counter_file(&cluster, NODE_ID)).unwrap();
-    expect_refusal(&cluster, "", &[&cluster.get_genesis().nodes[1].enclave_key]).await;
 }
 
 #[tokio::test]

@@ -23,4 +23,5 @@ mod relays;
 mod storage;
 mod support;
 mod system_faults;
+mod upgrade;
 mod verify;

@@ -96,7 +96,7 @@ impl EnclaveClient {
         std::thread::spawn(move || {
             let check_identity = &|identity: &Identity| {
                 ensure!(
-                    *identity == expected,
+                    (identity.key, identity.ledger_id) == (expected.key, expected.ledger_id),
                     "it restarted with key {} of ledger {}, expected key {} of ledger {}",
                     identity.key,
                     identity.ledger_id,

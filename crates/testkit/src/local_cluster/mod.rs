@@ -36,7 +36,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
 pub struct LocalCluster {
     /// Declared first, so that the processes end before their files and ports are released.
     processes: BTreeMap<NodeId, NodeProcess>,
-    executable: PathBuf,
+    /// Runs the nodes that are started from now on.
+    pub executable: PathBuf,
     directory: ClusterDirectory,
     state_directory: Option<PathBuf>,
     genesis: Configuration,

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::{Deref, DerefMut};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::{fs, thread};
 
+use nuvale_api::files::ClusterDirectory;
 use nuvale_testkit::local_cluster::{ClusterSpecification, LocalCluster, StatePart};
 use nuvale_types::{MemberId, NodeId};
 use serde_json::Value;
@@ -40,6 +41,8 @@ async fn acquire_permits(node_count: u16) -> SemaphorePermit<'static> {
 /// Prints the ends of the node logs if the test fails.
 pub struct TestCluster {
     cluster: LocalCluster,
+    /// Runs the commands that take a key.
+    pub client_executable: PathBuf,
     _permit: SemaphorePermit<'static>,
 }
 
@@ -58,7 +61,15 @@ impl TestCluster {
     pub async fn create_from(specification: ClusterSpecification) -> Self {
         let permit = acquire_permits(specification.node_count).await;
         let cluster = LocalCluster::create_temporary(EXECUTABLE, specification).unwrap();
-        Self { cluster, _permit: permit }
+        Self { cluster, client_executable: EXECUTABLE.into(), _permit: permit }
+    }
+
+    /// Supervises the existing cluster in `directory`, and starts no node.
+    pub async fn open(directory: &Path) -> Self {
+        let permit = acquire_cluster_permit().await;
+        let cluster =
+            LocalCluster::open(EXECUTABLE, ClusterDirectory::new(directory), None).unwrap();
+        Self { cluster, client_executable: EXECUTABLE.into(), _permit: permit }
     }
 
     pub async fn start(node_count: u16) -> Self {
@@ -136,7 +147,8 @@ impl TestCluster {
     }
 
     pub fn invoke_with_key(&self, key_file: &Path, arguments: &str) -> Invocation {
-        let invocation = Invocation::new(arguments).with_variable("NUVALE_KEY", key_file);
+        let invocation = Invocation::from_executable(&self.client_executable, arguments)
+            .with_variable("NUVALE_KEY", key_file);
         invocation.with_variable("NUVALE_CLUSTER", self.get_directory().get_cluster_file())
     }
 

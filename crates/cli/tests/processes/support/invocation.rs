@@ -28,7 +28,11 @@ pub struct Outcome {
 impl Invocation {
     /// `arguments` is split at spaces.
     pub fn new(arguments: &str) -> Self {
-        let mut command = Command::new(EXECUTABLE);
+        Self::from_executable(Path::new(EXECUTABLE), arguments)
+    }
+
+    pub fn from_executable(executable: &Path, arguments: &str) -> Self {
+        let mut command = Command::new(executable);
         command.args(arguments.split_whitespace()).kill_on_drop(true);
         command.env_remove("NUVALE_CLUSTER").env_remove("NUVALE_KEY");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
