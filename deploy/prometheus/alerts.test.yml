@@ -330,3 +330,37 @@ tests:
           - exp_labels: { severity: warning, job: nuvale }
             exp_annotations:
               summary: The nodes run different releases.
+
+  - name: an archive alerts on lasting errors, on any damage and on a backlog
+    interval: 1m
+    input_series:
+      - series: 'nuvale_archive_errors_total{job="nuvale", instance="a", fault="throttled"}'
+        values: 0+5x60
+      - series: 'nuvale_archive_errors_total{job="nuvale", instance="b", fault="slow"}'
+        values: 0x5 1x55
+      - series: 'nuvale_archive_errors_total{job="nuvale", instance="b", fault="altered"}'
+        values: 0x5 1x55
+      - series: 'nuvale_archive_local_bytes{job="nuvale", instance="a"}'
+        values: 90+1x60
+      - series: 'nuvale_archive_max_local_bytes{job="nuvale", instance="a"}'
+        values: 100x60
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NuvaleArchiveErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a, fault: throttled }
+            exp_annotations:
+              summary: Requests of a to its archive keep failing (throttled).
+      - eval_time: 20m
+        alertname: NuvaleArchiveDamaged
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: b }
+            exp_annotations:
+              summary: The archive of b has lost or altered an object.
+      - { eval_time: 20m, alertname: NuvaleArchiveBehind }
+      - eval_time: 50m
+        alertname: NuvaleArchiveBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a }
+            exp_annotations:
+              summary: a does not keep up with archiving, so its disk fills.

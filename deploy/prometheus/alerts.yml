@@ -143,6 +143,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks history, and fetches none."
 
+      - alert: NuvaleArchiveErrors
+        expr: increase(nuvale_archive_errors_total{fault!~"missing|truncated|altered"}[5m]) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Requests of {{ $labels.instance }} to its archive keep failing ({{ $labels.fault }}).
+
+      - alert: NuvaleArchiveDamaged
+        expr: >
+          sum without (fault) (increase(nuvale_archive_errors_total{fault=~"missing|truncated|altered"}[1h])) > 0
+          or nuvale_archive_damaged_files > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: The archive of {{ $labels.instance }} has lost or altered an object.
+
+      - alert: NuvaleArchiveBehind
+        expr: nuvale_archive_failing == 1 or nuvale_archive_local_bytes > nuvale_archive_max_local_bytes
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not keep up with archiving, so its disk fills."
+
       - alert: NuvaleClientsRefused
         expr: rate(nuvale_budget_refusals_total[2m]) > 0 or rate(nuvale_overload_refusals_total[2m]) > 0
         for: 5m

@@ -10,7 +10,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 use tokio::process::Child;
 
-use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
+use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -84,8 +84,8 @@ async fn a_node_with_a_full_disk_serves_reads_and_votes_again_once_it_has_space(
     let load = Load::start(&cluster).await;
 
     fs::write(&full_disk_file, "").unwrap();
-    let is_waiting = async || cluster.read_metric(node_id, "nuvale_storage_disk_full").await == 1.0;
-    wait_until("the node waits for space", is_waiting).await;
+    cluster.wait_for_cause(node_id, Some("writes wait for disk space")).await;
+    assert_eq!(cluster.read_metric(node_id, "nuvale_storage_disk_full").await, 1.0);
     load.wait_for_progress().await;
     let read = cluster.invoke_as_auditor(&format!("read --node {node_id} --timeout 60s"));
     assert!(read.read_json().await.len() > 3);

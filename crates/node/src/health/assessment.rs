@@ -63,6 +63,7 @@ pub struct Measurements {
     pub step_age: Duration,
     /// The age of the oldest write that is not durable yet.
     pub write_age: Duration,
+    pub is_disk_full: bool,
     pub disk_error: Option<String>,
     pub is_enclave_connected: bool,
     pub enclave_request_age: Duration,
@@ -89,6 +90,7 @@ impl Measurements {
             self.removal_epoch.map(|epoch| {
                 Removed.with_message(format!("epoch {epoch} does not list this node's keys"))
             }),
+            self.is_disk_full.then(|| DiskFull.with_message("writes wait for disk space")),
             check_age(self.write_age, DiskUnavailable, "a disk write has been blocked"),
             (self.disk_error.as_ref())
                 .map(|error| DiskUnavailable.with_message(format!("a disk write failed: {error}"))),

@@ -32,6 +32,7 @@ pub enum CauseKind {
     VotesNotCounted,
     NoQuorum,
     CommitsStalled,
+    DiskFull,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

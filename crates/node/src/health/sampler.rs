@@ -108,6 +108,7 @@ impl Sampler {
                 .then(|| view.committee.epoch()),
             step_age: get_age(activity.stepped_at),
             write_age: get_age(activity.oldest_write_at).max(sources.disk_probe.get_call_age()),
+            is_disk_full: sources.ledger.space().is_exhausted(),
             disk_error: sources.disk_probe.get_last_result().write_error,
             is_enclave_connected: sources.enclave_connected.get() == 1,
             enclave_request_age: sources.enclave_probe.get_call_age(),

@@ -30,6 +30,7 @@ fn assess_after(change: impl FnOnce(&mut Measurements, &mut ClusterView)) -> Hea
         removal_epoch: None,
         step_age: Duration::ZERO,
         write_age: Duration::ZERO,
+        is_disk_full: false,
         disk_error: None,
         is_enclave_connected: true,
         enclave_request_age: Duration::ZERO,
@@ -68,6 +69,7 @@ fn each_own_cause_makes_a_node_unready_and_uses_up_one_failure() {
     let cases: [(fn(&mut Measurements), _); _] = [
         (|own| own.step_age = OVERDUE, ConsensusBlocked),
         (|own| own.write_age = OVERDUE, DiskUnavailable),
+        (|own| (own.is_disk_full, own.write_age) = (true, OVERDUE), DiskFull),
         (|own| own.disk_error = Some("EIO".into()), DiskUnavailable),
         (|own| own.is_enclave_connected = false, EnclaveUnavailable),
         (|own| own.enclave_request_age = OVERDUE, EnclaveUnavailable),

@@ -1,4 +1,4 @@
-//! The metrics of the archive. A node without one has none of them.
+//! The metrics of the archive. Without one they are all 0.
 
 use nuvale_storage::{ArchiveFault, ArchiveStatus};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};

@@ -8,7 +8,7 @@ use prometheus_client::registry::Registry;
 use super::archive_gauges::register_archive;
 
 pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
-    status.archive.inspect(|archive| register_archive(registry, archive));
+    register_archive(registry, &status.archive.unwrap_or_default());
     let (snapshot_size, missing_entry_count, is_complete) = (status.history)
         .map_or((0, 0, true), |it| (it.snapshot_size, it.missing_entry_count, it.is_complete));
     let gauges = [

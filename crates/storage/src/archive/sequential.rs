@@ -10,12 +10,15 @@ use super::{Archive, ArchiveError, CHUNK_BYTES};
 use crate::file_id::FileId;
 
 /// One connection to a cloud store transfers about 100 MB/s.
-const MAX_PENDING_REQUESTS: usize = 12;
-const DEFAULT_PART_BYTES: usize = 1 << 20;
+const MAX_PENDING_REQUESTS: usize = 16;
+const BACKGROUND_PENDING_REQUESTS: usize = 4;
+const BACKGROUND_PART_BYTES: usize = 4 << 20;
 
 impl Archive {
+    /// For a thread whose rate is limited.
     pub fn open_file(self: &Arc<Self>, file: FileId) -> SequentialReader {
-        SequentialReader::new(self.clone(), file, DEFAULT_PART_BYTES)
+        let reader = SequentialReader::new(self.clone(), file, BACKGROUND_PART_BYTES);
+        SequentialReader { max_pending_count: BACKGROUND_PENDING_REQUESTS, ..reader }
     }
 }
 
@@ -28,6 +31,7 @@ pub(crate) struct SequentialReader {
     current: Option<(u64, Bytes)>,
     /// The requests for the parts after `current`.
     pending: VecDeque<PendingChunks>,
+    max_pending_count: usize,
     /// Known after the first response.
     file_bytes: Option<u64>,
 }
@@ -41,6 +45,7 @@ impl SequentialReader {
             part_bytes,
             current: None,
             pending: VecDeque::new(),
+            max_pending_count: MAX_PENDING_REQUESTS,
             file_bytes: None,
         }
     }
@@ -98,7 +103,7 @@ impl SequentialReader {
         let part = (request.wait_for_result())
             .inspect_err(|error| self.archive.report_read_error(self.file, error))?;
         let later_indexes = index + 1..part.object_bytes.div_ceil(self.part_bytes);
-        for later_index in later_indexes.take(MAX_PENDING_REQUESTS).skip(self.pending.len()) {
+        for later_index in later_indexes.take(self.max_pending_count).skip(self.pending.len()) {
             self.pending.push_back(self.request_part(later_index));
         }
         self.file_bytes = Some(part.object_bytes);

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nuvale_types::{LedgerId, generate_random_bytes};
-use object_store::{ObjectStoreExt, WriteMultipart};
+use object_store::ObjectStoreExt;
+use object_store::buffered::BufWriter;
+use tokio::io::AsyncWriteExt;
 
 use super::bucket::Bucket;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
@@ -15,9 +17,9 @@ use crate::{StorageError, file};
 
 /// Holds the ledger ID as text, directly below the URL.
 pub(super) const LEDGER_ID_OBJECT: &str = "ledger-id";
-/// The least that S3 accepts for a part other than the last.
-const UPLOAD_PART_BYTES: usize = 5 << 20;
-const MAX_PENDING_PARTS: usize = 6;
+/// A shorter file is uploaded with one request.
+const UPLOAD_PART_BYTES: usize = 8 << 20;
+const MAX_PENDING_PARTS: usize = 4;
 
 /// The only handle that changes an archive or its manifest. It blocks, outside any async task.
 pub(crate) struct ArchiveWriter {
@@ -117,12 +119,10 @@ impl ArchiveWriter {
     pub fn start_upload(&self, file: FileId) -> Result<Upload, ArchiveError> {
         let (archive, bucket) = (self.archive.clone(), &self.archive.bucket);
         let [name, _] = archive.get_object_names(file);
-        let upload = archive.run_write(async {
-            let path = bucket.get_path(&name);
-            bucket.run_request(&name, bucket.get_store()?.put_multipart(&path)).await
-        })?;
-        let parts = Some(WriteMultipart::new_with_chunk_size(upload, UPLOAD_PART_BYTES));
-        Ok(Upload { archive, file, name, parts, chunk: Vec::new(), tags: Vec::new() })
+        let (store, path) = (bucket.get_store()?.clone(), bucket.get_path(&name));
+        let writer = BufWriter::with_capacity(store, path, UPLOAD_PART_BYTES);
+        let writer = Some(writer.with_max_concurrency(MAX_PENDING_PARTS));
+        Ok(Upload { archive, file, name, writer, chunk: Vec::new(), tags: Vec::new() })
     }
 }
 
@@ -149,7 +149,7 @@ pub(crate) struct Upload {
     archive: Arc<Archive>,
     file: FileId,
     name: String,
-    parts: Option<WriteMultipart>,
+    writer: Option<BufWriter>,
     /// A full chunk stays here until a further byte shows that it is not the last.
     chunk: Vec<u8>,
     tags: Vec<u8>,
@@ -177,20 +177,24 @@ impl Upload {
         let key = self.archive.tag_key.as_ref().expect("a manifest has a key");
         let tag = key.compute_tag(self.file, self.get_sent_chunk_count(), is_last, &chunk);
         self.tags.extend_from_slice(tag.as_ref());
-        let parts = self.parts.as_mut().expect("the upload is not finished");
-        self.archive.run_write(self.archive.bucket.run_request(&self.name, async {
-            parts.wait_for_capacity(MAX_PENDING_PARTS).await.map(|()| parts.put(chunk.into()))
-        }))
+        let writer = self.writer.as_mut().expect("the upload is not finished");
+        self.archive
+            .run_write(self.archive.bucket.run_request(&self.name, writer.put(chunk.into())))
     }
 
     /// Returns the length of the file.
     pub fn finish(mut self) -> Result<u64, ArchiveError> {
         let file_bytes = self.get_sent_chunk_count() * CHUNK_BYTES as u64 + self.chunk.len() as u64;
         self.send_chunk(true)?;
-        let parts = self.parts.take().expect("the upload is not finished");
+        let mut writer = self.writer.take().expect("the upload is not finished");
         let (archive, tags) = (&self.archive, std::mem::take(&mut self.tags));
         let [name, tags_name] = archive.get_object_names(self.file);
-        archive.run_write(archive.bucket.run_request(&name, parts.finish()))?;
+        archive.run_write(archive.bucket.run_request(&name, async {
+            writer.shutdown().await.map_err(|error| object_store::Error::Generic {
+                store: "upload",
+                source: error.into(),
+            })
+        }))?;
         archive.run_write(archive.put_object(&tags_name, tags))?;
         archive.status.lock().uploaded_file_total += 1;
         Ok(file_bytes)
@@ -199,9 +203,9 @@ impl Upload {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        let Some(parts) = self.parts.take() else { return };
+        let Some(mut writer) = self.writer.take() else { return };
         let bucket = &self.archive.bucket;
         // After a failure the parts remain until the bucket's lifecycle rule removes them.
-        bucket.get_runtime().block_on(bucket.run_request(&self.name, parts.abort())).ok();
+        bucket.get_runtime().block_on(bucket.run_request(&self.name, writer.abort())).ok();
     }
 }

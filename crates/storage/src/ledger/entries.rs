@@ -14,6 +14,8 @@ use crate::index::{Count, POSITION_STRIDE, SubmissionRow, TableId};
 
 /// The most leaves or entries that one read returns.
 pub const MAX_READ_LEAVES: u64 = 8192;
+/// A page of a stream has about this many archived submissions, each of which takes three requests.
+const MAX_ARCHIVED_SUBMISSIONS: u64 = 16;
 /// What a leaf counts against `max_bytes`, besides its payload.
 const LEAF_BYTES: usize = size_of::<Digest>();
 const LEAF_HASHES: TableId = TableId::Tree { level: 0 };
@@ -167,6 +169,12 @@ impl LedgerReader<'_> {
 
         let mut rows = vec![last];
         while let Some(row) = rows.last().filter(|row| row.first_sequence.0 > sequences.start) {
+            let archived_count = MAX_ARCHIVED_SUBMISSIONS * u64::from(row.entry_count);
+            if row.first_sequence.0 - sequences.start > archived_count
+                && self.ledger.is_evicted(row.extent.offset)
+            {
+                return self.read_stream(stream, from_sequence, archived_count, max_bytes, size);
+            }
             rows.push(self.read_row(TableId::Submissions, row.previous_row.0)?);
         }
         rows.reverse();

@@ -34,6 +34,7 @@ use recent_batches::RecentBatches;
 pub use status::StorageStatus;
 pub use writer::LedgerWriter;
 
+use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles, TableId};
 use crate::log::{Log, LogOffset};
 use crate::snapshot::SnapshotBounds;
@@ -108,6 +109,11 @@ impl Ledger {
 
     fn tiers(&self) -> &Tiers {
         &self.log.segments.tiers
+    }
+
+    /// Whether each read at `offset` costs a request to the archive.
+    fn is_evicted(&self, offset: LogOffset) -> bool {
+        self.tiers().is_evicted(FileId::Segment(offset.segment))
     }
 
     fn get_row_count(&self, id: TableId) -> u64 {

@@ -144,8 +144,9 @@ impl ExtentReader<'_> {
     }
 
     fn merge_following(&self, mut window: Extent) -> Extent {
+        let is_evicted = self.reader.ledger.is_evicted(window.offset);
         for next in self.extents {
-            let is_near = next.offset <= window.get_end().advance(MAX_READ_GAP_BYTES);
+            let is_near = is_evicted || next.offset <= window.get_end().advance(MAX_READ_GAP_BYTES);
             if !is_near || next.get_end() > window.offset.advance(MAX_MERGED_READ_BYTES) {
                 break;
             }

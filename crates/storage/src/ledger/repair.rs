@@ -108,7 +108,7 @@ impl Ledger {
         tracing::warn!(%damage, "found damage");
         let Damage { start, end, .. } = *damage;
         // The archiver has meanwhile verified the archived copy, and deleted the damaged one.
-        if self.tiers().is_evicted(FileId::Segment(start.segment)) {
+        if self.is_evicted(start) {
             return Ok(());
         }
         if start.byte == 0 {

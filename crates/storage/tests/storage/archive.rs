@@ -156,6 +156,16 @@ fn evicted_history_reads_like_local_history() {
 }
 
 #[test]
+fn a_page_of_an_archived_stream_takes_a_bounded_number_of_requests() {
+    let tiers = Tiers::with_history();
+    let (node, stream) = (tiers.open(tiers.build_options()), build_stream(1, 0));
+    let reader = node.storage.ledger.get_reader();
+    let page = reader.read_stream(stream, Some(0), u64::MAX, usize::MAX, u64::MAX).unwrap();
+    assert!((16..=100).contains(&page.len()), "{} entries", page.len());
+    assert!(HISTORY.get_stream_entries(stream).starts_with(&page));
+}
+
+#[test]
 fn only_files_beyond_the_limit_are_evicted_and_the_oldest_first() {
     let tiers = Tiers::new();
     HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());

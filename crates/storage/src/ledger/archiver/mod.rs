@@ -48,6 +48,13 @@ pub(super) struct Archiver {
     next_bounds: SnapshotBounds,
 }
 
+impl Drop for Archiver {
+    /// After a panic of its thread, monitoring must not show a working archiver.
+    fn drop(&mut self) {
+        self.archive.status.lock().is_failing = true;
+    }
+}
+
 impl Archiver {
     pub fn start(
         ledger: Arc<Ledger>,
@@ -123,12 +130,17 @@ impl Archiver {
         self.writer.check_identity()?;
         // Eviction is first because it alone works on a full disk.
         let mut has_moved_file = self.evict_files(&archived, local_bytes)?;
-        for (file, _) in backlog.into_iter().take(MAX_FILES_PER_ROUND) {
-            // Skipping a file would leave a gap, which an auditor could not tell from a loss.
-            if !self.upload_file(file)? {
-                break;
+        // A damaged table file must not hold up the segments.
+        let (segments, tables): (Vec<_>, Vec<_>) =
+            backlog.into_iter().partition(|(file, _)| file.as_segment().is_some());
+        for files in [segments, tables] {
+            for (file, _) in files.into_iter().take(MAX_FILES_PER_ROUND) {
+                // Skipping a segment would leave a gap, which an auditor could not tell from a loss.
+                if !self.upload_file(file)? {
+                    break;
+                }
+                has_moved_file = true;
             }
-            has_moved_file = true;
         }
         self.upload_snapshot(bounds)?;
         Ok(self.restore_files()? || has_moved_file)
@@ -240,7 +252,7 @@ impl Archiver {
         let target_bytes = self.target_local_bytes.min(local_bytes.saturating_sub(shortfall_bytes));
         let mut evicted_count = 0;
         for &(file, file_bytes) in archived {
-            if local_bytes <= target_bytes || evicted_count == MAX_FILES_PER_ROUND {
+            if local_bytes <= target_bytes || evicted_count == 2 * MAX_FILES_PER_ROUND {
                 break;
             }
             let is_damaged = self.archive.damaged_files.lock().contains(&file);

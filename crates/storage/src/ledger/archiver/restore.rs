@@ -36,7 +36,7 @@ impl Archiver {
     }
 
     fn restore_file(&mut self, file: FileId) -> Result<bool, Interruption> {
-        if self.ledger.tiers().is_evicted(file) {
+        if self.ledger.tiers().find_local_bytes(file).is_none() {
             // The fault may have been in one response, or the operator has restored the object.
             if self.verify_archived_file(file)? {
                 return Ok(true);
