@@ -44,7 +44,7 @@ pub struct ArchiveOptions {
     pub node_name: String,
     /// The oldest archived files are deleted to keep the local log and index below this size.
     pub max_local_bytes: u64,
-    /// The archiver's rate of uploading and reading back, together.
+    /// The archiver's rate of uploading, and that of reading back.
     pub max_bytes_per_second: u64,
     /// Like the option of the data directory, for the scrubber of the archive.
     pub scrub_bytes_per_second: Option<u64>,
@@ -62,7 +62,7 @@ impl ArchiveOptions {
             url,
             node_name,
             max_local_bytes: 1_000_000_000_000,
-            max_bytes_per_second: 400_000_000,
+            max_bytes_per_second: 250_000_000,
             scrub_bytes_per_second: None,
             timeout: Duration::from_secs(10),
             retry_interval: Duration::from_secs(2),

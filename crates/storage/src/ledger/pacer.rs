@@ -28,6 +28,7 @@ impl From<ArchiveError> for Interruption {
 }
 
 /// The channel is closed to stop the thread.
+#[derive(Clone)]
 pub(super) struct StopSignal(pub Receiver<Infallible>);
 
 impl StopSignal {

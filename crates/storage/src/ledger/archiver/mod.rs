@@ -3,14 +3,17 @@
 //! A file is uploaded, then recorded in the manifest, and much later read back and deleted. A crash
 //! between any two steps only repeats one of them.
 
+mod evict;
 mod restore;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use nuvale_types::Epoch;
 
+use self::evict::Evictor;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::archive::{Archive, ArchiveWriter};
@@ -18,18 +21,14 @@ use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
 use crate::snapshot::{Snapshot, SnapshotBounds};
 use crate::worker::{Worker, lower_thread_priority};
-use crate::{ArchiveOptions, StorageError, StorageOptions, file};
+use crate::{StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A round without work still checks that the archive is reachable.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(15);
 /// Rebuilding an index page replays at most this many segments before the page's first row.
 const SEGMENTS_PER_SNAPSHOT: u32 = 16;
-/// The log grows by up to this many segments while the archiver frees one.
-const HEADROOM_SEGMENT_COUNT: u64 = 2;
-/// Whatever `max_local_bytes` says, files are evicted to keep this many of the disk's reserves free.
-const FREE_RESERVE_COUNT: u64 = 4;
-/// Uploads alternate with evictions at this count, so that a backlog frees space early.
+/// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 
 pub(super) struct Archiver {
@@ -39,8 +38,6 @@ pub(super) struct Archiver {
     stop: StopSignal,
     pacer: Pacer,
     retry_interval: Duration,
-    /// Files are evicted down to this size.
-    target_local_bytes: u64,
     /// Of a snapshot whose rows all refer to archived segments. Later rows would get other offsets
     /// if the end of the log were lost and fetched again.
     final_bounds: Option<SnapshotBounds>,
@@ -61,20 +58,20 @@ impl Archiver {
         writer: ArchiveWriter,
         options: &StorageOptions,
     ) -> Worker<Infallible> {
-        let ArchiveOptions { max_local_bytes, max_bytes_per_second, retry_interval, .. } =
-            *options.archive.as_ref().expect("an archive writer has options");
-        let headroom_bytes = HEADROOM_SEGMENT_COUNT * u64::from(options.segment_bytes);
+        let segment_bytes = options.segment_bytes;
+        let options = options.archive.clone().expect("an archive writer has options");
         let next_bounds = ledger.snapshot_bounds.lock().clone();
         Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
             lower_thread_priority();
+            let (archive, stop) = (writer.archive.clone(), StopSignal(stop));
+            let mut evictor = Evictor::new(archive.clone(), stop.clone(), &options, segment_bytes);
             let mut archiver = Self {
                 ledger,
-                archive: writer.archive.clone(),
+                archive,
                 writer,
-                stop: StopSignal(stop),
-                pacer: Pacer::new(max_bytes_per_second, Instant::now()),
-                retry_interval,
-                target_local_bytes: max_local_bytes.saturating_sub(headroom_bytes),
+                stop,
+                pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
+                retry_interval: options.retry_interval,
                 final_bounds: None,
                 next_bounds,
             };
@@ -82,14 +79,14 @@ impl Archiver {
             if let Err(error) = archiver.writer.update_manifest(|_| {}) {
                 tracing::error!(%error, "cannot write the archive's manifest");
             }
-            while archiver.run_round_and_wait().is_ok() {}
+            while archiver.run_round_and_wait(&mut evictor).is_ok() {}
         })
     }
 
     /// Fails only with [`Interruption::Stopped`].
-    fn run_round_and_wait(&mut self) -> Result<(), Interruption> {
+    fn run_round_and_wait(&mut self, evictor: &mut Evictor) -> Result<(), Interruption> {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
-        let result = self.run_round(&bounds);
+        let result = self.run_round(&bounds, evictor);
         self.archive.status.lock().is_failing = result.is_err();
         match result {
             Ok(true) => return self.stop.sleep(Duration::ZERO),
@@ -113,7 +110,11 @@ impl Archiver {
     }
 
     /// Returns whether it has moved a file, so that more may be due.
-    fn run_round(&mut self, bounds: &SnapshotBounds) -> Result<bool, Interruption> {
+    fn run_round(
+        &mut self,
+        bounds: &SnapshotBounds,
+        evictor: &mut Evictor,
+    ) -> Result<bool, Interruption> {
         if self.archive.contains(FileId::Segment(self.next_bounds.last_segment)) {
             self.final_bounds = Some(std::mem::replace(&mut self.next_bounds, bounds.clone()));
         }
@@ -128,22 +129,33 @@ impl Archiver {
         drop(status);
 
         self.writer.check_identity()?;
-        // Eviction is first because it alone works on a full disk.
-        let mut has_moved_file = self.evict_files(&archived, local_bytes)?;
+        // The two concern different files. A restoration may concern any, so it follows both.
+        let ledger = self.ledger.clone();
+        let (has_uploaded, has_evicted) = thread::scope(|scope| {
+            let eviction = scope.spawn(|| evictor.evict_files(&ledger, &archived, local_bytes));
+            (self.upload_files(backlog), eviction.join().expect("the eviction has panicked"))
+        });
+        let has_moved_file = has_uploaded? | has_evicted?;
+        self.upload_snapshot(bounds)?;
+        Ok(self.restore_files(evictor)? || has_moved_file)
+    }
+
+    /// Returns whether it has uploaded any.
+    fn upload_files(&mut self, backlog: Vec<(FileId, u64)>) -> Result<bool, Interruption> {
         // A damaged table file must not hold up the segments.
         let (segments, tables): (Vec<_>, Vec<_>) =
             backlog.into_iter().partition(|(file, _)| file.as_segment().is_some());
+        let mut has_uploaded = false;
         for files in [segments, tables] {
             for (file, _) in files.into_iter().take(MAX_FILES_PER_ROUND) {
                 // Skipping a segment would leave a gap, which an auditor could not tell from a loss.
                 if !self.upload_file(file)? {
                     break;
                 }
-                has_moved_file = true;
+                has_uploaded = true;
             }
         }
-        self.upload_snapshot(bounds)?;
-        Ok(self.restore_files()? || has_moved_file)
+        Ok(has_uploaded)
     }
 
     /// With their lengths, oldest first. A file's age is the share of its series that precedes it.
@@ -240,37 +252,5 @@ impl Archiver {
         let mut upload = self.writer.start_upload(file)?;
         upload.write(&snapshot.encode(log_id))?;
         Ok(self.record_upload(file, upload.finish()?)?)
-    }
-
-    /// Deletes the first of `archived` that exceed the target. Returns whether there was one.
-    fn evict_files(
-        &mut self,
-        archived: &[(FileId, u64)],
-        mut local_bytes: u64,
-    ) -> Result<bool, Interruption> {
-        let shortfall_bytes = self.ledger.space().measure_shortfall_bytes(FREE_RESERVE_COUNT);
-        let target_bytes = self.target_local_bytes.min(local_bytes.saturating_sub(shortfall_bytes));
-        let mut evicted_count = 0;
-        for &(file, file_bytes) in archived {
-            if local_bytes <= target_bytes || evicted_count == 2 * MAX_FILES_PER_ROUND {
-                break;
-            }
-            let is_damaged = self.archive.damaged_files.lock().contains(&file);
-            if !is_damaged && self.verify_archived_file(file)? {
-                file::remove_file(&self.ledger.tiers().get_path(file))?;
-                (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);
-                self.archive.status.lock().evicted_file_total += 1;
-            }
-        }
-        Ok(evicted_count > 0)
-    }
-
-    /// Reads all of `file` from the archive, and returns whether it is what was uploaded.
-    fn verify_archived_file(&mut self, file: FileId) -> Result<bool, Interruption> {
-        let limit_rate = |bytes: &[u8]| self.pacer.limit_rate(bytes.len(), &self.stop);
-        match self.archive.open_file(file).visit_parts(limit_rate) {
-            Err(Interruption::Failed(error)) if error.is_archive_damage() => Ok(false),
-            result => result.map(|()| true),
-        }
     }
 }

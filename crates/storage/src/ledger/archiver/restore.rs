@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use super::Archiver;
+use super::{Archiver, Evictor};
 use crate::archive::{CHUNK_BYTES, SequentialReader};
 use crate::error::IoContext;
 use crate::file_id::FileId;
@@ -19,14 +19,14 @@ const MAX_SKIPPED_PARTS: usize = 8;
 
 impl Archiver {
     /// Advances the restoration of the first damaged files. Returns whether one is complete.
-    pub(super) fn restore_files(&mut self) -> Result<bool, Interruption> {
+    pub(super) fn restore_files(&mut self, evictor: &mut Evictor) -> Result<bool, Interruption> {
         // Repairing a segment needs the table of blocks, and rebuilding a table needs segments.
         let (segments, others): (Vec<_>, Vec<_>) = (self.archive.damaged_files.lock().iter())
             .partition(|file| file.as_segment().is_some());
         let mut has_restored_file = false;
         for files in [others, segments] {
             for file in files.into_iter().take(MAX_CONCURRENT_RESTORES) {
-                if self.restore_file(file)? {
+                if self.restore_file(file, evictor)? {
                     self.archive.damaged_files.lock().remove(&file);
                     has_restored_file = true;
                 }
@@ -35,10 +35,10 @@ impl Archiver {
         Ok(has_restored_file)
     }
 
-    fn restore_file(&mut self, file: FileId) -> Result<bool, Interruption> {
+    fn restore_file(&mut self, file: FileId, evictor: &mut Evictor) -> Result<bool, Interruption> {
         if self.ledger.tiers().find_local_bytes(file).is_none() {
             // The fault may have been in one response, or the operator has restored the object.
-            if self.verify_archived_file(file)? {
+            if evictor.verify_archived_file(file)? {
                 return Ok(true);
             }
             if let FileId::Snapshot(_) = file {
@@ -47,7 +47,7 @@ impl Archiver {
             }
             self.download_intact_parts(file)?;
         }
-        let is_restored = self.upload_file(file)? && self.verify_archived_file(file)?;
+        let is_restored = self.upload_file(file)? && evictor.verify_archived_file(file)?;
         if is_restored {
             tracing::info!(%file, "restored an archived file");
             self.archive.status.lock().restored_file_total += 1;
