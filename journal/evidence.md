@@ -30,7 +30,7 @@ Three more choices followed.
 
 - **An ordered map on disk.** Reports grow with the views and samples with the heights, so memory cannot hold them. The
   comparison needs a key's neighbors. Asynchronous loads into the replica would have needed a state machine per lookup, and
-  a file per window makes 86,000 files a day at peak. The archive is synchronous code over redb on a thread of its own. No
+  a file per window makes 86,000 files a day at peak. The statement store is synchronous code over redb on a thread of its own. No
   existing format changed.
 - **One entry point.** The witness sees each message before consensus does, so a report that consensus does not need, or a
   vote of an ended epoch, is not forgotten by some handler. This removed every call in the handlers.
@@ -45,10 +45,10 @@ One run of 7 release nodes on a shared, overloaded machine, 30,000 appends/s for
 | Part | CPU |
 |---|---|
 | Whole node | 16.5 s |
-| Archive thread | 0.14 s, 0.9% |
+| Statement thread | 0.14 s, 0.9% |
 | The witness's own functions in the consensus thread, by `perf`, without the hashing and allocation that they call | 1.4% of that thread's 3.0 s |
 
-The archive wrote 6.4 MB beside the log's 291 MB, and its file had 208 KB. The old witness was not measured, and neither was
+The statement store wrote 6.4 MB beside the log's 291 MB, and its file had 208 KB. The old witness was not measured, and neither was
 latency. Evidence now appears up to 200 ms later, or 1.2 s for a block that never commits.
 
 ## What went wrong
@@ -65,7 +65,7 @@ latency. Evidence now appears up to 200 ms later, or 1.2 s for a block that neve
   up an honest signer's quota at a node that is behind, by replaying its committed votes.
 - **The next report is not enough for a hidden vote**, because a truthful one can precede the false one, and trying all
   later reports costs a scan per vote. An index keeps only reports that no later one makes redundant.
-- **A cursor was only renewed by a new connection.** A running node that replaced a damaged archive got no page again, because
+- **A cursor was only renewed by a new connection.** A running node that replaced a damaged statement store got no page again, because
   each peer believed it complete. The node now notices that its list has changed between two requests, and sends a zero cursor.
 - Checking an old vote first read its whole block, up to 8 MiB at a faulty peer's choice. It reads the header only.
 
@@ -78,6 +78,6 @@ Byzantine hosts now find and forward no evidence, and the invariant tries all pa
 |---|---|
 | Nothing is shared | 23 |
 | Statements of another epoch are ignored | 7 |
-| A restart empties the archive | 1 |
+| A restart empties the statement store | 1 |
 
 The last is weak, because a conflict usually has a second witness. `late_evidence.rs` scripts that case.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{
     CommittedBlocks, Envelope, Input, MemoryStore, Message, NodeState, Output, Recipients, Replica,
-    ReplicaOptions, Timestamp, handle_archive_request,
+    ReplicaOptions, Timestamp, handle_store_request,
 };
 use nuvale_enclave::{Counter, Signer};
 use nuvale_execution::{Commit, CommittedState, Replay};
@@ -29,7 +29,7 @@ struct Node {
     signer: Signer,
     record_count: u64,
     committed_blocks: Vec<Arc<Block>>,
-    archive: MemoryStore,
+    store: MemoryStore,
 }
 
 #[derive(Clone)]
@@ -70,7 +70,7 @@ impl Node {
             signer: Signer::new(key, GENESIS.ledger_id(), true, Some(counter)),
             record_count: 0,
             committed_blocks: Vec::new(),
-            archive: MemoryStore::new(),
+            store: MemoryStore::new(),
         }
     }
 }
@@ -176,9 +176,9 @@ impl Network {
             Output::CallEnclave(channel, request) => {
                 Input::EnclaveResponse(channel, node.signer.handle_request(&request))
             }
-            Output::Archive(request) => {
+            Output::StoreStatements(request) => {
                 let blocks = Blocks(&node.committed_blocks);
-                Input::Archived(handle_archive_request(&mut node.archive, &blocks, request))
+                Input::StatementsStored(handle_store_request(&mut node.store, &blocks, request))
             }
         };
         self.inputs.push_back((sender, answer));

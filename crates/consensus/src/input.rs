@@ -5,7 +5,7 @@ use nuvale_types::{NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
 use crate::Output;
-use crate::{ArchiveResponse, EnclaveChannel, Envelope};
+use crate::{EnclaveChannel, Envelope, StoreResponse};
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -29,8 +29,8 @@ pub enum Input {
     EnclaveResponse(EnclaveChannel, Response),
     /// The enclave process was replaced. Requests in flight are lost.
     EnclaveRestarted(Box<Counter>),
-    /// Answers [`Output::Archive`]. The first input after a start is that of [`crate::load_archive`].
-    Archived(ArchiveResponse),
+    /// Answers [`Output::StoreStatements`]. The first input after a start is that of [`crate::load_statement_store`].
+    StatementsStored(StoreResponse),
     /// Evidence that was found outside the protocol.
     Evidence(VerifiedEvidence),
     /// From now on, the wall clock is this far ahead of the time that the replica is given, which is

@@ -31,8 +31,8 @@ mod timers;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
 pub use evidence::{
-    ArchiveRequest, ArchiveResponse, ArchiveStore, CommittedBlocks, KeyValue, MemoryStore,
-    ShareCursor, StatementPage, StatementRecord, handle_archive_request, load_archive,
+    CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,
+    StatementRecord, StoreRequest, StoreResponse, handle_store_request, load_statement_store,
 };
 pub use input::Input;
 pub use join::{

@@ -98,7 +98,7 @@ pub enum Message {
     /// Statements that are not on the sender's committed chain. The recipient may hold one that
     /// conflicts.
     Statements(StatementPage),
-    /// Answers a page with how much of the recipient's statements the sender has archived.
+    /// Answers a page with how much of the recipient's statements the sender has stored.
     HaveStatements(ShareCursor),
     Evidence(Box<Evidence>),
     /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.

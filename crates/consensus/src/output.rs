@@ -7,7 +7,7 @@ use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::{Batch, Epoch, EpochChain, Height, NodeId, VerifiedEvidence};
 
-use crate::{ArchiveRequest, Envelope, Message};
+use crate::{Envelope, Message, StoreRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -49,8 +49,8 @@ pub enum Output {
         from_height: Height,
         block_count: usize,
     },
-    /// Run [`crate::handle_archive_request`] on another thread, and answer with `Input::Archived`.
-    Archive(ArchiveRequest),
+    /// Run [`crate::handle_store_request`] on another thread, and answer with `Input::StatementsStored`.
+    StoreStatements(StoreRequest),
 }
 
 /// The outputs that the driver has not taken yet.

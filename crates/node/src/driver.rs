@@ -11,7 +11,7 @@ use std::time::Duration;
 use crossbeam_channel::Sender;
 use nuvale_api::files::replace_json_file;
 use nuvale_api::timer::PreciseTimer;
-use nuvale_consensus::{ArchiveRequest, Input, NodeState, Output, StateMachine, Timestamp};
+use nuvale_consensus::{Input, NodeState, Output, StateMachine, StoreRequest, Timestamp};
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
 use nuvale_storage::{EvidenceStore, LogWriter};
 use tokio::task::yield_now;
@@ -41,7 +41,7 @@ pub struct Driver {
     pub evidence_store: EvidenceStore,
     pub evidence: SharedEvidence,
     pub received_epoch_file: PathBuf,
-    pub archive_requests: Sender<ArchiveRequest>,
+    pub store_requests: Sender<StoreRequest>,
     pub stored_blocks: StoredBlocks,
     pub status: SharedStatus,
     pub committed_size: CommittedSize,
@@ -195,7 +195,7 @@ impl Driver {
                 Output::ServePage { recipient, epoch, from_height, block_count } => {
                     self.stored_blocks.serve_page(recipient, epoch, from_height, block_count);
                 }
-                Output::Archive(request) => drop(self.archive_requests.send(request)),
+                Output::StoreStatements(request) => drop(self.store_requests.send(request)),
             }
         }
         Ok(has_sent_message)

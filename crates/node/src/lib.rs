@@ -10,7 +10,7 @@
 //! | `batcher` | Verifies clients' submissions and forms this node's batches | `ingress` |
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
-//! | `archive` | Compares and stores the statements of enclaves | `archive` |
+//! | `statements` | Compares and stores the statements of enclaves | `statements` |
 //! | `monitor` | Samples the node's health, and serves the HTTP endpoints | `health`, `monitor` |
 //! | `join` | Adopts an attested snapshot, or fetches the history that precedes it | `join` |
 //!
@@ -18,7 +18,6 @@
 //! each thread and task the handles that it uses, and no two modules import each other.
 
 mod api;
-mod archive;
 mod budget;
 mod clock;
 mod committer;
@@ -41,6 +40,7 @@ mod recovery_files;
 mod resources;
 mod settings;
 mod startup;
+mod statements;
 mod stored_blocks;
 mod threads;
 mod timings;

@@ -9,13 +9,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{
-    ArchiveRequest, Input, Replica, ReplicaOptions, SnapshotRecorder, StateMachine,
+    Input, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
 };
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::count_control_threads;
-use nuvale_storage::{ArchiveFile, EvidenceStore, Ledger, LedgerWriter, LogWriter, Storage};
+use nuvale_storage::{EvidenceStore, Ledger, LedgerWriter, LogWriter, StatementFile, Storage};
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -25,7 +25,6 @@ use tokio::sync::watch;
 use crate::api::{
     Admin, ClientPort, ConnectionTable, ReadPool, ServedLedger, Service, serve_clients,
 };
-use crate::archive::Archiver;
 use crate::clock::Clock;
 use crate::committer::{BatchOutcome, Committer};
 use crate::descriptors::SocketLimits;
@@ -44,6 +43,7 @@ use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatu
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
+use crate::statements::StatementWriter;
 use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_runtime_thread, spawn_thread};
 use crate::timings::Timings;
@@ -111,10 +111,10 @@ pub async fn run_node(
         ledger,
         ingress,
     };
-    let (archive_requests, commits) =
-        (wiring.start_archiver()?, wiring.start_committer(ledger_writer, committee));
+    let (store_requests, commits) =
+        (wiring.start_statement_writer()?, wiring.start_committer(ledger_writer, committee));
     wiring.start_health(&monitor, &enclave)?;
-    let driver = wiring.build_driver(replica, log, evidence, enclave, commits, archive_requests);
+    let driver = wiring.build_driver(replica, log, evidence, enclave, commits, store_requests);
     let (consensus_runtime, outcome) =
         spawn_runtime_thread("consensus", driver.run(event_receiver))?;
     wiring.outcomes.push(outcome.boxed());
@@ -199,13 +199,13 @@ impl Wiring {
         }
     }
 
-    fn start_archiver(&mut self) -> anyhow::Result<Sender<ArchiveRequest>> {
-        let file = ArchiveFile::new(&self.options.data_directory);
-        let mut archiver =
-            Archiver { file, ledger: self.ledger.clone(), events: self.events.clone() };
-        archiver.load_archive()?;
+    fn start_statement_writer(&mut self) -> anyhow::Result<Sender<StoreRequest>> {
+        let file = StatementFile::new(&self.options.data_directory);
+        let mut writer =
+            StatementWriter { file, ledger: self.ledger.clone(), events: self.events.clone() };
+        writer.load_statement_store()?;
         let (requests, receiver) = crossbeam_channel::unbounded();
-        self.start_worker("archive", move || archiver.run(&receiver));
+        self.start_worker("statements", move || writer.run(&receiver));
         Ok(requests)
     }
 
@@ -235,7 +235,7 @@ impl Wiring {
         evidence_store: EvidenceStore,
         enclave: EnclaveClient,
         commits: SyncSender<BatchOutcome>,
-        archive_requests: Sender<ArchiveRequest>,
+        store_requests: Sender<StoreRequest>,
     ) -> Driver {
         Driver {
             replica,
@@ -247,7 +247,7 @@ impl Wiring {
             evidence_store,
             evidence: self.evidence.clone(),
             received_epoch_file: get_received_epoch_file(&self.options.data_directory),
-            archive_requests,
+            store_requests,
             stored_blocks: self.build_stored_blocks(),
             status: self.status.clone(),
             committed_size: self.committed_size.clone(),

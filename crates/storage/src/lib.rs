@@ -4,7 +4,6 @@
 //! reads a directory without changing it. `docs/storage.md` specifies the files.
 
 mod archive;
-mod archive_file;
 mod disk;
 mod error;
 mod evidence;
@@ -20,6 +19,7 @@ mod replay_progress;
 mod replayer;
 mod snapshot;
 mod space;
+mod statement_file;
 mod store;
 mod tiers;
 mod worker;
@@ -31,7 +31,6 @@ use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
 pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
-pub use archive_file::{ArchiveFile, ArchiveTable};
 pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
@@ -48,6 +47,7 @@ pub use log::{
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;
 pub use space::{DiskSpace, DiskUsage};
+pub use statement_file::{StatementFile, StatementTable};
 use store::Store;
 pub use worker::lower_thread_priority;
 

@@ -114,7 +114,7 @@ pub struct Disk {
     /// The log from `RECENT_BLOCK_COUNT` heights below the snapshot.
     records: VecDeque<LogRecord>,
     pub counter: Counter,
-    pub archive: MemoryStore,
+    pub store: MemoryStore,
     pub evidence: Vec<VerifiedEvidence>,
 }
 
@@ -124,7 +124,7 @@ impl Disk {
             snapshot: CommittedState::new(genesis.clone()),
             records: VecDeque::new(),
             counter: Counter::default(),
-            archive: MemoryStore::new(),
+            store: MemoryStore::new(),
             evidence: Vec::new(),
         }
     }

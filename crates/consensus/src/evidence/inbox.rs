@@ -6,15 +6,15 @@ use std::time::Duration;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{BlockId, Epoch, Height, NodeId, View};
 
-use super::archive::ReceivedStatement;
 use super::record::{StatementRecord, find_deciding_height, is_committed_statement};
+use super::statement_store::ReceivedStatement;
 use crate::Timestamp;
 
 /// The most that one source may have queued, about 10 MB. What it sends beyond that is lost.
 pub(super) const MAX_QUEUED_WEIGHT: usize = 1 << 16;
 /// The most of that which may wait for a commit, so that waiting statements block no other.
 const MAX_WAITING_WEIGHT: usize = MAX_QUEUED_WEIGHT / 4;
-/// The most that one request to the archive takes from one source...
+/// The most that one request to the store takes from one source...
 const MAX_REQUEST_WEIGHT: usize = 1 << 14;
 /// ...and the most statements in it that are not known to be committed. Each may cost a read.
 const MAX_REQUEST_UNCOMMITTED: usize = 1024;
@@ -47,10 +47,10 @@ pub(super) struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Readiness {
     Ready,
-    /// Its block may commit soon. If it cannot wait, it is archived.
+    /// Its block may commit soon. If it cannot wait, it is stored.
     InPipeline,
     /// The node has yet to catch up with it. If it cannot wait, it is dropped, or else a node that
-    /// is behind would archive and share every vote of the cluster.
+    /// is behind would store and share every vote of the cluster.
     Ahead,
 }
 
@@ -94,7 +94,7 @@ impl Inbox {
         }
     }
 
-    /// Removes the statements that are ready for the archive, those of the log first.
+    /// Removes the statements that are ready for the store, those of the log first.
     pub fn take_statements(&mut self, progress: Progress) -> Vec<ReceivedStatement> {
         let mut taken = Vec::new();
         for (&source, queue) in &mut self.queues {

@@ -1,16 +1,16 @@
 //! P5: turns conflicting statements into evidence, and keeps and spreads that evidence.
 //!
 //! The [`Witness`] runs with consensus. It queues every statement that arrives and verifies none.
-//! Several times a second it hands them to the [`archive`], which runs on a thread of its own,
+//! Several times a second it hands them to the [`statement_store`], which runs on a thread of its own,
 //! compares them with everything that it has stored, and shares with all peers each statement that
 //! is not on the committed chain. Of two conflicting statements at least one is of that kind, so it
 //! reaches the node that holds the other.
 
-mod archive;
 mod inbox;
 mod newest;
 mod record;
 mod sharing;
+mod statement_store;
 #[cfg(test)]
 mod tests;
 
@@ -23,26 +23,26 @@ use nuvale_types::{
     Height, NodeId, SignedStatement, VerifiedCertificate, VerifiedEvidence, VerifyError, View,
 };
 
-pub use self::archive::{
-    ArchiveRequest, ArchiveResponse, ArchiveStore, CommittedBlocks, KeyValue, MemoryStore,
-    handle_archive_request, load_archive,
-};
 use self::inbox::{Inbox, MAX_PIPELINE_LEAD, Progress, Source};
 use self::newest::NewestStatements;
 pub use self::record::StatementRecord;
 use self::record::{Extractor, find_certificate};
 use self::sharing::{MAX_PAGE_WEIGHT, Sharing};
 pub use self::sharing::{ShareCursor, StatementPage};
+pub use self::statement_store::{
+    CommittedBlocks, KeyValue, MemoryStore, OrderedMap, StoreRequest, StoreResponse,
+    handle_store_request, load_statement_store,
+};
 use crate::{Envelope, Message, Recipients, Timestamp};
 
-/// The time from the archive's response to the next request. Each request costs one write.
-const ARCHIVE_INTERVAL: Duration = Duration::from_millis(200);
+/// The time from the store's response to the next request. Each request costs one write.
+const STORE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
 pub(crate) enum WitnessEvent {
     Send(Recipients, Message),
     StoreEvidence(VerifiedEvidence),
-    Archive(ArchiveRequest),
+    StoreStatements(StoreRequest),
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +59,7 @@ pub(crate) struct Witness {
     newest: NewestStatements,
     sharing: Sharing,
     received_pages: BTreeMap<NodeId, StatementPage>,
-    /// `None` while the archive handles a request.
+    /// `None` while the store handles a request.
     next_request_at: Option<Timestamp>,
     is_shutting_down: bool,
     events: VecDeque<WitnessEvent>,
@@ -174,7 +174,7 @@ impl Witness {
     }
 
     /// Lets a statement that the caller has verified count as its signer's newest at once.
-    /// Otherwise one that another node relayed counts only when the archive has verified it.
+    /// Otherwise one that another node relayed counts only when the store has verified it.
     pub fn record_verified(&mut self, epoch: Epoch, signed: SignedStatement) {
         self.newest.record_verified(epoch, signed);
     }
@@ -205,8 +205,8 @@ impl Witness {
         }
     }
 
-    pub fn handle_archive_response(&mut self, now: Timestamp, response: ArchiveResponse) {
-        self.next_request_at = Some(now + ARCHIVE_INTERVAL);
+    pub fn handle_store_response(&mut self, now: Timestamp, response: StoreResponse) {
+        self.next_request_at = Some(now + STORE_INTERVAL);
         self.sharing.end = response.shared_end;
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
@@ -242,7 +242,7 @@ impl Witness {
         if !self.next_request_at.is_some_and(|due_at| now >= due_at || is_shutting_down) {
             return;
         }
-        self.next_request_at = Some(now + ARCHIVE_INTERVAL);
+        self.next_request_at = Some(now + STORE_INTERVAL);
         let epoch = epochs.current().epoch();
         self.exchange_evidence(epoch);
         let reached_height = self.newest.get_reached_height(epochs.current());
@@ -255,9 +255,8 @@ impl Witness {
             self.next_request_at = None;
             let (epochs, pages) = (epochs.clone(), std::mem::take(&mut self.received_pages));
             let shared_end = self.sharing.end;
-            let request =
-                ArchiveRequest { epochs, view, statements, pages, ready_peers, shared_end };
-            self.events.push_back(WitnessEvent::Archive(request));
+            let request = StoreRequest { epochs, view, statements, pages, ready_peers, shared_end };
+            self.events.push_back(WitnessEvent::StoreStatements(request));
         }
     }
 

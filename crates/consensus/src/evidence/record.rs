@@ -1,4 +1,4 @@
-//! The unit that the witness queues, archives and shares, and where messages carry it.
+//! The unit that the witness queues, stores and shares, and where messages carry it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::limits::PIPELINE_WINDOW;

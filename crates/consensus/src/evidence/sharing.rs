@@ -1,4 +1,4 @@
-//! Tracks how much of the archive's shared list each connected peer has acknowledged.
+//! Tracks how much of the store's shared list each connected peer has acknowledged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,10 +1,10 @@
-//! The witness and its archive, on a chain of headers and without a replica.
+//! The witness and its store, on a chain of headers and without a replica.
 
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Signature, Statement};
 
-use super::archive::{BASE_QUOTA, QUOTA_PER_VIEW};
 use super::inbox::MAX_QUEUED_WEIGHT;
+use super::statement_store::{BASE_QUOTA, QUOTA_PER_VIEW};
 use super::*;
 use crate::{Report, Vote};
 
@@ -86,7 +86,8 @@ impl Node {
 
     fn restart(&mut self) {
         (self.witness, self.evidence) = (Witness::new(&[]), Vec::new());
-        self.witness.handle_archive_response(self.now, load_archive(&mut self.store, &self.epochs));
+        self.witness
+            .handle_store_response(self.now, load_statement_store(&mut self.store, &self.epochs));
     }
 
     fn get_committed_id(&self, height: u64) -> BlockId {
@@ -119,7 +120,7 @@ impl Node {
     }
 
     /// Runs until the queues are empty. Returns the kinds of all evidence since the start.
-    fn archive_statements(&mut self) -> Vec<EvidenceKind> {
+    fn store_statements(&mut self) -> Vec<EvidenceKind> {
         let mut has_requested = true;
         while std::mem::take(&mut has_requested) {
             has_requested = self.run_interval(Duration::from_secs(2));
@@ -127,7 +128,7 @@ impl Node {
         self.evidence.iter().map(|evidence| evidence.kind).collect()
     }
 
-    /// Returns whether the witness has called the archive.
+    /// Returns whether the witness has called the store.
     fn run_interval(&mut self, interval: Duration) -> bool {
         self.now += interval;
         self.witness.advance(self.now, &self.epochs, VIEW, Height(self.ledger.0.len() as u64));
@@ -136,9 +137,9 @@ impl Node {
             match event {
                 WitnessEvent::Send(_, message) => self.sent.push(message),
                 WitnessEvent::StoreEvidence(evidence) => self.evidence.push(evidence),
-                WitnessEvent::Archive(request) => {
-                    let response = handle_archive_request(&mut self.store, &self.ledger, request);
-                    self.witness.handle_archive_response(self.now, response);
+                WitnessEvent::StoreStatements(request) => {
+                    let response = handle_store_request(&mut self.store, &self.ledger, request);
+                    self.witness.handle_store_response(self.now, response);
                     has_requested = true;
                 }
             }
@@ -159,9 +160,9 @@ impl Node {
 
     fn exchange_messages(&mut self, peer: &mut Self) {
         for _ in 0..8 {
-            self.run_interval(ARCHIVE_INTERVAL);
+            self.run_interval(STORE_INTERVAL);
             self.sent.drain(..).for_each(|message| peer.receive_message(NodeId(0), message));
-            peer.run_interval(ARCHIVE_INTERVAL);
+            peer.run_interval(STORE_INTERVAL);
             peer.sent.drain(..).for_each(|message| self.receive_message(PEER_ID, message));
         }
     }
@@ -175,7 +176,7 @@ fn committed_votes_take_constant_space_per_window_and_are_not_shared() {
     for height in 1..=3000 {
         node.receive_vote(node.get_committed_id(height));
         if height % 100 == 0 {
-            assert_eq!(node.archive_statements(), []);
+            assert_eq!(node.store_statements(), []);
         }
     }
     // Two votes and one sample entry in each of three windows.
@@ -192,11 +193,11 @@ fn the_sample_keeps_every_conflict_within_the_header_limit() {
         let mut node = Node { ledger: Ledger(committed.clone()), ..Node::new(0) };
         for height in [1500, 1100, 2000, 1800, 2100] {
             node.receive_vote(node.get_committed_id(height));
-            node.archive_statements();
+            node.store_statements();
         }
         node.receive_vote(invent_block(1, invented_height));
         assert_eq!(
-            node.archive_statements() == CONFLICTING_VOTES,
+            node.store_statements() == CONFLICTING_VOTES,
             is_provable,
             "height {invented_height}"
         );
@@ -210,9 +211,9 @@ fn invalid_votes_do_not_displace_a_valid_one_from_the_sample() {
         node.receive_signed_vote(SIGNER_ID, node.get_committed_id(height), Signature::ZERO);
     }
     node.receive_vote(node.get_committed_id(5));
-    assert_eq!(node.archive_statements(), []);
+    assert_eq!(node.store_statements(), []);
     node.receive_vote(invent_block(1, 5));
-    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]
@@ -222,10 +223,10 @@ fn votes_of_two_heights_conflict_once_the_linking_headers_arrive() {
     node.receive_vote(node.get_committed_id(6));
     node.receive_vote(branch[2].header.compute_id());
     for block in branch.into_iter().skip(1).rev() {
-        assert!(!node.archive_statements().contains(&EvidenceKind::ConflictingVotes));
+        assert!(!node.store_statements().contains(&EvidenceKind::ConflictingVotes));
         node.receive_message(LEADER_ID, Message::Proposal(block));
     }
-    assert!(node.archive_statements().contains(&EvidenceKind::ConflictingVotes));
+    assert!(node.store_statements().contains(&EvidenceKind::ConflictingVotes));
 }
 
 #[test]
@@ -234,10 +235,10 @@ fn votes_of_two_heights_conflict_once_the_linking_headers_commit() {
     let later_blocks = node.ledger.0.split_off(3);
     node.receive_vote(invent_block(1, 5));
     node.receive_vote(later_blocks[5].header.compute_id());
-    assert_eq!(node.archive_statements(), []);
+    assert_eq!(node.store_statements(), []);
     node.ledger.0.extend(later_blocks);
     node.receive_signed_vote(PEER_ID, node.get_committed_id(10), Signature::ZERO);
-    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]
@@ -251,20 +252,20 @@ fn votes_that_misstate_the_view_of_a_committed_block_mask_no_conflict() {
             let votes = [invent_block(2, 2), lower, higher, node.get_committed_id(9)];
             let later_blocks = node.ledger.0.split_off(if is_committed_late { 1 } else { 9 });
             order.into_iter().for_each(|index| node.receive_vote(votes[index]));
-            node.archive_statements();
+            node.store_statements();
             node.ledger.0.extend(later_blocks);
             node.receive_signed_vote(PEER_ID, votes[3], Signature::ZERO);
-            assert_eq!(node.archive_statements(), CONFLICTING_VOTES, "order {order:?}");
+            assert_eq!(node.store_statements(), CONFLICTING_VOTES, "order {order:?}");
         }
     }
 }
 
 #[test]
-fn a_conflict_with_a_log_that_is_older_than_the_archive_is_found() {
+fn a_conflict_with_a_log_that_is_older_than_the_store_is_found() {
     let mut node = Node::new(10);
     let branch = build_chain(node.epochs.current(), Some(&node.ledger.0[4]), 1, 1);
     node.receive_message(LEADER_ID, Message::Proposal(branch[0].clone()));
-    assert_eq!(node.archive_statements(), [EvidenceKind::ConflictingProposals]);
+    assert_eq!(node.store_statements(), [EvidenceKind::ConflictingProposals]);
 }
 
 #[test]
@@ -283,7 +284,7 @@ fn truthful_reports_mask_no_hidden_vote() {
             reports[..vote_index].iter().for_each(|(view, vote)| node.receive_report(*view, *vote));
             node.receive_vote(hidden);
             reports[vote_index..].iter().for_each(|(view, vote)| node.receive_report(*view, *vote));
-            assert_eq!(node.archive_statements(), [EvidenceKind::HiddenVote]);
+            assert_eq!(node.store_statements(), [EvidenceKind::HiddenVote]);
         }
     }
 }
@@ -293,9 +294,9 @@ fn an_invalid_vote_masks_no_hidden_vote_and_names_no_node() {
     let mut node = Node::new(1);
     node.receive_signed_vote(SIGNER_ID, invent_block(102, 1), Signature::ZERO);
     node.receive_report(103, invent_block(100, 1));
-    assert_eq!(node.archive_statements(), []);
+    assert_eq!(node.store_statements(), []);
     node.receive_vote(invent_block(101, 1));
-    assert_eq!(node.archive_statements(), [EvidenceKind::HiddenVote]);
+    assert_eq!(node.store_statements(), [EvidenceKind::HiddenVote]);
 }
 
 #[test]
@@ -314,7 +315,7 @@ fn replayed_and_forged_statements_never_replace_the_newest() {
         node.receive_message(PEER_ID, Message::ViewStart(forged));
     }
     assert_eq!(node.list_newest(), expected);
-    assert_eq!(node.archive_statements(), []);
+    assert_eq!(node.store_statements(), []);
     node.receive_signed_vote(SIGNER_ID, invent_block(9, 9), Signature::ZERO);
     assert_eq!(node.list_newest(), expected);
 }
@@ -324,10 +325,10 @@ fn the_newest_statements_and_the_evidence_survive_a_restart() {
     let mut node = Node::new(5);
     node.receive_vote(node.get_committed_id(5));
     node.receive_report(7, invent_block(1, 2));
-    let (kinds, newest) = (node.archive_statements(), node.list_newest());
+    let (kinds, newest) = (node.store_statements(), node.list_newest());
     assert_eq!((kinds.len(), newest.len()), (1, 2));
     node.restart();
-    assert_eq!((node.archive_statements(), node.list_newest()), (kinds, newest));
+    assert_eq!((node.store_statements(), node.list_newest()), (kinds, newest));
 }
 
 #[test]
@@ -338,10 +339,10 @@ fn a_flood_of_one_peer_displaces_no_statement_of_another() {
     }
     node.receive_vote(node.get_committed_id(5));
     node.receive_vote(invent_block(1, 5));
-    node.run_interval(ARCHIVE_INTERVAL);
+    node.run_interval(STORE_INTERVAL);
     assert_eq!(node.evidence.len(), 1);
     let request_count =
-        std::iter::from_fn(|| node.run_interval(ARCHIVE_INTERVAL).then_some(())).count();
+        std::iter::from_fn(|| node.run_interval(STORE_INTERVAL).then_some(())).count();
     assert_eq!(request_count, MAX_QUEUED_WEIGHT / 1024 - 1, "half of the flood is lost");
 }
 
@@ -367,11 +368,11 @@ fn a_signer_beyond_its_quota_is_compared_and_no_longer_stored() {
             PEER_ID,
             Message::Statements(StatementPage { start: ShareCursor::START, records }),
         );
-        node.run_interval(ARCHIVE_INTERVAL);
+        node.run_interval(STORE_INTERVAL);
     }
     assert_eq!(node.witness.sharing.end.record_count, quota_count);
     node.receive_vote(invent_block(1, 5));
-    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]
@@ -383,11 +384,11 @@ fn a_node_that_is_behind_shares_none_of_the_votes_ahead_of_it() {
         let signed = sign_statement(node.epochs.current(), signer_id, Statement::Vote(block));
         node.receive_signed_vote(signer_id, block, signed.signature);
     }
-    node.archive_statements();
+    node.store_statements();
     assert_eq!(node.store.len(), 0);
     node.ledger.0.extend(later_blocks);
     node.receive_vote(invent_block(1, block.height.0));
-    assert_eq!(node.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
     assert_eq!(node.witness.sharing.end.record_count, 1);
 }
 
@@ -405,20 +406,20 @@ fn sharing_resumes_after_either_side_has_lost_its_disk() {
     // The new list is as long as the one that the peer has acknowledged.
     node = Node::new(5);
     node.receive_vote(BlockId { digest: Digest([1; 32]), ..invent_block(7, 1) });
-    node.archive_statements();
+    node.store_statements();
     node.share_with(&mut peer);
-    assert_eq!(peer.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(peer.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]
-fn peers_share_their_statements_again_with_a_running_node_whose_archive_was_damaged() {
+fn peers_share_their_statements_again_with_a_running_node_whose_store_was_damaged() {
     let [mut node, mut peer] = [(); 2].map(|()| Node::new(5));
     node.receive_vote(invent_block(1, 5));
     node.share_with(&mut peer);
     peer.store.clear();
     peer.receive_vote(peer.get_committed_id(5));
     node.exchange_messages(&mut peer);
-    assert_eq!(peer.archive_statements(), CONFLICTING_VOTES);
+    assert_eq!(peer.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]
@@ -433,6 +434,6 @@ fn statements_with_the_lowest_and_highest_numbers_are_compared_like_any_others()
             node.receive_vote(block);
             node.receive_report(view.0, block);
         }
-        assert_eq!(node.archive_statements().len(), 3, "view {view}, height {height}");
+        assert_eq!(node.store_statements().len(), 3, "view {view}, height {height}");
     }
 }

@@ -32,7 +32,7 @@ impl Replica {
                 }
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
-            Input::Archived(response) => self.witness.handle_archive_response(now, response),
+            Input::StatementsStored(response) => self.witness.handle_store_response(now, response),
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::SuspendFetching { is_suspended } => self.is_fetching_suspended = is_suspended,
             Input::WallClockOffset { offset_ms } => {

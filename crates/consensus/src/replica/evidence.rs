@@ -9,7 +9,7 @@ use crate::evidence::WitnessEvent;
 use crate::{Output, Recipients, Vote};
 
 impl Replica {
-    /// The archive may lack the statements of the log's last blocks.
+    /// The store may lack the statements of the log's last blocks.
     pub(super) fn observe_replayed_blocks(&mut self, recent_blocks: &[Arc<Block>]) {
         let (chain, now) = (self.core.chain(), self.environment.now());
         for block in recent_blocks {
@@ -48,7 +48,9 @@ impl Replica {
             match event {
                 WitnessEvent::Send(Recipients::One(peer), message) => outbox.send(peer, message),
                 WitnessEvent::Send(Recipients::All, message) => outbox.broadcast(message),
-                WitnessEvent::Archive(request) => outbox.push(Output::Archive(request)),
+                WitnessEvent::StoreStatements(request) => {
+                    outbox.push(Output::StoreStatements(request))
+                }
                 WitnessEvent::StoreEvidence(evidence) => {
                     outbox.push(Output::StoreEvidence(evidence));
                     self.update_excluded_leaders();

@@ -11,7 +11,7 @@ pub enum Channel {
     Control,
     /// Batches that are not committed yet.
     Payload,
-    /// Whatever is read from a disk: committed blocks with their batches, repairs and archives.
+    /// Whatever is read from a disk: committed blocks with their batches, repairs and statements.
     CatchUp,
 }
 

@@ -20,8 +20,8 @@ use crate::host::Host;
 use crate::identity::find_enclave_id;
 
 /// A crash may lose a statement until its recipient has been running and current for this long: the
-/// wait for a commit, two archive intervals, and stalled writes.
-const ARCHIVE_DELAY: Duration = Duration::from_millis(2500);
+/// wait for a commit, two store intervals, and stalled writes.
+const STORE_DELAY: Duration = Duration::from_millis(2500);
 /// A longer time between two steps of a process is a pause.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +33,7 @@ pub(crate) struct Observation {
     header: Option<Box<Header>>,
 }
 
-/// What one process has received within the last `ARCHIVE_DELAY` of its running time.
+/// What one process has received within the last `STORE_DELAY` of its running time.
 #[derive(Clone, Default)]
 pub(crate) struct Observations {
     recent: VecDeque<(Duration, Observation)>,
@@ -82,13 +82,13 @@ impl Observations {
     }
 
     /// Removes the statements for whose loss a crash is no longer an excuse.
-    pub fn take_archived(&mut self, now: Timestamp, is_current: bool) -> Vec<Observation> {
+    pub fn take_stored(&mut self, now: Timestamp, is_current: bool) -> Vec<Observation> {
         let interval = now - std::mem::replace(&mut self.last_step_at, now);
         if is_current {
             self.running_time += interval.min(MAX_STEP_INTERVAL);
         }
         let count =
-            self.recent.partition_point(|(time, _)| *time + ARCHIVE_DELAY <= self.running_time);
+            self.recent.partition_point(|(time, _)| *time + STORE_DELAY <= self.running_time);
         self.recent.drain(..count).map(|(_, observation)| observation).collect()
     }
 

@@ -124,8 +124,8 @@ pub(crate) struct Disk {
     durable_blocks: BTreeSet<Digest>,
     snapshots: Vec<Snapshot>,
     pub evidence: Vec<VerifiedEvidence>,
-    pub archive: MemoryStore,
-    /// For the checker: the statements that the host has had time to archive.
+    pub store: MemoryStore,
+    /// For the checker: the statements that the host has had time to store.
     pub observations: Vec<Observation>,
 }
 

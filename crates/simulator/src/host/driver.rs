@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveChannel, Envelope, Input, Message, NodeState, Output, Recipients, handle_archive_request,
+    EnclaveChannel, Envelope, Input, Message, NodeState, Output, Recipients, handle_store_request,
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
@@ -99,12 +99,11 @@ impl Host {
                 environment.checker.check_response(&self.identity, &response)?;
                 Some(Input::EnclaveResponse(channel, response))
             }
-            Event::Archive(request) => {
+            Event::StoreStatements(request) => {
                 let process = self.process.as_ref().expect("the process is running");
-                let response =
-                    handle_archive_request(&mut self.disk.archive, &process.index, request);
+                let response = handle_store_request(&mut self.disk.store, &process.index, request);
                 self.count_write(environment);
-                self.process.as_ref().map(|_| Input::Archived(response))
+                self.process.as_ref().map(|_| Input::StatementsStored(response))
             }
             Event::EnclaveStart => {
                 let ledger_id = environment.genesis.ledger_id();
@@ -150,8 +149,8 @@ impl Host {
         let deadline = process.machine.get_state_machine().get_deadline() - clock_offset;
         process.advance_at = deadline.max(environment.now + ADVANCE_DELAY);
         let is_current = environment.checker.is_current(&process.state);
-        let archived = process.observations.take_archived(environment.now, is_current);
-        self.disk.observations.extend(archived);
+        let stored = process.observations.take_stored(environment.now, is_current);
+        self.disk.observations.extend(stored);
         // The host may lose power at any output.
         while let Some(process) = &mut self.process {
             let Some(output) = process.machine.get_state_machine().poll_output() else {
@@ -185,7 +184,7 @@ impl Host {
             }
         }
         match output {
-            Output::Archive(_)
+            Output::StoreStatements(_)
             | Output::Send(_, Envelope { message: Message::Evidence(_), .. })
                 if self.is_concealing => {}
             Output::Send(recipients, envelope) => {
@@ -217,8 +216,8 @@ impl Host {
             Output::ServePage { recipient, epoch, from_height, block_count } => {
                 self.serve_page(recipient, epoch, from_height, block_count, environment);
             }
-            Output::Archive(request) => {
-                self.schedule_event(environment.draw_fsync_end(), Event::Archive(request));
+            Output::StoreStatements(request) => {
+                self.schedule_event(environment.draw_fsync_end(), Event::StoreStatements(request));
             }
         }
         Ok(())

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    ArchiveRequest, EnclaveChannel, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides,
-    StateMachine, Status, Timestamp, load_archive,
+    EnclaveChannel, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides, StateMachine,
+    Status, StoreRequest, Timestamp, load_statement_store,
 };
 use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::CommittedState;
@@ -67,7 +67,7 @@ pub(crate) enum Event {
     EnclaveRequest(EnclaveChannel, Request),
     EnclaveResponse(EnclaveChannel, Response, Option<WriteIndex>),
     EnclaveStart,
-    Archive(ArchiveRequest),
+    StoreStatements(StoreRequest),
     JoinTick,
 }
 
@@ -233,7 +233,7 @@ impl Host {
         self.load_plans(&mut replica);
         replica.handle_input(
             clock,
-            Input::Archived(load_archive(&mut self.disk.archive, state.epochs())),
+            Input::StatementsStored(load_statement_store(&mut self.disk.store, state.epochs())),
         );
         let has_behaviors = environment.scenario.faults.contains(&Fault::Behaviors);
         self.process = Some(Process {

@@ -12,13 +12,13 @@ use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Epoch, Height, NodeId};
 
-use super::archive::answer_request;
 use super::enclave::Enclave;
 use super::events::Event;
 use super::ledger::Ledger;
 use super::log::Log;
 use super::peers::Peers;
 use super::resources::Resources;
+use super::statements::answer_request;
 use crate::executor::{read_time, spawn_task};
 use crate::machine::Thread;
 use crate::steps::Milestone;
@@ -114,7 +114,7 @@ impl Driver {
             Output::ServePage { recipient, epoch, from_height, block_count } => {
                 self.serve_page(recipient, epoch, from_height, block_count);
             }
-            Output::Archive(request) => {
+            Output::StoreStatements(request) => {
                 spawn_task(answer_request(self.resources.clone(), self.ledger.clone(), request))
                     .detach();
             }

@@ -1,7 +1,6 @@
 //! One node's process, with the threads of `nuvale-node`.
 
 mod api;
-mod archive;
 mod consensus;
 mod enclave;
 mod events;
@@ -12,10 +11,13 @@ mod links;
 mod log;
 mod peers;
 mod resources;
+mod statements;
 
 use std::rc::Rc;
 
-use nuvale_consensus::{Input, Replica, ReplicaOptions, Settings, StateMachine, load_archive};
+use nuvale_consensus::{
+    Input, Replica, ReplicaOptions, Settings, StateMachine, load_statement_store,
+};
 use nuvale_flow::limits::MAX_DEFAULT_WORKER_THREADS;
 use nuvale_flow::peer::count_control_threads;
 use nuvale_testkit::faults::FaultyReplica;
@@ -59,8 +61,8 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
         events,
     });
     let recovered = host.disk.borrow().replay_log();
-    let archived = load_archive(&mut host.disk.borrow_mut().archive, recovered.state.epochs());
-    resources.send_input(Input::Archived(archived));
+    let stored = load_statement_store(&mut host.disk.borrow_mut().store, recovered.state.epochs());
+    resources.send_input(Input::StatementsStored(stored));
     let ledger = Rc::new(Ledger::new(resources.clone(), recovered.state.clone()));
     let ingress = Ingress::start(resources.clone(), &recovered.state);
     let options = ReplicaOptions {

@@ -36,7 +36,7 @@ async fn a_late_conflicting_vote_becomes_evidence_after_a_crash_of_all_nodes() {
     let header: Header = serde_json::from_value(receipt["certificate"]["header"].clone()).unwrap();
     cluster.append_lines(0, "an entry that commits the receipt's header").await;
 
-    // Evidence on the view starts that follow the vote shows that the vote is archived.
+    // Evidence on the view starts that follow the vote shows that the vote is stored.
     let build_view_start = |base_height| {
         let statement =
             Statement::ViewStart { view: View(1000), base_height, base_digest: Digest::ZERO };

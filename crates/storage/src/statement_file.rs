@@ -1,4 +1,4 @@
-//! The file of the statement archive: an ordered map in a redb database.
+//! The file of the statement store: an ordered map in a redb database.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -21,20 +21,20 @@ type KeyValue = (Vec<u8>, Vec<u8>);
 
 /// The ledger needs nothing in this file, so a damaged one is set aside and the node carries on.
 /// Peers then send their shared statements again.
-pub struct ArchiveFile {
+pub struct StatementFile {
     path: PathBuf,
     /// `None` until the first transaction, and after damage.
     database: Option<Database>,
 }
 
 /// The map within one transaction. After an error, reads find nothing and the transaction aborts.
-pub struct ArchiveTable<'transaction> {
+pub struct StatementTable<'transaction> {
     table: Table<'transaction, Bytes, Bytes>,
     error: RefCell<Option<redb::Error>>,
     has_changed: bool,
 }
 
-impl ArchiveFile {
+impl StatementFile {
     /// The caller holds the lock of `data_directory`.
     pub fn new(data_directory: &Path) -> Self {
         Self { path: data_directory.join(FILE_NAME), database: None }
@@ -44,7 +44,7 @@ impl ArchiveFile {
     /// `body` again on an empty one.
     pub fn run_transaction<T>(
         &mut self,
-        mut body: impl FnMut(&mut ArchiveTable) -> T,
+        mut body: impl FnMut(&mut StatementTable) -> T,
     ) -> Result<T, StorageError> {
         // redb verifies its checksums only in a repair, and may otherwise panic on a damaged page.
         let cause = match catch_unwind(AssertUnwindSafe(|| self.try_transaction(&mut body))) {
@@ -61,7 +61,7 @@ impl ArchiveFile {
         tracing::error!(
             ?damaged_path,
             cause,
-            "the statement archive is damaged: starting an empty one"
+            "the statement store is damaged: starting an empty one"
         );
         let _ = catch_unwind(AssertUnwindSafe(|| self.database = None));
         self.database = None;
@@ -72,7 +72,7 @@ impl ArchiveFile {
 
     fn try_transaction<T>(
         &mut self,
-        body: &mut impl FnMut(&mut ArchiveTable) -> T,
+        body: &mut impl FnMut(&mut StatementTable) -> T,
     ) -> Result<T, redb::Error> {
         let database = match &mut self.database {
             Some(database) => database,
@@ -87,7 +87,7 @@ impl ArchiveFile {
         // A start after a crash would otherwise read the whole file.
         transaction.set_quick_repair(true);
         let table = transaction.open_table(TABLE)?;
-        let mut table = ArchiveTable { table, error: RefCell::new(None), has_changed: false };
+        let mut table = StatementTable { table, error: RefCell::new(None), has_changed: false };
         let output = body(&mut table);
         let (error, has_changed) = (table.error.take(), table.has_changed);
         drop(table);
@@ -136,7 +136,7 @@ fn decode_entry(key: &[u8], stored: &AccessGuard<Bytes>) -> Result<KeyValue, red
     }
 }
 
-impl ArchiveTable<'_> {
+impl StatementTable<'_> {
     pub fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
         let found = self.keep_error(self.table.get(key))??;
         self.keep_error(decode_entry(key, &found)).map(|(_, value)| value)
@@ -183,30 +183,30 @@ mod tests {
     const VALUE: &[u8] = b"a value that occurs nowhere else in the file";
 
     fn create_file(directory: &Path) {
-        let insert_values = |table: &mut ArchiveTable| {
+        let insert_values = |table: &mut StatementTable| {
             (0..200).for_each(|key| table.set_value(&[key], Some(VALUE)));
             table.set_value(&[4], None);
         };
-        ArchiveFile::new(directory).run_transaction(insert_values).unwrap();
+        StatementFile::new(directory).run_transaction(insert_values).unwrap();
     }
 
     fn count_values(directory: &Path) -> usize {
-        let count = |table: &mut ArchiveTable| {
+        let count = |table: &mut StatementTable| {
             let values = (0..200).filter_map(|key| table.get_value(&[key]));
             values.inspect(|value| assert_eq!(value, VALUE)).count()
         };
-        ArchiveFile::new(directory).run_transaction(count).unwrap()
+        StatementFile::new(directory).run_transaction(count).unwrap()
     }
 
     #[test]
     fn values_are_ordered_and_survive_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         create_file(directory.path());
-        let find_keys = |table: &mut ArchiveTable| {
+        let find_keys = |table: &mut StatementTable| {
             let entries = [table.find_first(&[4][..]..&[9]), table.find_last(&[0][..]..&[5])];
             entries.map(|entry| entry.unwrap().0)
         };
-        let keys = ArchiveFile::new(directory.path()).run_transaction(find_keys).unwrap();
+        let keys = StatementFile::new(directory.path()).run_transaction(find_keys).unwrap();
         assert_eq!(keys, [[5], [3]]);
     }
 

@@ -12,8 +12,8 @@ use nuvale_types::{
     Statement,
 };
 
-use super::store::{Key, Table};
-use super::{Archive, StoredStatement, get_header_key, get_kind_key, get_statement_key};
+use super::map::{Key, Table};
+use super::{StatementStore, StoredStatement, get_header_key, get_kind_key, get_statement_key};
 use crate::evidence::record::{Slot, StatementKind, find_signed_block, get_kind, get_slot};
 
 /// The value of `Table::AwaitedHeaders`: the header's height, and the higher statement of the pair.
@@ -56,8 +56,8 @@ fn hides_as_much(later: &SignedStatement, earlier: &SignedStatement) -> bool {
     later == earlier || later.map(get_slot) < earlier.map(get_slot)
 }
 
-impl Archive<'_> {
-    /// `is_stored` tells whether the archive has the statement, and so can compare it again later.
+impl StatementStore<'_> {
+    /// `is_stored` tells whether the store has the statement, and so can compare it again later.
     pub(super) fn compare_statement(
         &mut self,
         epoch: Epoch,

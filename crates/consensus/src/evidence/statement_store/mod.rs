@@ -4,8 +4,8 @@
 //! with all peers.
 
 mod compare;
+mod map;
 mod pages;
-mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +17,8 @@ use nuvale_types::{
     View,
 };
 
-pub use self::store::{ArchiveStore, CommittedBlocks, KeyValue, MemoryStore};
-use self::store::{Key, Table, Tables};
+pub use self::map::{CommittedBlocks, KeyValue, MemoryStore, OrderedMap};
+use self::map::{Key, Table, Tables};
 use super::record::{
     Extractor, MAX_RECORD_HEADERS, StatementKind, StatementRecord, find_signed_block, get_kind,
     get_slot, is_committed_statement,
@@ -37,14 +37,14 @@ pub(super) const QUOTA_PER_VIEW: u64 = 16 * PIPELINE_WINDOW;
 #[derive(Clone, Debug)]
 pub(super) struct ReceivedStatement {
     pub record: StatementRecord,
-    /// Whether it is known to be a committed statement. If not, the archive checks.
+    /// Whether it is known to be a committed statement. If not, the store checks.
     pub is_committed: bool,
     /// Whether it is of a block or certificate that the node has verified.
     pub is_logged: bool,
 }
 
 #[derive(Clone, Debug)]
-pub struct ArchiveRequest {
+pub struct StoreRequest {
     pub(super) epochs: EpochChain,
     pub(super) view: View,
     pub(super) statements: Vec<ReceivedStatement>,
@@ -56,7 +56,7 @@ pub struct ArchiveRequest {
 }
 
 #[derive(Clone, Debug)]
-pub struct ArchiveResponse {
+pub struct StoreResponse {
     pub(super) evidence: Vec<VerifiedEvidence>,
     pub(super) verified_statements: Vec<(Epoch, SignedStatement)>,
     pub(super) messages: Vec<(NodeId, Message)>,
@@ -73,7 +73,7 @@ struct StoredStatement {
 }
 
 /// The handling of one request.
-struct Archive<'request> {
+struct StatementStore<'request> {
     tables: Tables<'request>,
     ledger: &'request dyn CommittedBlocks,
     epochs: &'request EpochChain,
@@ -82,12 +82,12 @@ struct Archive<'request> {
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
     /// The signers for which this request has searched the log.
     searched_signers: BTreeSet<NodeId>,
-    response: ArchiveResponse,
+    response: StoreResponse,
 }
 
 /// The response that a replica must get at its start, before any message: the evidence that the
-/// archive has found, and each signer's newest statements.
-pub fn load_archive(store: &mut dyn ArchiveStore, epochs: &EpochChain) -> ArchiveResponse {
+/// store has found, and each signer's newest statements.
+pub fn load_statement_store(store: &mut dyn OrderedMap, epochs: &EpochChain) -> StoreResponse {
     let (tables, committee) = (Tables(store), epochs.current());
     let mut response = build_empty_response(&tables);
     for (_, evidence) in tables.iter_range::<Evidence>(Key::new(Table::Evidence, &[]).get_range()) {
@@ -106,15 +106,15 @@ pub fn load_archive(store: &mut dyn ArchiveStore, epochs: &EpochChain) -> Archiv
     response
 }
 
-/// Answers `Output::Archive`.
-pub fn handle_archive_request(
-    store: &mut dyn ArchiveStore,
+/// Answers `Output::StoreStatements`.
+pub fn handle_store_request(
+    store: &mut dyn OrderedMap,
     ledger: &dyn CommittedBlocks,
-    request: ArchiveRequest,
-) -> ArchiveResponse {
-    let ArchiveRequest { epochs, view, statements, pages, ready_peers, shared_end } = request;
+    request: StoreRequest,
+) -> StoreResponse {
+    let StoreRequest { epochs, view, statements, pages, ready_peers, shared_end } = request;
     let tables = Tables(store);
-    let mut archive = Archive {
+    let mut store = StatementStore {
         response: build_empty_response(&tables),
         tables,
         ledger,
@@ -123,18 +123,18 @@ pub fn handle_archive_request(
         committed_headers: BTreeMap::new(),
         searched_signers: BTreeSet::new(),
     };
-    archive.response.is_store_reset = archive.response.shared_end != shared_end;
-    archive.insert_statements(statements);
+    store.response.is_store_reset = store.response.shared_end != shared_end;
+    store.insert_statements(statements);
     for (peer, page) in pages {
-        archive.accept_page(peer, page);
+        store.accept_page(peer, page);
     }
-    archive.link_newly_committed_headers();
-    archive.send_pages(&ready_peers);
-    archive.response
+    store.link_newly_committed_headers();
+    store.send_pages(&ready_peers);
+    store.response
 }
 
-fn build_empty_response(tables: &Tables) -> ArchiveResponse {
-    ArchiveResponse {
+fn build_empty_response(tables: &Tables) -> StoreResponse {
+    StoreResponse {
         evidence: Vec::new(),
         verified_statements: Vec::new(),
         messages: Vec::new(),
@@ -162,7 +162,7 @@ fn get_header_key(table: Table, epoch: Epoch, height: Height, digest: Digest) ->
     Key::new(table, &[epoch.0, height.0]).with_digest(digest)
 }
 
-impl Archive<'_> {
+impl StatementStore<'_> {
     fn insert_statements(&mut self, statements: Vec<ReceivedStatement>) {
         let mut windows = BTreeMap::<_, Vec<_>>::new();
         for mut received in statements {
@@ -289,14 +289,14 @@ impl Archive<'_> {
         }
         let usage = usage + record.get_weight() as u64;
         if usage >= quota {
-            tracing::warn!(%signer_id, %epoch, quota, "the archive stores no more of this signer's statements on blocks outside the log");
+            tracing::warn!(%signer_id, %epoch, quota, "the node stores no more of this signer's statements on blocks outside the log");
         }
         self.tables.insert_value(&key, &usage);
         true
     }
 
     /// If `signed` contradicts a committed block of its view, samples its signer's statements from
-    /// the blocks that follow. The archive lacks them if it is younger than the log.
+    /// the blocks that follow. The store lacks them if it is younger than the log.
     fn search_log(&mut self, epoch: Epoch, signed: &SignedStatement) {
         let Some(block) = find_signed_block(&signed.statement) else { return };
         let committed = self.find_committed_header(epoch, block.height);

@@ -1,55 +1,51 @@
-//! The archive thread: compares and stores signed statements, off the commit path (P5).
+//! The statement thread: compares and stores signed statements, off the commit path (P5).
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
 use nuvale_consensus::{
-    ArchiveRequest, ArchiveStore, CommittedBlocks, Input, KeyValue, handle_archive_request,
-    load_archive,
+    CommittedBlocks, Input, KeyValue, OrderedMap, StoreRequest, handle_store_request,
+    load_statement_store,
 };
-use nuvale_storage::{ArchiveFile, ArchiveTable, Ledger};
+use nuvale_storage::{Ledger, StatementFile, StatementTable};
 use nuvale_types::{Block, Epoch, Header, Height};
 
 use crate::events::EventSender;
 
-pub struct Archiver {
-    pub file: ArchiveFile,
+pub struct StatementWriter {
+    pub file: StatementFile,
     pub ledger: Arc<Ledger>,
     pub events: EventSender,
 }
 
-impl Archiver {
+impl StatementWriter {
     /// Queues the replica's first input, so it must precede every peer connection.
-    pub fn load_archive(&mut self) -> anyhow::Result<()> {
+    pub fn load_statement_store(&mut self) -> anyhow::Result<()> {
         let epochs = self.ledger.get_epochs();
         let response =
-            self.file.run_transaction(|table| load_archive(&mut Store(table), &epochs))?;
-        self.events.send_input(Input::Archived(response));
+            self.file.run_transaction(|table| load_statement_store(&mut Store(table), &epochs))?;
+        self.events.send_input(Input::StatementsStored(response));
         Ok(())
     }
 
     /// The replica has at most one request in flight.
-    pub fn run(mut self, requests: &Receiver<ArchiveRequest>) -> anyhow::Result<()> {
+    pub fn run(mut self, requests: &Receiver<StoreRequest>) -> anyhow::Result<()> {
         for request in requests {
             let response = self.ledger.space().retry_write(|| {
                 self.file.run_transaction(|table| {
-                    handle_archive_request(
-                        &mut Store(table),
-                        &Blocks(&self.ledger),
-                        request.clone(),
-                    )
+                    handle_store_request(&mut Store(table), &Blocks(&self.ledger), request.clone())
                 })
             })?;
-            self.events.send_input(Input::Archived(response));
+            self.events.send_input(Input::StatementsStored(response));
         }
         Ok(())
     }
 }
 
-struct Store<'table, 'transaction>(&'table mut ArchiveTable<'transaction>);
+struct Store<'table, 'transaction>(&'table mut StatementTable<'transaction>);
 
-impl ArchiveStore for Store<'_, '_> {
+impl OrderedMap for Store<'_, '_> {
     fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get_value(key)
     }

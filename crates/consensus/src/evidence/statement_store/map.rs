@@ -1,4 +1,4 @@
-//! What the archive needs from storage, and the layout of its keys.
+//! What the store needs from storage, and the layout of its keys.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +12,7 @@ pub type KeyValue = (Vec<u8>, Vec<u8>);
 
 /// An ordered map. The driver makes all changes of one request durable together, before it passes
 /// on the response. If an operation fails, it discards both.
-pub trait ArchiveStore {
+pub trait OrderedMap {
     fn get_value(&self, key: &[u8]) -> Option<Vec<u8>>;
     /// `None` removes the key.
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>);
@@ -33,7 +33,7 @@ pub trait CommittedBlocks {
 /// The store of simulations and tests.
 pub type MemoryStore = BTreeMap<Vec<u8>, Vec<u8>>;
 
-impl ArchiveStore for MemoryStore {
+impl OrderedMap for MemoryStore {
     fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.get(key).cloned()
     }
@@ -73,7 +73,7 @@ pub(super) enum Table {
     SearchedHeights = 5,
     /// The record count: the `ShareCursor` of that count, and the last record that it covers.
     SharedRecords = 6,
-    /// Peer: the `ShareCursor` up to which its shared list is archived here.
+    /// Peer: the `ShareCursor` up to which its shared list is stored here.
     PeerCursors = 7,
     /// Epoch, signer: the weight that counts against its quota.
     QuotaUsage = 8,
@@ -118,7 +118,7 @@ impl Key {
 }
 
 /// Typed access to a store. A value that does not decode is damaged, and counts as absent.
-pub(super) struct Tables<'store>(pub &'store mut dyn ArchiveStore);
+pub(super) struct Tables<'store>(pub &'store mut dyn OrderedMap);
 
 fn decode_entry<T: BorshDeserialize>((key, value): KeyValue) -> Option<(Key, T)> {
     Some((Key(key), decode(&value).ok()?))

@@ -1,11 +1,11 @@
-//! The shared list: every uncommitted statement in the archive, in the order of its arrival.
+//! The shared list: every uncommitted statement in the store, in the order of its arrival.
 //!
 //! A node also shares what peers shared with it, because a faulty peer may have told no other node.
 
 use nuvale_types::NodeId;
 
-use super::store::{Key, Table, Tables};
-use super::{Archive, ReceivedStatement};
+use super::map::{Key, Table, Tables};
+use super::{ReceivedStatement, StatementStore};
 use crate::Message;
 use crate::evidence::record::StatementRecord;
 use crate::evidence::sharing::{MAX_PAGE_WEIGHT, ShareCursor, StatementPage};
@@ -24,14 +24,14 @@ fn get_shared_key(cursor: ShareCursor) -> Key {
     Key::new(Table::SharedRecords, &[cursor.record_count])
 }
 
-impl Archive<'_> {
+impl StatementStore<'_> {
     pub(super) fn share_record(&mut self, record: StatementRecord) {
         let end = self.response.shared_end.advance_past(&record);
         self.tables.insert_value(&get_shared_key(end), &(end, record));
         self.response.shared_end = end;
     }
 
-    /// Archives the page if it continues what this node has of the peer's list, up to the first
+    /// Stores the page if it continues what this node has of the peer's list, up to the first
     /// record of an epoch that the node has not reached. Answers with the resulting cursor.
     pub(super) fn accept_page(&mut self, peer: NodeId, page: StatementPage) {
         let key = Key::new(Table::PeerCursors, &[peer.0.into()]);

@@ -1,9 +1,9 @@
-//! The archive thread, which finds evidence in signed statements.
+//! The statement thread, which finds evidence in signed statements.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use nuvale_consensus::{ArchiveRequest, CommittedBlocks, Input, handle_archive_request};
+use nuvale_consensus::{CommittedBlocks, Input, StoreRequest, handle_store_request};
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Block, Epoch, Height};
 
@@ -24,15 +24,15 @@ impl CommittedBlocks for Blocks<'_> {
 }
 
 /// The replica has at most one request in flight.
-pub async fn answer_request(resources: Rc<Resources>, ledger: Rc<Ledger>, request: ArchiveRequest) {
+pub async fn answer_request(resources: Rc<Resources>, ledger: Rc<Ledger>, request: StoreRequest) {
     let (response, work) = measure_work(|| {
         let (history, mut disk) =
             (resources.cluster.history.borrow(), resources.host.disk.borrow_mut());
-        handle_archive_request(&mut disk.archive, &Blocks(&history, ledger.get_height()), request)
+        handle_store_request(&mut disk.store, &Blocks(&history, ledger.get_height()), request)
     });
-    let archive_thread = resources.create_thread("archive");
-    let mut thread = archive_thread.acquire_thread().await;
+    let statement_thread = resources.create_thread("statements");
+    let mut thread = statement_thread.acquire_thread().await;
     thread.defer_cost(resources.get_costs().get_work_ns(work));
     thread.access_disk(TRANSACTION_BYTES).await;
-    resources.send_input(Input::Archived(response));
+    resources.send_input(Input::StatementsStored(response));
 }
