@@ -55,6 +55,19 @@ Real processes, one run each, on a machine that other work kept at a load of 30 
 Clients of f7e13bc work against the new nodes, and keep their own reconnect storm: none of their appends failed on 1,200
 connections, and 35% did on 4,000 at a machine load of 69, where p99 was in seconds before the pause.
 
+## Leaving a slow node
+
+The search found three cases in which writers stayed too long. All figures are simulated p99s of the seconds from 2 s after the fault.
+
+| Case | Cause | Change | Before, after |
+|---|---|---|---|
+| A busy writer on a node that withholds batches | A writer with 128 KiB in flight gave no sample, and a slow node causes that backlog | Each byte in flight excuses 10 ns | 946, 12 ms |
+| A writer with about one receipt a second | A gap of 800 ms restarted the observation, and the average took seven receipts to reach 25 ms | Two slow receipts suffice, if the second was sent after the first arrived | Not measured alone |
+| A return to the preferred node after an outage | It resent what was in flight, and new submissions shared a batch with the copies | It waits until nothing is in flight | 13.6, 8.7 ms |
+
+What remains is inherent: a process that appends rarely learns of a faulty node only by using it, and a return tests a node with
+real entries. A member that sends 70% of the load as bulk files then had one second at 160 ms.
+
 ## What failed
 
 - Counting every committed byte toward the credit. When the whole window commits in one block, it then grows by the fixed part

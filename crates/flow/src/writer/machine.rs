@@ -58,6 +58,8 @@ pub(super) struct Machine<Recipient, Proof> {
     lookup: Option<Lookup>,
     /// Once set, the reason for which every entry is rejected.
     rejection: Option<EntryError>,
+    /// Lets the submissions in flight drain.
+    pub is_signing_paused: bool,
     pub pacing: Pacing,
     /// For the caller to drain, in the order of the appends.
     pub outcomes: Vec<Outcome<Recipient, Proof>>,
@@ -84,6 +86,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             unmatched: VecDeque::new(),
             lookup: has_fixed_sequences.then_some(Lookup::EntriesFromHead),
             rejection: None,
+            is_signing_paused: false,
             pacing,
             outcomes: Vec::new(),
         }
@@ -220,6 +223,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         Some(Transmission { submission, is_resend: true, in_flight_bytes: 0, id: 0, sent_at: now })
     }
 
+    pub fn has_submission_in_flight(&self) -> bool {
+        !self.in_flight.is_empty()
+    }
+
     pub fn has_lookup(&self) -> bool {
         self.lookup.is_some()
     }
@@ -287,6 +294,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         // An expired submission may be one that no node accepts. Nothing more is chained to it.
         let is_blocked = self.expired_count > 0 && !self.has_fixed_sequences;
         if is_blocked
+            || self.is_signing_paused
             || !self.has_unsigned_entries()
             || self
                 .in_flight

@@ -42,7 +42,7 @@ pub(super) struct Routing {
     pub call: Option<Call>,
     /// The probes, oldest first. During a trial, the one call to which the writer would move.
     standby_calls: Vec<Call>,
-    /// A call to the preferred node that is still opening.
+    /// A call to the preferred node that is opening, or waits for the submissions in flight.
     returning_call: Option<Call>,
     call_count: u64,
     /// With the timeout that replaces the probe timeout.
@@ -131,7 +131,19 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.is_waiting() && self.routing.call.is_none()
     }
 
+    /// Resent copies would share a batch with new submissions, which then wait for its discard. So a
+    /// return first lets the current node answer what it has.
+    fn advance_return(&mut self, now: Timestamp) {
+        let is_drained = !self.machine.has_submission_in_flight();
+        if let Some(call) = self.routing.returning_call.take_if(|call| call.is_open && is_drained) {
+            self.adopt_call(call, now);
+        }
+        self.machine.is_signing_paused =
+            self.routing.returning_call.is_some_and(|call| call.is_open);
+    }
+
     pub(super) fn advance_routing(&mut self, now: Timestamp) {
+        self.advance_return(now);
         if !self.is_waiting() {
             (self.routing.stall_deadline, self.routing.probe_count) = (None, 0);
             return;
@@ -189,6 +201,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             call.is_open = true;
             let call = *call;
             self.send_probe(call, now);
+            call.node_id
+        } else if let Some(call) =
+            self.routing.returning_call.as_mut().filter(|call| call.id == call_id)
+        {
+            call.is_open = true;
             call.node_id
         } else if let Some(call) = self.routing.take_other_call(call_id) {
             self.adopt_call(Call { is_open: true, ..call }, now);

@@ -49,6 +49,7 @@ struct World {
     clients: Vec<Client>,
     open_count: usize,
     send_count: usize,
+    resend_count: usize,
     failed_count: usize,
     rejected_count: usize,
 }
@@ -149,6 +150,7 @@ impl World {
             clients: (0..writer_count).map(build_client).collect(),
             open_count: 0,
             send_count: 0,
+            resend_count: 0,
             failed_count: 0,
             rejected_count: 0,
         };
@@ -193,6 +195,9 @@ impl World {
             }
             client.writer.advance(self.now);
             while let Some(action) = client.writer.poll_action(self.now, &mut client.sealer) {
+                if let WriterAction::Send { transmission, .. } = &action {
+                    self.resend_count += usize::from(transmission.is_resend);
+                }
                 match action {
                     WriterAction::Open { call_id, node_id } => {
                         self.open_count += 1;
@@ -259,6 +264,18 @@ fn writer_moves_when_a_probe_does_better_and_returns_later() {
         world.run_load(5000, 50, 1);
         assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
     }
+}
+
+#[test]
+fn return_resends_nothing() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Throttled(2 * STEP); 7];
+    world.behaviors[0] = Behavior::Down;
+    world.run_load(10, 10, 1);
+    (world.behaviors[0], world.resend_count) = (Behavior::Honest, 0);
+    world.run_load(5000, 1, 1);
+    world.wait_for_receipts();
+    assert_eq!((world.count_writers_on(0), world.resend_count), (1, 0));
 }
 
 #[test]
