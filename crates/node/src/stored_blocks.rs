@@ -23,8 +23,14 @@ pub struct StoredBlocks {
 }
 
 impl StoredBlocks {
-    fn read_page(&self, epoch: Epoch, from_height: Height, max_bytes: usize) -> BlockPage {
-        self.ledger.read_blocks(epoch, from_height, max_bytes).unwrap_or_else(|error| {
+    fn read_page(&self, epoch: Epoch, from_height: Height, block_count: usize) -> BlockPage {
+        let result = self.ledger.read_limited_blocks(
+            epoch,
+            from_height,
+            block_count.max(1) as u64,
+            MAX_PAGE_BYTES,
+        );
+        result.unwrap_or_else(|error| {
             if !matches!(error, StorageError::MissingHistory) {
                 tracing::warn!(%epoch, %from_height, %error, "cannot read blocks");
             }
@@ -45,11 +51,7 @@ impl StoredBlocks {
 
     pub fn serve_page(&self, peer: NodeId, epoch: Epoch, from_height: Height, block_count: usize) {
         self.spawn_peer_read(peer, move |reader| {
-            let mut page = reader.read_page(epoch, from_height, MAX_PAGE_BYTES);
-            if page.blocks.len() > block_count {
-                page.blocks.truncate(block_count);
-                page.certificate = None;
-            }
+            let page = reader.read_page(epoch, from_height, block_count);
             let send = |message| {
                 reader.peers.send_message(Recipients::One(peer), &Envelope { epoch, message })
             };
@@ -88,7 +90,7 @@ impl RepairHandler for StoredBlocks {
     fn serve_repairs(&self, peer: NodeId, blocks: Vec<(Epoch, Height)>) {
         self.spawn_peer_read(peer, move |reader| {
             for (epoch, height) in blocks.into_iter().take(MAX_REPAIRS_PER_INTERVAL) {
-                if let Some(stored) = reader.read_page(epoch, height, 0).blocks.pop() {
+                if let Some(stored) = reader.read_page(epoch, height, 1).blocks.pop() {
                     let batches = stored.batches.iter().map(|batch| batch.to_vec()).collect();
                     reader.peers.send_frame(
                         peer,
