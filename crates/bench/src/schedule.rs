@@ -57,7 +57,7 @@ pub fn sum_shares(connections: &[ConnectionPlan]) -> f64 {
 }
 
 /// The connection's entries per second at the workload's busiest time for it.
-fn find_peak_rate(workload: &Workload, connection: &ConnectionPlan) -> f64 {
+pub fn find_peak_rate(workload: &Workload, connection: &ConnectionPlan) -> f64 {
     let ConnectionPlan { member_index, share, .. } = *connection;
     let rates = workload.phases.iter().map(|phase| {
         let shares = phase.split_share(member_index, share, workload.connections_per_member);

@@ -1,5 +1,7 @@
 //! Random workloads within what the ledger is specified for.
 
+use nuvale_bench::schedule::{find_peak_rate, plan_connections};
+use nuvale_bench::workload::Workload;
 use rand::RngExt;
 
 use super::faults::{FAULT_START_S, FaultPlan};
@@ -9,6 +11,8 @@ use super::{NODE_COUNT, Random, choose_value, draw_magnitude, format_list};
 const FULL_RATE: f64 = 150_000.0;
 const MAX_MEMBER_COUNT: f64 = 400.0;
 const MAX_BURST_SIZE: f64 = 3000.0;
+/// The generator runs a connection on one thread, which more reads would saturate.
+const MAX_READS_PER_CONNECTION_S: f64 = 2000.0;
 
 /// Each distribution as `(min_bytes, max_bytes, weight)`, with the fraction of the peak rate that
 /// gives at most the peak's bytes per second.
@@ -31,16 +35,20 @@ pub(super) fn draw_workload(
     let (sizes, rate_fraction) = choose_value(&ENTRY_SIZES, random);
     let format_range =
         |(min, max, weight): &_| format!("min_bytes = {min}, max_bytes = {max}, weight = {weight}");
-    let rate = peak_rate * rate_fraction * choose_value(&[1.0, 1.0, 1.0, 0.3, 0.02], random);
-    [
+    let load_fraction: f64 = choose_value(&[1.0, 1.0, 1.0, 0.3, 0.02], random);
+    let rate = (peak_rate * rate_fraction * load_fraction.max(plan.min_load_fraction)).ceil();
+    let text = [
         format!("name = \"search-{seed}\"\nseed = {}\n", random.random::<u32>()),
         draw_members(scale, random),
         format_list("entry_sizes", &Vec::from_iter(sizes.iter().map(format_range))),
-        format_list("phases", &draw_phases(plan, rate.ceil(), scale, random)),
+        format_list("phases", &draw_phases(plan, rate, scale, random)),
         format_list("hostile_members", &draw_hostile_members(plan, random)),
-        draw_reads_and_retries(scale, random),
     ]
-    .concat()
+    .concat();
+    let appends = Workload::parse(&text, 1.0).expect("every value is drawn within its limits");
+    let connection_rates =
+        plan_connections(&appends).into_iter().map(|plan| find_peak_rate(&appends, &plan));
+    text + &draw_reads_and_retries(scale, connection_rates.fold(0.0, f64::max), random)
 }
 
 fn draw_members(scale: f64, random: &mut Random) -> String {
@@ -94,15 +102,16 @@ fn draw_hostile_members(plan: &FaultPlan, random: &mut Random) -> Vec<String> {
     (0..plan.hostile_member_count).map(draw_member).collect()
 }
 
-fn draw_reads_and_retries(scale: f64, random: &mut Random) -> String {
+fn draw_reads_and_retries(scale: f64, max_connection_rate: f64, random: &mut Random) -> String {
     let duplicate_fraction = choose_value(&[0.0, 0.0, 0.01, 0.5], random);
-    let read_fraction = choose_value(&[0.0, 0.001, 0.01, 0.3], random);
+    let max_read_fraction = (MAX_READS_PER_CONNECTION_S / max_connection_rate).min(0.3);
+    let read_fraction = choose_value(&[0.0, 0.001, 0.01, max_read_fraction], random);
     let random_read_rate = (choose_value(&[0.0, 100.0, 2000.0], random) * scale).ceil();
     let range_length = choose_value(&[1, 100], random);
     let subscriber_count = choose_value(&[0, 1, 4], random);
     format!(
         "retries = {{ duplicate_fraction = {duplicate_fraction:?} }}\n\n[reads]\n\
-         read_after_append_fraction = {read_fraction:?}\nrandom_read_rate = {random_read_rate}\n\
+         read_after_append_fraction = {read_fraction:.3}\nrandom_read_rate = {random_read_rate}\n\
          range_length = {range_length}\ntail_subscriber_count = {subscriber_count}\n"
     )
 }
