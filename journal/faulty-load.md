@@ -82,3 +82,10 @@ origin, with their vote latency. The fourth fastest of six is a delay that neith
 
 Simulated, 7 nodes, 250 entries a second: with any behavior on two nodes, as leaders or as followers, no entry after the first
 2 s takes 50 ms (`faulty_load.rs`).
+
+## Two behaviors that did not show under load
+
+Two process tests each failed once on a heavily loaded machine, and no log was kept. Disks 30 times slower give a matching failure
+of each in the timed simulation. The delay of `slow-leader` was a fixed 60 ms, which is within the commit limit once a round takes
+11 ms, so the followers rightly kept it. And a leader that ran `hide-votes` waited for its enclave before it counted its own false
+report. If five others came first, that report never left the node, and there was nothing to prove.

@@ -30,7 +30,19 @@ A healthy cluster gains nothing and loses little. I had expected the faults to i
 do nothing about a backlog of uncommitted bytes. What the change gives is isolation, which a process test shows with a peer
 that does not read its payloads. It was not measured on separate machines.
 
-The consensus thread still has one queue for all inputs. Each connection may have 2 MiB in it.
+## The consensus thread's queue
+
+That thread first kept one queue for all inputs, in which each connection could have 2 MiB. The worry was batches, but they cost
+the thread only a few microseconds each. The real fault was a peer that fills its 2 MiB with valid signatures: `flood-messages`.
+
+| Two such followers at the peak, simulated on `lan` | p99 |
+|---|---|
+| One queue in the order of arrival | Nothing commits while they flood |
+| One queue per connection, equal shares of time, and the replica advances every 1 ms | 41 ms |
+| The same every 250 µs | 24 ms |
+
+Not built: taking turns by message, under which cheap votes get as many turns as expensive floods and fall behind; a priority for
+the control connections, which is where the flood is; and ignoring a peer after an invalid message, since none is invalid.
 
 ## Versions
 

@@ -13,7 +13,9 @@ use nuvale_api::files::replace_json_file;
 use nuvale_api::timer::PreciseTimer;
 use nuvale_consensus::{Input, NodeState, Output, StateMachine, StoreRequest, Timestamp};
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
+use nuvale_flow::peer::InputQueue;
 use nuvale_storage::{EvidenceStore, LogWriter};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::yield_now;
 
 use crate::clock::Clock;
@@ -36,6 +38,7 @@ pub struct Driver {
     pub clock: Clock,
     pub log: LogWriter,
     pub enclave: EnclaveClient,
+    pub peer_inputs: InputQueue<Input, OwnedSemaphorePermit>,
     pub peers: Arc<Peers>,
     pub commits: SyncSender<BatchOutcome>,
     pub evidence_store: EvidenceStore,
@@ -77,13 +80,14 @@ impl Driver {
         let (mut stop_at, mut serving_gate) = (None, ServingGate::default());
         let mut wall_offset_ms = 0;
         loop {
-            if !events.is_empty() {
+            if !events.is_empty() || !self.peer_inputs.is_empty() {
                 // Events from other threads must not keep the sockets from being polled.
                 yield_now().await;
             }
             tokio::select! {
                 biased;
                 _ = events.recv_many(&mut step_events, MAX_EVENTS_PER_STEP) => {}
+                () = std::future::ready(()), if !self.peer_inputs.is_empty() => {}
                 () = timer.sleep_until(self.clock.to_instant(self.replica.get_deadline())) => {}
             }
             self.follow_wall_clock(&mut wall_offset_ms);
@@ -93,6 +97,12 @@ impl Driver {
                     stop_at.get_or_insert(self.clock.read_time() + HANDOVER_TIME);
                 }
                 self.handle_event(event)?;
+                has_sent_message |= self.perform_outputs()?;
+            }
+            while let now = self.clock.read_time()
+                && let Some(input) = self.peer_inputs.pop_input(now)
+            {
+                self.handle_input(now, input);
                 has_sent_message |= self.perform_outputs()?;
             }
             if has_sent_message {
@@ -127,8 +137,8 @@ impl Driver {
         let now = self.clock.read_time();
         match event {
             Event::Input(input) => self.handle_input(now, input),
-            Event::PeerInputs(inputs, _permit) => {
-                inputs.into_iter().for_each(|input| self.handle_input(now, input))
+            Event::PeerInputs(connection_id, inputs, permit) => {
+                self.peer_inputs.push_inputs(connection_id, inputs, permit)
             }
             Event::Enclave(event) => self.handle_enclave_event(now, event)?,
             Event::SetBehavior(name, reply) => drop(reply.send(self.replica.set_behavior(&name))),

@@ -1,6 +1,7 @@
 //! The queue of the consensus thread.
 
 use nuvale_consensus::Input;
+use nuvale_flow::peer::ConnectionId;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::enclave::EnclaveEvent;
@@ -8,7 +9,7 @@ use crate::enclave::EnclaveEvent;
 pub enum Event {
     Input(Input),
     /// The permit bounds what one peer has queued.
-    PeerInputs(Vec<Input>, OwnedSemaphorePermit),
+    PeerInputs(ConnectionId, Vec<Input>, OwnedSemaphorePermit),
     Enclave(EnclaveEvent),
     SetBehavior(String, oneshot::Sender<Result<(), String>>),
     /// R5: a failed write stops the node.

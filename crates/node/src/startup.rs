@@ -238,6 +238,7 @@ impl Wiring {
         store_requests: Sender<StoreRequest>,
     ) -> Driver {
         Driver {
+            peer_inputs: Default::default(),
             replica,
             clock: self.clock,
             log,

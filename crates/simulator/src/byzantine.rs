@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nuvale_testkit::faults::iter_behavior_names;
+use nuvale_testkit::faults::iter_untimed_behavior_names;
 
 use crate::forger::Forger;
 use crate::{Fault, HostIndex, Simulation, Violation};
@@ -60,7 +60,8 @@ impl Simulation {
 
     pub(crate) fn start_behaviors(&mut self) -> Result<(), Violation> {
         for index in self.corrupt_nodes()? {
-            let mut names: Vec<_> = iter_behavior_names().filter(|name| *name != "none").collect();
+            let mut names: Vec<_> =
+                iter_untimed_behavior_names().filter(|name| *name != "none").collect();
             self.environment.random.shuffle_items(&mut names);
             names.truncate(self.environment.random.draw_index(1..4));
             tracing::debug!(index, ?names, "set behaviors");

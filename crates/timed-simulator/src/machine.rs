@@ -129,6 +129,11 @@ impl Thread<'_> {
         self.threads.occupy_core(std::mem::take(&mut self.pending_ns) + cost_ns).await;
     }
 
+    /// The time at which the deferred work would end on an idle core.
+    pub fn estimate_time(&self) -> Timestamp {
+        read_time() + Duration::from_nanos(self.pending_ns as u64)
+    }
+
     /// Blocks this thread on the disk.
     pub async fn access_disk(&mut self, bytes: usize) {
         let machine = &self.threads.machine;

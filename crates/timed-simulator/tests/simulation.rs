@@ -94,3 +94,13 @@ fn a_slow_leader_is_replaced_although_every_disk_is_slow() {
     let report = build_simulation("lan", 3.0, faults).run().unwrap();
     assert!(matches!(report.cluster.leader_changes[..], [change] if change.at_s > 1.0), "{report}");
 }
+
+#[test]
+fn two_peers_that_flood_signatures_delay_no_vote() {
+    let faults = r#"steps = [
+        { at_s = 1, action = "behavior", behavior = "flood-messages", nodes = ["leader+2", "leader+3"] },
+    ]"#;
+    let report = build_simulation("lan", 1.0, faults).run().unwrap();
+    assert!(report.clients.total.latency.p99_ms < 30.0, "{report}");
+    assert_eq!(report.cluster.leader_changes, []);
+}

@@ -5,7 +5,7 @@ const NODES_PER_CONTROL_THREAD: usize = 16;
 
 /// Each has its own connection, outbox and threads, so none waits behind another. Frames keep their
 /// order only within a channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
     /// Proposals, votes, heartbeats, leader changes and requests.
     Control,

@@ -92,7 +92,7 @@ pub async fn read_frames(
                 .clone()
                 .acquire_many_owned(cost_bytes.min(MAX_QUEUED_PEER_BYTES) as u32)
                 .await?;
-            inbound.events.send_event(Event::PeerInputs(inputs, permit));
+            inbound.events.send_event(Event::PeerInputs((link.peer_id, channel), inputs, permit));
         }
     }
     bail!("the peer closed the connection")

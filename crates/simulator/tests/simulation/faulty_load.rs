@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation};
-use nuvale_testkit::faults::iter_behavior_names;
+use nuvale_testkit::faults::iter_untimed_behavior_names;
 use rayon::prelude::*;
 
 const NODE_COUNT: usize = 7;
@@ -78,7 +78,7 @@ fn start_faulty_cluster(
 #[test]
 fn no_behavior_keeps_latency_high_or_fills_the_log() {
     let leaders_and_followers = |name| [(name, [0, 1]), (name, [3, 4])];
-    let cases: Vec<_> = iter_behavior_names().flat_map(leaders_and_followers).collect();
+    let cases: Vec<_> = iter_untimed_behavior_names().flat_map(leaders_and_followers).collect();
     cases.into_par_iter().for_each(|(behavior, offsets)| {
         let (mut simulation, honest) = start_faulty_cluster(behavior, offsets).unwrap();
         let (interval, duration) = (Duration::from_millis(4), Duration::from_secs(4));

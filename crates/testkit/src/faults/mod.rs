@@ -9,6 +9,7 @@ mod behavior;
 mod censor;
 mod delay_certificates;
 mod equivocate;
+mod flood_messages;
 mod forge_entries;
 mod forge_origins;
 mod hide_votes;
@@ -26,7 +27,7 @@ use nuvale_consensus::{Input, Output, Replica, StateMachine, Status, TestSwitch,
 use self::behavior::{Behavior, Context, DriverRequests};
 pub use self::forge_entries::FORGED_PAYLOAD;
 pub use self::message_signer::MessageSigner;
-pub use self::names::{BehaviorSet, iter_behavior_names};
+pub use self::names::{BehaviorSet, iter_behavior_names, iter_untimed_behavior_names};
 
 /// A [`Replica`] that misbehaves as [`StateMachine::set_behavior`] selects. It performs no I/O.
 pub struct FaultyReplica {

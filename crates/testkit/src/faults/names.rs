@@ -8,6 +8,7 @@ use super::behavior::Behavior;
 use super::censor::Censor;
 use super::delay_certificates::DelayCertificates;
 use super::equivocate::Equivocate;
+use super::flood_messages::FloodMessages;
 use super::forge_entries::ForgeEntries;
 use super::forge_origins::ForgeOrigins;
 use super::hide_votes::HideVotes;
@@ -17,12 +18,14 @@ use super::withhold_batches::WithholdBatches;
 use super::withhold_votes::WithholdVotes;
 
 const HONEST_NAME: &str = "none";
+const FLOOD_NAME: &str = "flood-messages";
 
 type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 11] = [
+const BEHAVIORS: [(&str, Constructor); 12] = [
+    (FLOOD_NAME, build_behavior::<FloodMessages>),
     ("slow-leader", build_behavior::<SlowLeader>),
     ("delay-certificates", build_behavior::<DelayCertificates>),
     ("censor", build_behavior::<Censor>),
@@ -43,6 +46,11 @@ fn build_behavior<B: Behavior + Default + 'static>() -> Box<dyn Behavior> {
 /// Every valid name, `none` first.
 pub fn iter_behavior_names() -> impl Iterator<Item = &'static str> {
     std::iter::once(HONEST_NAME).chain(BEHAVIORS.iter().map(|(name, _)| *name))
+}
+
+/// The names without the behavior that costs only CPU time, for a simulation that has none.
+pub fn iter_untimed_behavior_names() -> impl Iterator<Item = &'static str> {
+    iter_behavior_names().filter(|name| *name != FLOOD_NAME)
 }
 
 /// The behaviors in a comma-separated list of names.

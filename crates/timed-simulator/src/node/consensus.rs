@@ -7,10 +7,11 @@ use nuvale_consensus::{
 };
 use nuvale_execution::LogRecord;
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
-use nuvale_flow::peer::Channel;
+use nuvale_flow::peer::{Channel, InputQueue};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Epoch, Height, NodeId};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::enclave::Enclave;
 use super::events::Event;
@@ -26,6 +27,7 @@ use crate::steps::Milestone;
 pub struct Driver {
     pub resources: Rc<Resources>,
     pub replica: FaultyReplica,
+    pub peer_inputs: InputQueue<Input, OwnedSemaphorePermit>,
     pub peers: Rc<Peers>,
     pub ledger: Rc<Ledger>,
     pub log: Rc<Log>,
@@ -36,12 +38,18 @@ impl Driver {
     pub async fn run_steps(mut self) {
         let resources = self.resources.clone();
         loop {
-            resources.events.wait_until(Some(self.replica.get_deadline())).await;
+            if self.peer_inputs.is_empty() {
+                resources.events.wait_until(Some(self.replica.get_deadline())).await;
+            }
             let mut thread = resources.consensus.acquire_thread().await;
             let mut has_sent_message = false;
             for _ in 0..MAX_EVENTS_PER_STEP {
                 let Some(event) = resources.events.pop_item() else { break };
                 self.handle_event(event, &mut thread);
+                has_sent_message |= self.perform_outputs(&mut thread).await;
+            }
+            while let Some(input) = self.peer_inputs.pop_input(thread.estimate_time()) {
+                self.handle_input(input, &mut thread);
                 has_sent_message |= self.perform_outputs(&mut thread).await;
             }
             if has_sent_message {
@@ -68,8 +76,8 @@ impl Driver {
     fn handle_event(&mut self, event: Event, thread: &mut Thread<'_>) {
         match event {
             Event::Input(input) => self.handle_input(*input, thread),
-            Event::PeerInputs(inputs, _permit) => {
-                inputs.into_iter().for_each(|input| self.handle_input(input, thread));
+            Event::PeerInputs(connection_id, inputs, permit) => {
+                self.peer_inputs.push_inputs(connection_id, inputs, permit)
             }
             Event::SetBehavior(names) => {
                 self.replica.set_behavior(&names).expect("the schedule's behaviors were checked");

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use nuvale_consensus::Input;
+use nuvale_flow::peer::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::executor::Queue;
@@ -10,7 +11,7 @@ use crate::executor::Queue;
 pub enum Event {
     Input(Box<Input>),
     /// The permit bounds what one peer has queued.
-    PeerInputs(Vec<Input>, OwnedSemaphorePermit),
+    PeerInputs(ConnectionId, Vec<Input>, OwnedSemaphorePermit),
     SetBehavior(String),
 }
 

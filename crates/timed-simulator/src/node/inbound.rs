@@ -92,7 +92,7 @@ pub async fn read_frames(
                 if !inputs.is_empty() {
                     let permit = queue_space.clone().acquire_many_owned(bytes).await;
                     let permit = permit.expect("the semaphore stays open");
-                    resources.events.push_item(Event::PeerInputs(inputs, permit));
+                    resources.events.push_item(Event::PeerInputs((sender, channel), inputs, permit));
                 }
             }
             () = connection.wait_for_input(), if may_read => {

@@ -85,5 +85,7 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
     spawn_task(Api::new(resources.clone(), ledger.clone(), ingress.clone()).serve_clients())
         .detach();
     spawn_task(ledger.clone().run_committer(ingress, log.clone())).detach();
-    Driver { resources, replica, peers, ledger, log, enclave }.run_steps().await;
+    Driver { resources, replica, peer_inputs: Default::default(), peers, ledger, log, enclave }
+        .run_steps()
+        .await;
 }

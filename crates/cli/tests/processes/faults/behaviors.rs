@@ -102,6 +102,7 @@ define_tests! {
     follower_hides_votes: [(FOLLOWER, "hide-votes")];
     leader_withholds_batches: [(LEADER, "withhold-batches")];
     follower_withholds_batches: [(FOLLOWER, "withhold-batches")];
+    follower_floods_messages: [(FOLLOWER, "flood-messages")];
     leader_forges_entries: [(LEADER, "forge-entries")];
     follower_forges_entries: [(FOLLOWER, "forge-entries")];
     leader_and_its_successor_censor: [(LEADER, "censor"), (NEXT_LEADER, "censor")];
