@@ -3,6 +3,7 @@
 import base64
 import struct
 import tomllib
+from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 from pathlib import Path
 
@@ -31,6 +32,7 @@ from .merkle import EMPTY_CHECKPOINT, hash_configuration_record, hash_entry, ver
 
 MAX_PREPARED_DISTANCE = 64
 MAX_EVIDENCE_HEADERS = 1024
+MAX_TIME_MS = 253_402_300_799_999
 EVIDENCE_STATEMENTS = {
     "conflicting-proposals": ("proposal", "proposal"),
     "conflicting-votes": ("vote", "vote"),
@@ -61,7 +63,11 @@ class Verifier:
             raise InvalidError(f"the document is malformed: {error!r}") from error
 
     def verify_receipt(self, receipt: Json) -> None:
-        RECEIPT(remove_epoch_proofs(receipt))
+        fields = remove_epoch_proofs(receipt)
+        if "recorded_at" in fields:
+            expected = format_time(receipt["certificate"]["header"]["timestamp_ms"])
+            require(fields.pop("recorded_at") == expected, f"recorded_at is not {expected}")
+        RECEIPT(fields)
         checkpoint = self.verify_certificate(receipt["certificate"])
         leaf_hash = hash_entry(receipt, base64.b64decode(receipt["payload_base64"], validate=True))
         verify_inclusion(leaf_hash, receipt["position"], receipt["inclusion_proof"], checkpoint)
@@ -162,6 +168,11 @@ class Verifier:
 
 def remove_epoch_proofs(document: Json) -> Json:
     return {name: value for name, value in document.items() if name != "epoch_proofs"}
+
+
+def format_time(timestamp_ms: int) -> str:
+    time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=min(timestamp_ms, MAX_TIME_MS))
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def load_verifier(cluster_file: Path) -> Verifier:

@@ -1,8 +1,9 @@
 """The asyncio API. It mirrors `_blocking`, which documents each method."""
 
 from collections.abc import AsyncIterator, Iterable
+from datetime import date
 
-from ._base import MAX_PAGE_RECEIPTS, BaseClient, BaseReader, BaseStreamWriter
+from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
 from ._native import Leaf, Receipt
@@ -44,36 +45,64 @@ class AsyncClient(BaseClient):
         return AsyncStreamWriter(await wait_for_result(operation))
 
     def read(
-        self, from_position: int = 0, count: int | None = None, *, min_size: int = 0
+        self,
+        from_position: int = 0,
+        count: int | None = None,
+        *,
+        min_size: int = 0,
+        since: date | None = None,
+        until: date | None = None,
     ) -> AsyncReader:
         """See `Client.read`."""
-        return AsyncReader(self._client.read(from_position, count, min_size, follow=False))
+        return AsyncReader(
+            self._client.read(
+                from_position,
+                count,
+                min_size,
+                follow=False,
+                since=convert_time(since),
+                until=convert_time(until),
+            )
+        )
 
-    def follow(self, from_position: int = 0, count: int | None = None) -> AsyncReader:
+    def follow(
+        self, from_position: int = 0, count: int | None = None, *, since: date | None = None
+    ) -> AsyncReader:
         """See `Client.follow`."""
-        return AsyncReader(self._client.read(from_position, count, min_size=0, follow=True))
+        return AsyncReader(
+            self._client.read(
+                from_position, count, min_size=0, follow=True, since=convert_time(since), until=None
+            )
+        )
 
     async def get_receipt(
         self, stream_id: int, sequence: int, *, member_id: int | None = None
     ) -> Receipt | None:
         """See `Client.get_receipt`."""
-        page = await wait_for_result(self._client.read_stream(stream_id, sequence, 1, member_id))
-        return next(iter(page), None)
+        return await wait_for_result(self._client.get_receipt(stream_id, sequence, member_id))
 
     async def list_streams(self, *, member_id: int | None = None) -> list[int]:
         """See `Client.list_streams`."""
         return await wait_for_result(self._client.list_streams(member_id))
 
     async def list_receipts(
-        self, stream_id: int, from_sequence: int = 0, *, member_id: int | None = None
+        self,
+        stream_id: int,
+        from_sequence: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
     ) -> AsyncIterator[Receipt]:
         """See `Client.list_receipts`."""
-        while page := await wait_for_result(
-            self._client.read_stream(stream_id, from_sequence, MAX_PAGE_RECEIPTS, member_id)
-        ):
+        reader = await wait_for_result(
+            self._client.list_receipts(
+                stream_id, from_sequence, member_id, convert_time(since), convert_time(until)
+            )
+        )
+        while page := await wait_for_result(reader.fetch_page()):
             for receipt in page:
                 yield receipt
-            from_sequence += len(page)
 
     async def prove_inclusion(self, position: int) -> str:
         """See `Client.prove_inclusion`."""

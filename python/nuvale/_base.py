@@ -1,12 +1,23 @@
 """The parts of the blocking and asyncio classes that never wait."""
 
+from datetime import date, datetime, time, timezone
 from os import PathLike
 
 from . import _native
 from ._checkpoint import Checkpoint
 
-# A node returns fewer, at most one page.
-MAX_PAGE_RECEIPTS = 16_384
+_UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+
+def convert_time(value: date | None) -> datetime | None:
+    """A date stands for its start in UTC."""
+    if value is None:
+        return None
+    if not isinstance(value, datetime):
+        value = datetime.combine(value, time(), timezone.utc)
+    if value.utcoffset() is None:
+        raise ValueError(f"the time {value} has no time zone")
+    return max(value, _UNIX_EPOCH)
 
 
 class BaseClient:

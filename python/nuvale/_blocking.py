@@ -1,8 +1,9 @@
 """The blocking API. Every wait releases the GIL and can be interrupted by a signal."""
 
 from collections.abc import Iterable, Iterator
+from datetime import date
 
-from ._base import MAX_PAGE_RECEIPTS, BaseClient, BaseReader, BaseStreamWriter
+from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time
 from ._checkpoint import Checkpoint
 from ._native import Leaf, Receipt
 
@@ -54,17 +55,39 @@ class Client(BaseClient):
         return StreamWriter(self._client.open_stream(stream_id, first_sequence).wait())
 
     def read(
-        self, from_position: int = 0, count: int | None = None, *, min_size: int = 0
+        self,
+        from_position: int = 0,
+        count: int | None = None,
+        *,
+        min_size: int = 0,
+        since: date | None = None,
+        until: date | None = None,
     ) -> Reader:
         """Reads up to `count` leaves of a prefix that includes this client's acknowledged appends.
 
-        The prefix also has at least `min_size` leaves.
+        The prefix also has at least `min_size` leaves. `since` is inclusive, `until` is exclusive,
+        and each is a `datetime` with a time zone or a `date` in UTC.
         """
-        return Reader(self._client.read(from_position, count, min_size, follow=False))
+        return Reader(
+            self._client.read(
+                from_position,
+                count,
+                min_size,
+                follow=False,
+                since=convert_time(since),
+                until=convert_time(until),
+            )
+        )
 
-    def follow(self, from_position: int = 0, count: int | None = None) -> Reader:
+    def follow(
+        self, from_position: int = 0, count: int | None = None, *, since: date | None = None
+    ) -> Reader:
         """Reads `count` leaves, or without end, and waits for those that are not committed yet."""
-        return Reader(self._client.read(from_position, count, min_size=0, follow=True))
+        return Reader(
+            self._client.read(
+                from_position, count, min_size=0, follow=True, since=convert_time(since), until=None
+            )
+        )
 
     def get_receipt(
         self, stream_id: int, sequence: int, *, member_id: int | None = None
@@ -73,21 +96,27 @@ class Client(BaseClient):
 
         An auditor passes `member_id`.
         """
-        return next(iter(self._client.read_stream(stream_id, sequence, 1, member_id).wait()), None)
+        return self._client.get_receipt(stream_id, sequence, member_id).wait()
 
     def list_streams(self, *, member_id: int | None = None) -> list[int]:
         """Returns the IDs of a member's streams in ascending order, according to a quorum."""
         return self._client.list_streams(member_id).wait()
 
     def list_receipts(
-        self, stream_id: int, from_sequence: int = 0, *, member_id: int | None = None
+        self,
+        stream_id: int,
+        from_sequence: int = 0,
+        *,
+        member_id: int | None = None,
+        since: date | None = None,
+        until: date | None = None,
     ) -> Iterator[Receipt]:
         """Yields the receipts of a stream up to its head, one page in memory at a time."""
-        while page := self._client.read_stream(
-            stream_id, from_sequence, MAX_PAGE_RECEIPTS, member_id
-        ).wait():
+        reader = self._client.list_receipts(
+            stream_id, from_sequence, member_id, convert_time(since), convert_time(until)
+        ).wait()
+        while page := reader.fetch_page().wait():
             yield from page
-            from_sequence += len(page)
 
     def prove_inclusion(self, position: int) -> str:
         """Returns a line of JSON that proves the leaf hash at `position`, and shows no payload."""

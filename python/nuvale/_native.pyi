@@ -1,4 +1,5 @@
 from collections.abc import Iterable, Sequence
+from datetime import datetime
 from os import PathLike
 from types import GenericAlias
 from typing import Any, Generic, TypeVar, final
@@ -15,6 +16,7 @@ __all__ = [
     "Operation",
     "Reader",
     "Receipt",
+    "ReceiptReader",
     "WakeQueue",
     "Writer",
     "load_receipt",
@@ -56,6 +58,10 @@ class Receipt:
     def sequence(self) -> int: ...
     @property
     def payload(self) -> bytes: ...
+    @property
+    def recorded_at(self) -> datetime | None:
+        """The time by which the entry was recorded. A recovery block's certificate has none."""
+
     def to_json(self) -> str:
         """Returns one line of JSON that verifies offline."""
 
@@ -104,6 +110,10 @@ class Reader:
     def format_certificate(self) -> str | None: ...
 
 @final
+class ReceiptReader:
+    def fetch_page(self) -> Operation[list[Receipt]]: ...
+
+@final
 class Client:
     def __new__(
         cls,
@@ -115,14 +125,28 @@ class Client:
         known_checkpoint: Checkpoint | None,
     ) -> Client: ...
     def open_stream(self, stream_id: int, first_sequence: int | None) -> Operation[Writer]: ...
-    def read_stream(
-        self, stream_id: int, from_sequence: int, max_count: int, member_id: int | None
-    ) -> Operation[list[Receipt]]: ...
+    def get_receipt(
+        self, stream_id: int, sequence: int, member_id: int | None
+    ) -> Operation[Receipt | None]: ...
+    def list_receipts(
+        self,
+        stream_id: int,
+        from_sequence: int,
+        member_id: int | None,
+        since: datetime | None,
+        until: datetime | None,
+    ) -> Operation[ReceiptReader]: ...
     def list_streams(self, member_id: int | None) -> Operation[list[int]]: ...
     def prove_inclusion(self, position: int) -> Operation[str]: ...
     def prove_consistency(self, old_checkpoint: Checkpoint) -> Operation[str]: ...
     def get_next_sequence(self, stream_id: int, member_id: int | None) -> Operation[int]: ...
     def get_checkpoint(self) -> Operation[Checkpoint]: ...
     def read(
-        self, from_position: int, count: int | None, min_size: int, follow: bool
+        self,
+        from_position: int,
+        count: int | None,
+        min_size: int,
+        follow: bool,
+        since: datetime | None,
+        until: datetime | None,
     ) -> Reader: ...

@@ -1,10 +1,10 @@
 //! One identity's requests.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::TryFutureExt;
-use nuvale_client::{ClientOptions, StreamOptions, read_key_file};
+use nuvale_client::{ClientOptions, StreamOptions, TimeRange, read_key_file};
 use nuvale_types::{MemberId, NodeId, Position, StreamId, StreamKey};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::errors::{ConfigurationError, convert_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
-use crate::reader::Reader;
+use crate::reader::{Reader, ReceiptReader};
 use crate::receipt::{Receipt, format_line};
 use crate::writer::OpenedWriter;
 
@@ -54,20 +54,17 @@ impl Client {
         })
     }
 
-    /// Resolves to the receipts of one page.
-    fn read_stream(
+    fn get_receipt(
         &self,
         stream_id: u32,
-        from_sequence: u64,
-        max_count: u64,
+        sequence: u64,
         member_id: Option<u32>,
     ) -> PyResult<Operation> {
         self.start_request(move |client| async move {
             let stream = resolve_stream(&client, member_id, stream_id).await?;
-            let receipts = client.read_stream(stream, from_sequence, max_count).await?;
-            let epochs = client.cluster().get_epochs();
-            let convert = |receipt| Receipt::from_verified(receipt, epochs.clone());
-            Ok(Vec::from_iter(receipts.into_iter().map(convert)))
+            let receipt = client.read_stream(stream, sequence, 1).await?.pop();
+            Ok(receipt
+                .map(|receipt| Receipt::from_verified(receipt, client.cluster().get_epochs())))
         })
     }
 
@@ -113,12 +110,32 @@ impl Client {
         count: Option<u64>,
         min_size: u64,
         follow: bool,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
     ) -> PyResult<Reader> {
         let (from, count) = (Position(from_position), count.unwrap_or(u64::MAX));
         let client = self.client.get()?;
-        Reader::new(match follow {
+        let reader = match follow {
             true => client.follow(from, count, min_size),
             false => client.read_range(from, count, min_size),
+        };
+        Reader::new(reader.restrict_to_times(TimeRange { since, until }))
+    }
+
+    fn list_receipts(
+        &self,
+        stream_id: u32,
+        from_sequence: u64,
+        member_id: Option<u32>,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+    ) -> PyResult<Operation> {
+        let client = self.client.get()?.clone();
+        Operation::new(async move {
+            let stream =
+                resolve_stream(&client, member_id, stream_id).await.map_err(convert_error)?;
+            let pages = client.list_receipts(stream, from_sequence, TimeRange { since, until });
+            ReceiptReader::new(pages, client.cluster().clone())
         })
     }
 }

@@ -93,7 +93,7 @@ impl Cluster {
 
 /// Fails at the first invalid line.
 fn count_valid_lines(verdicts: impl IntoIterator<Item = Verdict>) -> PyResult<u64> {
-    let count_lines = |Verdict { line_number, document_count, result }| match result {
+    let count_lines = |Verdict { line_number, document_count, result, .. }| match result {
         Ok(_) => Ok(document_count),
         Err(error) => Err(VerificationError::new_err(format!("line {line_number}: {error:#}"))),
     };

@@ -28,7 +28,7 @@ mod native {
     #[pymodule_export]
     use crate::pickling::load_receipt;
     #[pymodule_export]
-    use crate::reader::{Leaf, Reader};
+    use crate::reader::{Leaf, Reader, ReceiptReader};
     #[pymodule_export]
     use crate::receipt::Receipt;
     #[pymodule_export]

@@ -11,6 +11,7 @@ use crate::checkpoint::CheckpointTuple;
 use crate::errors::convert_error;
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
+use crate::receipt::Receipt;
 
 /// One verified position. The entry's fields are `None` unless the client's key may see them.
 #[pyclass(frozen, module = "nuvale")]
@@ -103,5 +104,32 @@ impl Reader {
     fn format_certificate(&self) -> Option<String> {
         let certificate = self.buffer.lock().certificate.clone()?;
         Some(serde_json::to_string(certificate.as_shared()).expect("a certificate is valid JSON"))
+    }
+}
+
+#[pyclass(frozen, module = "nuvale._native")]
+pub struct ReceiptReader(
+    ProcessLocal<(Arc<tokio::sync::Mutex<nuvale_client::ReceiptReader>>, nuvale_client::Cluster)>,
+);
+
+impl ReceiptReader {
+    pub fn new(
+        pages: nuvale_client::ReceiptReader,
+        cluster: nuvale_client::Cluster,
+    ) -> PyResult<Self> {
+        ProcessLocal::new((Arc::new(pages.into()), cluster)).map(Self)
+    }
+}
+
+#[pymethods]
+impl ReceiptReader {
+    /// Resolves to an empty list after the last page.
+    fn fetch_page(&self) -> PyResult<Operation> {
+        let (pages, cluster) = self.0.get()?.clone();
+        Operation::new(async move {
+            let page = pages.lock().await.next_page(u64::MAX).await.map_err(convert_error)?;
+            let convert_receipt = |receipt| Receipt::from_verified(receipt, cluster.get_epochs());
+            Ok(Vec::from_iter(page.into_iter().map(convert_receipt)))
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! Verified receipts.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use nuvale_client::{CommittedEntry, format_self_contained_line};
 use nuvale_types::{EpochChain, StreamKey};
@@ -62,6 +63,15 @@ impl Receipt {
             Content::Shared(entry) => entry.position.0,
             Content::Complete(receipt) => receipt.position.0,
         }
+    }
+
+    #[getter]
+    fn recorded_at(&self) -> Option<SystemTime> {
+        let time = match &self.content {
+            Content::Shared(entry) => entry.certificate().get_time(),
+            Content::Complete(receipt) => receipt.recorded_at(),
+        };
+        time.map(SystemTime::from)
     }
 
     #[getter]

@@ -63,6 +63,8 @@ impl Audit {
             copies: copies.collect::<Result<_, AuditError>>()?,
             expectations: self.expectations,
             totals: start.totals,
+            last_timestamp_ms: 0,
+            backward_time_positions: Vec::new(),
         };
         let outcome = match comparison.run(show_progress) {
             Ok(()) => Ok(comparison.build_checkpoint(&self.sources)),
@@ -80,6 +82,7 @@ impl Audit {
                 .cloned()
                 .collect(),
             epochs: comparison.get_longest_copy().state().epochs().clone(),
+            backward_time_positions: comparison.backward_time_positions,
             outcome,
         })
     }
@@ -120,14 +123,29 @@ impl Audit {
     }
 }
 
+const MAX_REPORTED_BACKWARD_TIMES: usize = 100;
+
 struct Comparison {
     copies: Vec<LedgerCopy>,
     expectations: Expectations,
     /// Of the blocks that all checks have passed.
     totals: Totals,
+    last_timestamp_ms: u64,
+    backward_time_positions: Vec<u64>,
 }
 
 impl Comparison {
+    /// B3 binds only new blocks, so a time that decreases is reported and is no defect.
+    fn check_time(&mut self, header: &nuvale_types::Header) {
+        if !header.is_recovery()
+            && std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms)
+                > header.timestamp_ms
+            && self.backward_time_positions.len() < MAX_REPORTED_BACKWARD_TIMES
+        {
+            self.backward_time_positions.push(self.totals.checkpoint.size);
+        }
+    }
+
     fn run(&mut self, mut show_progress: impl FnMut(Progress)) -> Result<(), Interruption> {
         let highest = self.expectations.find_highest();
         self.expectations.start_at(self.copies[0].state().tip().checkpoint);
@@ -140,6 +158,7 @@ impl Comparison {
             let payload_bytes =
                 block.iter_appended().map(|(_, entries)| entries.get_payload_bytes());
             self.totals.payload_byte_count += payload_bytes.sum::<usize>() as u64;
+            self.check_time(&block.full_block.block.header);
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
         }

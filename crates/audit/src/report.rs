@@ -16,6 +16,8 @@ pub struct Report {
     pub copies: Vec<CopySummary>,
     /// Bad responses after which the audit continued on another node.
     pub node_defects: Vec<NodeDefect>,
+    /// The first positions at which a block is dated before its predecessor.
+    pub backward_time_positions: Vec<u64>,
     /// The epochs that the longest copy proves.
     pub epochs: EpochChain,
     /// Where a later audit can resume, or the first defect.

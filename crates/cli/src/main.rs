@@ -16,6 +16,7 @@ mod read_lines;
 mod runtime;
 mod session;
 mod stderr;
+mod time_options;
 mod verdict_tally;
 
 use std::process::ExitCode;

@@ -91,9 +91,16 @@ pub fn print_progress(text: impl Display) {
 
 /// Shows a count and its rate on stderr, if that is a terminal, until the value is dropped.
 pub fn start_progress_counter(label: &'static str) -> ProgressBar {
-    let style =
-        ProgressStyle::with_template("{spinner} {human_pos} {msg} ({per_sec:0}, {elapsed})")
-            .expect("the template is valid");
+    start_progress(label, "{spinner} {human_pos} {msg} ({per_sec:0}, {elapsed})")
+}
+
+/// Like [`start_progress_counter`], for a caller that sets the length.
+pub fn start_progress_bar(label: &'static str) -> ProgressBar {
+    start_progress(label, "{wide_bar} {human_pos} of {human_len} {msg} ({per_sec:0}, {eta} left)")
+}
+
+fn start_progress(label: &'static str, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
     let counter = ProgressBar::no_length()
         .with_style(style)
         .with_message(label)

@@ -26,7 +26,7 @@ pub struct InvalidLine {
 impl VerdictTally {
     /// Returns the verdict's error, if it has one that is to be reported.
     pub fn record_verdict(&mut self, verdict: Verdict) -> Option<InvalidLine> {
-        let Verdict { line_number, document_count, result } = verdict;
+        let Verdict { line_number, document_count, result, .. } = verdict;
         self.line_count += document_count;
         let error = result.err()?;
         self.invalid_count += document_count;

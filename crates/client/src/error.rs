@@ -107,6 +107,8 @@ pub enum Error {
          to raise the limit with `nuvale configuration propose --max-streams-per-member`"
     )]
     TooManyStreams { limit: u32 },
+    #[error("no max_faulty + 1 nodes gave the same answer")]
+    NoAgreement,
     #[error("the runtime shut down")]
     Shutdown,
     /// Permanent: every later request of the client fails in the same way.

@@ -34,7 +34,9 @@ mod read;
 mod read_channel;
 mod read_confirmation;
 mod read_stream;
+mod receipt_reader;
 mod retry;
+mod times;
 mod writer;
 
 pub use administration::{
@@ -46,7 +48,7 @@ pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
 pub use documents::{
-    CertifiedLine, FileVerifier, Line, LineResult, MAX_DOCUMENT_BYTES, Verdict,
+    CertifiedLine, FileVerifier, Line, LineResult, MAX_DOCUMENT_BYTES, ProvedFact, Verdict,
     read_document_group, verify_lines, verify_receipt,
 };
 pub use error::{AppendError, Error, NodeError, Rejection};
@@ -55,9 +57,12 @@ pub use line_formatter::{
 };
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
-    self as types, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt, StreamId, StreamKey,
+    self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
+    StreamId, StreamKey,
 };
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};
+pub use receipt_reader::ReceiptReader;
+pub use times::TimeRange;
 pub use writer::{Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter};

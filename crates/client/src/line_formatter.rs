@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{Digest, Entry, EpochChain, EpochProof, Position, Receipt};
+use nuvale_types::{EpochChain, EpochProof, Receipt};
 use rayon::prelude::*;
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::to_raw_value;
 
 /// The lines that one thread formats at a time.
 const LINES_PER_JOB: usize = 64;
@@ -16,16 +16,6 @@ struct SelfContainedLine<'line, T> {
     content: T,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     epoch_proofs: &'line [Arc<EpochProof>],
-}
-
-/// A [`Receipt`] whose certificate is already serialized.
-#[derive(Serialize)]
-struct ReceiptLine<'line> {
-    position: Position,
-    #[serde(flatten)]
-    entry: &'line Entry,
-    inclusion_proof: &'line [Digest],
-    certificate: &'line RawValue,
 }
 
 /// Appends `content` to `buffer` as one line of JSON.
@@ -55,10 +45,8 @@ pub fn format_receipts(
     while let Some(first) = receipts.peek() {
         let shared = first.certificate.clone();
         let certificate = &to_raw_value(&shared)?;
-        while let Some(Receipt { position, ref entry, ref inclusion_proof, .. }) =
-            receipts.next_if(|receipt| Arc::ptr_eq(&receipt.certificate, &shared))
-        {
-            format_line(buffer, &ReceiptLine { position, entry, inclusion_proof, certificate })?;
+        while let Some(receipt) = receipts.next_if(|next| Arc::ptr_eq(&next.certificate, &shared)) {
+            format_line(buffer, &receipt.with_serialized_certificate(certificate))?;
         }
     }
     Ok(())

@@ -55,13 +55,21 @@ impl Client {
 
     /// That the ledger is shorter than `required_size` has no proof, so a quorum must report it.
     async fn fetch_certificate(&self, required_size: u64) -> Result<VerifiedCertificate, Error> {
+        let certificate = self.fetch_highest_certificate(required_size).await?;
+        match certificate.checkpoint().size {
+            size if size < required_size => Err(Error::BeyondLedger { size, required_size }),
+            _ => Ok(certificate),
+        }
+    }
+
+    /// The highest certificate of a quorum, or the first that commits `sufficient_size` leaves.
+    pub(crate) async fn fetch_highest_certificate(
+        &self,
+        sufficient_size: u64,
+    ) -> Result<VerifiedCertificate, Error> {
         let get_size = |page: &Page| page.certificate.checkpoint().size;
         let read = |node: Node| node.read(Position(0), 0, 0);
-        let pages = self.ask_quorum(read, |page| get_size(page) >= required_size).await?;
-        let page = pages.into_iter().max_by_key(get_size).expect("a quorum has answered");
-        match get_size(&page) {
-            size if size < required_size => Err(Error::BeyondLedger { size, required_size }),
-            _ => Ok(page.certificate),
-        }
+        let pages = self.ask_quorum(read, |page| get_size(page) >= sufficient_size).await?;
+        Ok(pages.into_iter().max_by_key(get_size).expect("a quorum has answered").certificate)
     }
 }

@@ -1,5 +1,7 @@
 //! Verified reads by position.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +15,10 @@ use nuvale_types::{
 use tokio::task::JoinSet;
 
 use crate::client::Node;
-use crate::{Client, Error, NodeError, TrustedCheckpoint};
+use crate::{Client, Error, NodeError, TimeRange, TrustedCheckpoint};
+
+/// How often a follower searches again while the ledger has no entry in its time range.
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leaf {
@@ -58,6 +63,8 @@ impl Client {
             end: Position(from.0.saturating_add(count)),
             min_size,
             is_following: false,
+            unresolved_times: None,
+            later_ranges: VecDeque::new(),
             first_certificate: None,
             prefetch: JoinSet::new(),
         }
@@ -95,15 +102,59 @@ pub struct Reader {
     end: Position,
     min_size: u64,
     is_following: bool,
+    unresolved_times: Option<TimeRange>,
+    /// Read after `end`.
+    later_ranges: VecDeque<Range<u64>>,
     first_certificate: Option<VerifiedCertificate>,
     /// The request for the page at `position`, if it has started.
     prefetch: JoinSet<Result<Page, Error>>,
 }
 
 impl Reader {
+    /// Skips the leaves whose blocks have a time outside `times`. They do not count toward `count`, and
+    /// no node can omit others. A reader that follows stops at the present if `times` has an end.
+    #[must_use]
+    pub fn restrict_to_times(self, times: TimeRange) -> Self {
+        Self { unresolved_times: times.is_bounded().then_some(times), ..self }
+    }
+
+    /// Known after the first page.
+    pub fn count_remaining_leaves(&self) -> u64 {
+        let later_count: u64 = self.later_ranges.iter().map(|range| range.end - range.start).sum();
+        self.end.0.saturating_sub(self.position.0) + later_count
+    }
+
+    async fn resolve_times(&mut self, times: TimeRange) -> Result<(), Error> {
+        if self.min_size > 0 {
+            self.client.read(Position(0), 0, self.min_size).await?;
+        }
+        let (mut ranges, mut size) = self.client.find_positions(times).await?;
+        if self.is_following && times.until.is_none() && self.position < self.end {
+            while ranges.is_empty() {
+                tokio::time::sleep(TIME_POLL_INTERVAL).await;
+                self.client.wait_for_page(Position(size), 1, 0).await?;
+                (ranges, size) = self.client.find_positions(times).await?;
+            }
+            ranges.push(size..u64::MAX);
+        }
+        let mut remaining_count = self.end.0 - self.position.0;
+        for range in ranges {
+            let start =
+                range.start.max(self.later_ranges.back().map_or(self.position.0, |last| last.end));
+            let count = range.end.saturating_sub(start).min(remaining_count);
+            self.later_ranges.extend((count > 0).then_some(start..start + count));
+            remaining_count -= count;
+        }
+        (self.end, self.unresolved_times) = (self.position, None);
+        Ok(())
+    }
+
     /// Returns `None` after the last page. The first page has no leaves if the range is empty.
     /// After an error or a cancellation, the next call continues at the same position.
     pub async fn next_page(&mut self) -> Result<Option<Page>, Error> {
+        if let Some(times) = self.unresolved_times {
+            Box::pin(self.resolve_times(times)).await?;
+        }
         self.start_request();
         let Some(result) = self.prefetch.join_next().await else { return Ok(None) };
         let page = result.map_err(|_| Error::Shutdown)??;
@@ -122,6 +173,9 @@ impl Reader {
     }
 
     fn start_request(&mut self) {
+        if let Some(range) = self.later_ranges.pop_front_if(|_| self.position >= self.end) {
+            (self.position, self.end) = (Position(range.start), Position(range.end));
+        }
         let count = self.end.0.saturating_sub(self.position.0);
         if !self.prefetch.is_empty() || (count == 0 && self.first_certificate.is_some()) {
             return;

@@ -16,7 +16,7 @@ use crate::clock::read_time;
 use crate::{Client, Error, Leaf, NodeError, Page};
 
 /// How long the nodes that were asked may take before further ones are probed, within the retry budget.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many acknowledged submissions a pinned client remembers, at 16 bytes each.
 const MAX_ACKNOWLEDGED_RANGES: usize = 65_536;
 
@@ -71,7 +71,7 @@ impl Client {
         // `max_faulty` bounds the faults of the voting nodes alone.
         let required_count =
             committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err());
-        let mut candidates = self.list_confirming_nodes(origin).into_iter().peekable();
+        let mut candidates = self.list_confirming_nodes(Some(origin)).into_iter().peekable();
         let mut requests: FuturesUnordered<_> =
             candidates.by_ref().take(required_count).map(request_page).collect();
         let mut confirming_nodes = Vec::new();
@@ -98,17 +98,22 @@ impl Client {
                 }
             }
         }
-        self.0.confirmation.lock().responsive_nodes = confirming_nodes;
+        self.record_responsive_nodes(confirming_nodes);
         Ok(page)
     }
 
+    pub(crate) fn record_responsive_nodes(&self, node_ids: Vec<NodeId>) {
+        self.0.confirmation.lock().responsive_nodes = node_ids;
+    }
+
     /// The voting nodes other than `origin`: the responsive ones, then those that follow `origin`.
-    fn list_confirming_nodes(&self, origin: NodeId) -> Vec<NodeId> {
+    pub(crate) fn list_confirming_nodes(&self, origin: Option<NodeId>) -> Vec<NodeId> {
         let committee = self.cluster().get_committee();
         let voters = committee.configuration().nodes.iter().map(|node| node.id);
-        let mut node_ids: Vec<_> = voters.filter(|&node_id| node_id != origin).collect();
+        let mut node_ids: Vec<_> = voters.filter(|&node_id| Some(node_id) != origin).collect();
         let responsive_nodes = &self.0.confirmation.lock().responsive_nodes;
-        node_ids.sort_by_key(|node_id| (!responsive_nodes.contains(node_id), *node_id < origin));
+        node_ids
+            .sort_by_key(|node_id| (!responsive_nodes.contains(node_id), Some(*node_id) < origin));
         node_ids
     }
 }

@@ -7,12 +7,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::merkle::{Frontier, RangeProof};
-use nuvale_types::{Entry, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate};
+use nuvale_types::{
+    Digest, Entry, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate,
+};
 
 use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::read::build_freshness;
 use crate::{Client, CommittedEntry, Error, NodeError};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CertificateChoice {
+    Newest,
+    /// Proves when an entry was recorded, and costs the node a search.
+    Earliest,
+}
 
 impl Client {
     /// Returns the receipt of one of this member's entries, or `None` if a quorum has no such entry.
@@ -33,7 +42,9 @@ impl Client {
         from_sequence: u64,
         max_count: u64,
     ) -> Result<Vec<Receipt>, Error> {
-        let entries = self.find_entries(stream, from_sequence, max_count).await?;
+        let entries = self
+            .find_entries(stream, from_sequence, max_count, CertificateChoice::Earliest)
+            .await?;
         Ok(entries.iter().map(CommittedEntry::build_receipt).collect())
     }
 
@@ -42,11 +53,12 @@ impl Client {
         stream: StreamKey,
         from_sequence: u64,
         max_count: u64,
+        choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, Error> {
         self.limit_unlinked_checkpoints().await?;
         let query = StreamQuery::Range { from_sequence, max_count };
-        let pages =
-            self.ask_quorum(|node| node.read_stream(stream, query), |page| !page.is_empty());
+        let pages = self
+            .ask_quorum(|node| node.read_stream(stream, query, choice), |page| !page.is_empty());
         Ok(pages.await?.pop().unwrap_or_default())
     }
 
@@ -54,12 +66,14 @@ impl Client {
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
         let next_sequence = AtomicU64::new(0);
         let read_last = async |node: Node| {
-            let page = match node.clone().read_stream(stream, StreamQuery::LastEntry).await {
+            let page = match node.clone().read_last_entry(stream).await {
                 // J4: a node that lacks the entry's history can still confirm that none follows.
                 Err(error @ NodeError::Unavailable(_)) => {
                     let from_sequence = next_sequence.load(Ordering::Relaxed);
                     let query = StreamQuery::Range { from_sequence, max_count: 1 };
-                    Some(node.read_stream(stream, query).await?).filter(Vec::is_empty).ok_or(error)
+                    Some(node.read_stream(stream, query, CertificateChoice::Newest).await?)
+                        .filter(Vec::is_empty)
+                        .ok_or(error)
                 }
                 result => result,
             };
@@ -94,11 +108,19 @@ impl Node {
         Ok(stream_ids.into_iter().map(StreamId).collect())
     }
 
+    pub async fn read_last_entry(
+        self,
+        stream: StreamKey,
+    ) -> Result<Vec<CommittedEntry>, NodeError> {
+        self.read_stream(stream, StreamQuery::LastEntry, CertificateChoice::Newest).await
+    }
+
     /// Every entry of the result is proved. That there are no later ones is not.
     pub async fn read_stream(
         mut self,
         stream: StreamKey,
         query: StreamQuery,
+        choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, NodeError> {
         let (from_sequence, max_count) = match query {
             StreamQuery::Range { from_sequence, max_count } => (Some(from_sequence), max_count),
@@ -111,10 +133,22 @@ impl Node {
             stream_id: stream.stream_id.0,
             from_sequence,
             max_count,
+            with_earliest_certificates: choice == CertificateChoice::Earliest,
         };
         let response = self.send_read_stream(request).await?;
         let certificate = self.verify_prefix(response.prefix, &known, 0).await?;
-        let entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
+        let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
+        let mut remaining = &mut entries[..];
+        for group in response.groups {
+            let members =
+                remaining.split_off_mut(..group.entry_count as usize).filter(|it| !it.is_empty());
+            let members =
+                members.ok_or_else(|| NodeError::from_violation("a group has no entries"))?;
+            let certificate = self.verify_certificate(&group.certificate).await?;
+            let leaves = members.iter().map(|entry| (entry.position.0, &entry.leaf_hash));
+            let proof = verify_leaves(stream, leaves, &group.range_proof, certificate)?;
+            members.iter_mut().for_each(|entry| entry.proof = proof.clone());
+        }
 
         let is_requested_range = entries.len() as u64 <= max_count
             && from_sequence
@@ -149,12 +183,8 @@ fn verify_runs(
     if leaves.is_empty() {
         return Ok(Vec::new());
     }
-    let tree = RangeProof { hashes: decode_hashes(range_proof)? }.verify(
-        Frontier::default(),
-        leaves.iter().map(|(position, leaf_hash, _)| (*position, std::slice::from_ref(leaf_hash))),
-        certificate.checkpoint(),
-    )?;
-    let proof = Arc::new(StreamProof { stream, tree, certificate });
+    let hashes = leaves.iter().map(|(position, leaf_hash, _)| (*position, leaf_hash));
+    let proof = verify_leaves(stream, hashes, range_proof, certificate)?;
     let entries = leaves.into_iter().map(|(position, leaf_hash, entry)| CommittedEntry {
         position: Position(position),
         sequence: entry.sequence,
@@ -164,4 +194,16 @@ fn verify_runs(
         proof: proof.clone(),
     });
     Ok(entries.collect())
+}
+
+fn verify_leaves<'leaf>(
+    stream: StreamKey,
+    leaves: impl Iterator<Item = (u64, &'leaf Digest)>,
+    range_proof: &[u8],
+    certificate: VerifiedCertificate,
+) -> Result<Arc<StreamProof>, NodeError> {
+    let runs = leaves.map(|(position, leaf_hash)| (position, std::slice::from_ref(leaf_hash)));
+    let proof = RangeProof { hashes: decode_hashes(range_proof)? };
+    let tree = proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
+    Ok(Arc::new(StreamProof { stream, tree, certificate }))
 }

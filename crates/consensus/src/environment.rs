@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use nuvale_types::{Epoch, NodeId};
 
 use crate::Timestamp;
+use crate::clock::ClusterClock;
 use crate::output::Outbox;
 use crate::timers::Timers;
 
@@ -13,7 +14,7 @@ pub(crate) struct Environment {
     pub timers: Timers,
     pub peers: ConnectedPeers,
     pub outbox: Outbox,
-    pub wall_clock_offset_ms: i64,
+    pub clock: ClusterClock,
 }
 
 impl Environment {
@@ -22,7 +23,7 @@ impl Environment {
             timers: Timers::new(now),
             peers: ConnectedPeers { node_id, connected: BTreeSet::new() },
             outbox: Outbox::new(epoch),
-            wall_clock_offset_ms: 0,
+            clock: ClusterClock::default(),
         }
     }
 
@@ -32,7 +33,7 @@ impl Environment {
 
     /// Milliseconds since 1970, for headers. It jumps when the clock is corrected.
     pub fn get_wall_time_ms(&self) -> u64 {
-        (self.now().as_millis() as u64).saturating_add_signed(self.wall_clock_offset_ms)
+        self.clock.get_time_ms(self.now())
     }
 }
 

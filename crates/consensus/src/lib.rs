@@ -6,6 +6,7 @@
 
 mod availability;
 mod certificate_records;
+mod clock;
 mod core;
 mod environment;
 mod epoch_config;

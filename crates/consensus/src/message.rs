@@ -100,6 +100,11 @@ pub enum Message {
     Statements(StatementPage),
     /// Answers a page with how much of the recipient's statements the sender has stored.
     HaveStatements(ShareCursor),
+    /// B1: the sender's clock is the sum of these.
+    Clock {
+        monotonic_ms: i64,
+        offset_ms: i64,
+    },
     Evidence(Box<Evidence>),
     /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.
     FetchEvidence,

@@ -33,11 +33,13 @@ pub fn has_false_stream_head(state: &CommittedState) -> bool {
 #[derive(Clone)]
 pub struct ChainBuilder {
     pub state: CommittedState,
+    /// Of the next blocks.
+    pub timestamp_ms: u64,
 }
 
 impl ChainBuilder {
     pub fn new(genesis: Committee) -> Self {
-        Self { state: CommittedState::new(genesis) }
+        Self { state: CommittedState::new(genesis), timestamp_ms: 0 }
     }
 
     /// Signs a submission that continues the committed head of `stream`.
@@ -76,6 +78,7 @@ impl ChainBuilder {
     pub fn commit_execution(&mut self, batches: Vec<Arc<Batch>>, execution: Execution) -> Commit {
         let (committee, parent) = (self.state.committee().clone(), self.state.tip());
         let header = build_header(&committee, parent, &batches, execution.checkpoint);
+        let header = Header { timestamp_ms: self.timestamp_ms, ..header };
         let parent = self.state.certificate().map(|certificate| &certificate.header);
         let full_block = sign_block(&committee, header, parent, batches);
         let certificate = build_certificate(&committee, header, committee.quorums().fast_quorum);

@@ -123,6 +123,9 @@ impl Forgery<'_> {
                 }
                 _ => alter_list(&mut page.records, self.random),
             },
+            Message::Clock { offset_ms, .. } => {
+                *offset_ms = i64::from_le_bytes(self.random.draw_bytes())
+            }
             Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
             Message::FetchBlocks { height, .. }
             | Message::FetchCommitted { from_height: height, .. } => {

@@ -71,6 +71,11 @@ impl Simulation {
         self.environment.now
     }
 
+    /// What a correct wall clock shows.
+    pub fn get_wall_time_ms(&self) -> u64 {
+        (crate::host::START_TIME + self.environment.now).as_millis() as u64
+    }
+
     /// Panics if the host is down.
     pub fn get_status(&self, host_index: HostIndex) -> Status {
         self.hosts[host_index].find_status().expect("the host is running")

@@ -33,6 +33,8 @@ pub enum StorageError {
     UnusableJoinSnapshot(PathBuf),
     #[error("the read needs the disk, which its caller does not allow")]
     Interrupted,
+    #[error("the node is still reading the times of earlier blocks")]
+    IncompleteTimeIndex,
     #[error("block {height} of epoch {epoch} is damaged until repaired: read from another node")]
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]

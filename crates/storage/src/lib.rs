@@ -37,8 +37,8 @@ pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
 pub use join::{HistoryWriter, install_join_snapshot};
 pub use ledger::{
-    BlockPage, HistoryStatus, Leaf, Ledger, LedgerReader, LedgerWriter, MAX_READ_BLOCKS,
-    MAX_READ_LEAVES, StorageStatus,
+    BlockPage, BlockSpan, CertifiedGroup, HistoryStatus, Leaf, Ledger, LedgerReader, LedgerWriter,
+    MAX_READ_BLOCKS, MAX_READ_LEAVES, StorageStatus,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

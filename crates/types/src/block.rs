@@ -105,7 +105,7 @@ pub struct Header {
     pub checkpoint: Checkpoint,
     /// An ancestor with a quorum certificate in this view, or the view's base.
     pub prepared: BlockRef,
-    /// The leader's clock, in milliseconds since 1970. No rule depends on it.
+    /// The leader's time (B2), in milliseconds since 1970. No safety rule depends on it.
     pub timestamp_ms: u64,
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::votes::check_order;
 use crate::{
-    BlockId, BlockRef, Checkpoint, Committee, Header, NodeId, Signature, SignedStatement,
-    Statement, VerifiedVotes, VerifyError,
+    BlockId, BlockRef, BlockTime, Checkpoint, Committee, Header, NodeId, Signature,
+    SignedStatement, Statement, VerifiedVotes, VerifyError,
 };
 
 #[derive(
@@ -66,6 +66,11 @@ impl Certificate {
         let (path, committed) = self.get_claim(committee)?;
         known_votes.verify(committee, self.header.compute_id(), &self.votes)?;
         Ok(VerifiedCertificate { certificate: Arc::new(self), path, committed })
+    }
+
+    /// The time by which the committed entries were recorded. A recovery block has none.
+    pub fn get_time(&self) -> Option<BlockTime> {
+        (!self.header.is_recovery()).then(|| BlockTime::from_timestamp_ms(self.header.timestamp_ms))
     }
 
     /// S4: what the certificate commits if its votes are valid.

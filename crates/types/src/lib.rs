@@ -6,6 +6,7 @@
 
 mod batch;
 mod block;
+mod block_time;
 mod certificate;
 mod committee;
 mod configuration;
@@ -34,6 +35,7 @@ mod votes;
 
 pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
 pub use block::{Block, BlockId, BlockRef, Checkpoint, FORMAT_VERSION, Header, VoteProof};
+pub use block_time::BlockTime;
 pub use certificate::{Certificate, CommitPath, Justification, NodeSignature, VerifiedCertificate};
 pub use committee::Committee;
 pub use configuration::{

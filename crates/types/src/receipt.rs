@@ -4,22 +4,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::encoding::base64_bytes;
 use crate::merkle::verify_inclusion;
 use crate::{
-    Certificate, Digest, Entry, EpochChain, MemberId, Position, Salt, StreamId,
+    BlockTime, Certificate, Digest, Entry, EpochChain, MemberId, Position, Salt, StreamId,
     VerifiedCertificate, VerifyError,
 };
 
 /// Verifies offline against the genesis configuration and the epoch proofs up to
 /// `certificate.header.epoch`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "ReceiptFields")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "ReceiptFields")]
 pub struct Receipt {
     pub position: Position,
-    #[serde(flatten)]
     pub entry: Entry,
     /// The RFC 9162 inclusion proof in the checkpoint that the certificate commits.
     pub inclusion_proof: Vec<Digest>,
@@ -31,6 +30,7 @@ pub struct Receipt {
 #[serde(deny_unknown_fields)]
 struct ReceiptFields {
     position: Position,
+    recorded_at: Option<BlockTime>,
     member_id: MemberId,
     stream_id: StreamId,
     sequence: u64,
@@ -44,19 +44,65 @@ struct ReceiptFields {
     _epoch_proofs: IgnoredAny,
 }
 
-impl From<ReceiptFields> for Receipt {
-    fn from(fields: ReceiptFields) -> Self {
+impl TryFrom<ReceiptFields> for Receipt {
+    type Error = VerifyError;
+
+    fn try_from(fields: ReceiptFields) -> Result<Self, VerifyError> {
+        fields.certificate.check_time(fields.recorded_at)?;
         let ReceiptFields { member_id, stream_id, sequence, salt, payload, .. } = fields;
-        Self {
+        Ok(Self {
             position: fields.position,
             entry: Entry { member_id, stream_id, sequence, salt, payload },
             inclusion_proof: fields.inclusion_proof,
             certificate: fields.certificate,
-        }
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct PrintedReceipt<'receipt, C> {
+    position: Position,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recorded_at: Option<BlockTime>,
+    #[serde(flatten)]
+    entry: &'receipt Entry,
+    inclusion_proof: &'receipt [Digest],
+    certificate: C,
+}
+
+impl Serialize for Receipt {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.with_serialized_certificate(&self.certificate).serialize(serializer)
+    }
+}
+
+impl Certificate {
+    /// Checks a receipt's `recorded_at`, which those of version 0.1.0 lack.
+    pub fn check_time(&self, recorded_at: Option<BlockTime>) -> Result<(), VerifyError> {
+        (recorded_at.is_none() || recorded_at == self.get_time())
+            .then_some(())
+            .ok_or(VerifyError::InvalidProof("`recorded_at` is not the certificate's time"))
     }
 }
 
 impl Receipt {
+    /// The time by which the entry was recorded.
+    pub fn recorded_at(&self) -> Option<BlockTime> {
+        self.certificate.get_time()
+    }
+
+    /// Serializes like the receipt, given a `certificate` that serializes like the receipt's.
+    pub fn with_serialized_certificate(&self, certificate: impl Serialize) -> impl Serialize {
+        let Self { position, ref entry, ref inclusion_proof, .. } = *self;
+        PrintedReceipt {
+            position,
+            recorded_at: self.recorded_at(),
+            entry,
+            inclusion_proof,
+            certificate,
+        }
+    }
+
     pub fn verify(&self, epochs: &EpochChain) -> Result<VerifiedCertificate, VerifyError> {
         let certificate = epochs.verify_certificate(Certificate::clone(&self.certificate))?;
         self.verify_with(&certificate)?;

@@ -19,6 +19,7 @@ Behaviors:
   hide-votes        Send reports that omit the last vote
   withhold-batches  Send batches to the leader alone, and as leader to nobody
   withhold-votes    Send no votes
+  misdate-blocks    Date its blocks 30 days ahead
   censor            As leader, leave out the submissions of member 0
   slow-leader       As leader, delay proposals
   abuse-rejoins     End views with rejoin records, and be silent as leader

@@ -7,6 +7,7 @@ use crate::options::ClientOptions;
 use crate::output::{is_stdout_closed, start_progress_counter};
 use crate::proof_printer::print_receipts;
 use crate::session::Session;
+use crate::time_options::TimeOptions;
 
 /// Print the receipts of one member's entries, stream by stream
 #[derive(clap::Args)]
@@ -30,10 +31,13 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     count: Option<u64>,
     #[command(flatten)]
+    times: TimeOptions,
+    #[command(flatten)]
     client: ClientOptions,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let times = arguments.times.get_range()?;
     let mut session = Session::open(&arguments.client).await?;
     let client = session.client.clone();
     let member_id = match arguments.member {
@@ -47,9 +51,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let progress = start_progress_counter("receipts listed");
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     for stream in stream_ids.into_iter().map(|stream_id| StreamKey { member_id, stream_id }) {
-        let mut sequence = arguments.from_sequence;
+        let mut reader = client.list_receipts(stream, arguments.from_sequence, times);
         while remaining_count > 0 && !is_stdout_closed() {
-            let receipts = client.read_stream(stream, sequence, remaining_count).await?;
+            let receipts = reader.next_page(remaining_count).await?;
             let receipt_count = receipts.len() as u64;
             if receipt_count == 0 {
                 break;
@@ -57,7 +61,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             session.save_checkpoint().await?;
             print_receipts(&receipts, Receipt::clone)?;
             progress.inc(receipt_count);
-            sequence += receipt_count;
             remaining_count -= receipt_count;
         }
     }

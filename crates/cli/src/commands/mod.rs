@@ -11,6 +11,7 @@ mod dev;
 mod enclave;
 mod epochs;
 mod evidence;
+mod export;
 mod fault;
 mod gateway;
 mod genesis;
@@ -38,6 +39,7 @@ pub enum Command {
     Read(read::Arguments),
     Receipt(receipt::Arguments),
     List(list::Arguments),
+    Export(export::Arguments),
     Prove(prove::Arguments),
     Verify(verify::Arguments),
     Epochs(epochs::Arguments),
@@ -66,6 +68,7 @@ impl Command {
             Self::Read(arguments) => block_on(read::run(arguments)),
             Self::Receipt(arguments) => block_on(receipt::run(arguments)),
             Self::List(arguments) => block_on(list::run(arguments)),
+            Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Prove(arguments) => block_on(prove::run(arguments)),
             Self::Node(arguments) => node::run(arguments),
             Self::Enclave(arguments) => enclave::run(arguments),

@@ -13,6 +13,7 @@ use crate::output::{
 use crate::read_lines::{CheckpointLine, format_leaves};
 use crate::runtime::listen_for_shutdown;
 use crate::session::Session;
+use crate::time_options::TimeOptions;
 
 /// Read verified entries by position
 #[derive(clap::Args)]
@@ -35,8 +36,10 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 0)]
     min_size: u64,
     /// Wait for new entries, until --count is reached or SIGINT or SIGTERM arrives
-    #[arg(long)]
+    #[arg(long, conflicts_with = "until")]
     follow: bool,
+    #[command(flatten)]
+    times: TimeOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -62,17 +65,24 @@ impl PrintedRange {
             end: start + page.leaves.len() as u64,
         }
     }
+
+    fn print_checkpoint(self) -> anyhow::Result<()> {
+        print_json(&CheckpointLine::new(
+            &self.certificate,
+            &[self.left_hashes, self.right_hashes].concat(),
+        ))
+    }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, count, min_size, follow, client } = arguments;
-    let count = count.unwrap_or(u64::MAX);
+    let Arguments { from, count, min_size, follow, times, client } = arguments;
+    let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
     let mut session = Session::open(&client).await?;
     let range = if follow {
-        let mut reader = session.client.follow(from, count, min_size);
+        let mut reader = session.client.follow(from, count, min_size).restrict_to_times(times);
         print_pages(&mut session, &mut reader, listen_for_shutdown()?).await?
     } else {
-        let mut reader = session.client.read_range(from, count, min_size);
+        let mut reader = session.client.read_range(from, count, min_size).restrict_to_times(times);
         let range = print_pages(&mut session, &mut reader, std::future::pending()).await?;
         // A read to the end stops at the first page's checkpoint, although the ledger keeps growing.
         range.zip(reader.first_certificate()).map(|(range, first)| match first.checkpoint().size {
@@ -82,10 +92,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             _ => range,
         })
     };
-    let Some(PrintedRange { certificate, left_hashes, right_hashes, .. }) = range else {
-        return Ok(());
-    };
-    print_json(&CheckpointLine::new(&certificate, &[left_hashes, right_hashes].concat()))
+    range.map_or(Ok(()), PrintedRange::print_checkpoint)
 }
 
 async fn print_pages(
@@ -96,7 +103,7 @@ async fn print_pages(
     let progress = start_progress_counter("entries read");
     let mut shutdown = pin!(shutdown);
     let mut closed_stdout = pin!(wait_until_stdout_closes());
-    let mut range = None;
+    let mut range: Option<PrintedRange> = None;
     while !is_stdout_closed() {
         let page = tokio::select! {
             biased;
@@ -106,6 +113,11 @@ async fn print_pages(
         };
         let Some(page) = page else { break };
         session.save_checkpoint().await?;
+        // Where block times have decreased, a time range has several runs of positions.
+        let start = page.leaves.first().map(|leaf| leaf.position.0);
+        if let Some(ended) = range.take_if(|range| Some(range.end) != start) {
+            ended.print_checkpoint()?;
+        }
         print_in_parallel(&page.leaves, format_leaves)?;
         progress.inc(page.leaves.len() as u64);
         range = Some(PrintedRange::extend(range, page));

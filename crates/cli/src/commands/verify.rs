@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
-use nuvale_client::{FileVerifier, Verdict};
-use nuvale_types::EpochChain;
+use nuvale_client::{FileVerifier, ProvedFact, Verdict};
+use nuvale_types::{Entry, EpochChain};
 
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
@@ -27,6 +27,9 @@ pub struct Arguments {
     /// The epoch proofs, from `nuvale epochs` [default: cluster.epochs.json beside cluster.toml]
     #[arg(long, value_name = "FILE")]
     epochs: Option<PathBuf>,
+    /// Print what each valid line proves
+    #[arg(long)]
+    show: bool,
     /// Output of `append`, `receipt`, `list`, `read`, `evidence` or `prove`; `-` is stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -39,7 +42,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => arguments.cluster.load_epochs()?,
     };
-    let mut verifier = Verifier { epochs, tally: VerdictTally::default() };
+    let mut verifier =
+        Verifier { epochs, shows_facts: arguments.show, tally: VerdictTally::default() };
     for path in &arguments.files {
         verifier.verify_file(path)?;
     }
@@ -51,6 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 struct Verifier {
     /// Grows with the `epoch_proofs` of each line, and applies to all later lines.
     epochs: EpochChain,
+    shows_facts: bool,
     tally: VerdictTally,
 }
 
@@ -60,21 +65,64 @@ impl Verifier {
         let mut verifier = FileVerifier::default();
         for group in read_document_groups(path)? {
             for verdict in verifier.verify_group(&mut self.epochs, &group?) {
-                self.record_verdict(path, verdict, &progress);
+                self.record_verdict(path, verdict, &progress)?;
             }
         }
-        verifier
-            .finish()
-            .into_iter()
-            .for_each(|verdict| self.record_verdict(path, verdict, &progress));
-        Ok(())
+        verifier.finish().map_or(Ok(()), |verdict| self.record_verdict(path, verdict, &progress))
     }
 
-    fn record_verdict(&mut self, path: &Path, verdict: Verdict, progress: &ProgressBar) {
+    fn record_verdict(
+        &mut self,
+        path: &Path,
+        verdict: Verdict,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let (path, line_number) = (path.display(), verdict.line_number);
         progress.inc(verdict.document_count);
-        if let Some(InvalidLine { line_number, message }) = self.tally.record_verdict(verdict) {
-            let path = path.display();
+        if self.shows_facts
+            && let Some(description) = describe_fact(&verdict)
+        {
+            progress.suspend(|| print_line(format_args!("{path}:{line_number}: {description}")))?;
+        }
+        if let Some(InvalidLine { message, .. }) = self.tally.record_verdict(verdict) {
             progress.suspend(|| print_progress(format_args!("{path}:{line_number}: {message}")));
         }
+        Ok(())
     }
+}
+
+fn describe_fact(verdict: &Verdict) -> Option<String> {
+    let ledger = verdict.result.as_ref().ok()?.as_ref().map_or_else(String::new, |line| {
+        let time = line.certificate.get_time().map(|time| format!(", recorded by {time}"));
+        format!(
+            "the ledger of size {}{}",
+            line.certificate.checkpoint().size,
+            time.unwrap_or_default()
+        )
+    });
+    Some(match verdict.fact.as_ref()? {
+        ProvedFact::Leaf { position, entry: Some(entry), .. } => {
+            let Entry { member_id, stream_id, sequence, payload, .. } = entry;
+            // Both forms escape what a terminal would interpret.
+            let payload = str::from_utf8(payload)
+                .map_or_else(|_| format!("{payload:?}"), |text| format!("{text:?}"));
+            format!(
+                "member {member_id}, stream {stream_id}, sequence {sequence} is at position \
+                 {position} of {ledger}: {payload}"
+            )
+        }
+        ProvedFact::Leaf { position, leaf_hash, .. } => {
+            format!("leaf hash {leaf_hash} is at position {position} of {ledger}")
+        }
+        ProvedFact::Leaves { count } => {
+            format!("the {count} leaves from this line on are in {ledger}")
+        }
+        ProvedFact::Prefix(old) => {
+            format!("size {} with root {} is a prefix of {ledger}", old.size, old.root)
+        }
+        ProvedFact::BrokenEnclave { node_id, kind, epoch } => {
+            let kind = serde_json::json!(kind);
+            format!("the enclave of node {node_id} was broken in epoch {epoch}: {kind}")
+        }
+    })
 }

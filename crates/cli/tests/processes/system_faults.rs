@@ -65,9 +65,10 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     };
     assert_eq!(get_days_ahead().await, 30);
     fs::remove_file(&clock_file).unwrap();
-    assert_eq!(get_days_ahead().await, 0);
+    // A leader follows its clock only once the other nodes have announced theirs.
+    wait_until("the time is correct", async || get_days_ahead().await == 0).await;
     fs::write(&clock_file, "").unwrap();
-    assert_eq!(get_days_ahead().await, 30);
+    wait_until("the time is ahead", async || get_days_ahead().await == 30).await;
 }
 
 #[tokio::test]

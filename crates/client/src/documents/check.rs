@@ -7,14 +7,15 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::json::parse_json;
 use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
-    Checkpoint, Digest, EpochChain, EpochProof, Position, VerifiedCertificate, VerifyError,
+    Digest, EpochChain, EpochProof, Evidence, Position, VerifiedCertificate, VerifyError,
 };
 use rayon::prelude::*;
 
+use super::ProvedFact;
 use super::claim::{Claim, Document, TreeClaim, parse_document};
 
 pub(super) enum Checked {
-    Evidence,
+    Evidence(ProvedFact),
     Leaf {
         position: Position,
         leaf_hash: Digest,
@@ -38,14 +39,15 @@ pub(super) fn check_documents(
     let check_claim = |claim| match claim {
         Claim::Evidence(evidence) => {
             let committee = epochs.get_committee(evidence.epoch)?;
+            let Evidence { node_id, kind, epoch, .. } = *evidence;
             evidence.verify(committee)?;
-            Ok(Checked::Evidence)
+            Ok(Checked::Evidence(ProvedFact::BrokenEnclave { node_id, kind, epoch }))
         }
         Claim::Leaf { position, leaf_hash } => Ok(Checked::Leaf { position, leaf_hash }),
         Claim::Certified { certificate, claim } => {
             let certificate =
                 (certificates[certificate].as_ref()).map_err(describe_certificate_error)?;
-            verify_claim(&claim, certificate.checkpoint())?;
+            verify_claim(&claim, certificate)?;
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
     };
@@ -62,9 +64,11 @@ fn describe_certificate_error(error: &VerifyError) -> anyhow::Error {
     })
 }
 
-fn verify_claim(claim: &TreeClaim, committed: Checkpoint) -> anyhow::Result<()> {
+fn verify_claim(claim: &TreeClaim, certificate: &VerifiedCertificate) -> anyhow::Result<()> {
+    let committed = certificate.checkpoint();
     match claim {
-        TreeClaim::Inclusion { position, leaf_hash, proof, .. } => {
+        TreeClaim::Inclusion { position, leaf_hash, recorded_at, proof, .. } => {
+            certificate.check_time(*recorded_at)?;
             verify_inclusion(*leaf_hash, position.0, proof, committed)
                 .with_context(|| format!("position {position} does not hold this entry"))
         }

@@ -6,8 +6,8 @@ use nuvale_api::files::json::parse_json;
 use nuvale_types::encoding::base64_bytes;
 use nuvale_types::merkle::RangeProof;
 use nuvale_types::{
-    Checkpoint, ConfigurationRecord, Digest, Entry, Epoch, Evidence, EvidenceKind, Header,
-    MemberId, NodeId, Position, Salt, SignedStatement, StreamId,
+    BlockTime, Checkpoint, ConfigurationRecord, Digest, Entry, Epoch, Evidence, EvidenceKind,
+    Header, MemberId, NodeId, Position, Salt, SignedStatement, StreamId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -39,6 +39,7 @@ pub(super) enum TreeClaim {
         position: Position,
         leaf_hash: Digest,
         entry: Option<Entry>,
+        recorded_at: Option<BlockTime>,
         proof: Vec<Digest>,
     },
     Consistency {
@@ -76,6 +77,7 @@ macro_rules! define_fields {
 // In the order in which they are printed, which `parse_json` checks with one comparison.
 define_fields! {
     position: Position,
+    recorded_at: BlockTime,
     leaf_hash: Digest,
     member_id: MemberId,
     stream_id: StreamId,
@@ -149,7 +151,8 @@ impl<'text> Fields<'text> {
         let (position, entry) = (take_field!(self.position), self.take_entry()?);
         let leaf_hash = self.take_leaf_hash(entry.as_ref().map(Entry::compute_leaf_hash))?;
         let proof = take_field!(self.inclusion_proof);
-        Ok(TreeClaim::Inclusion { position, leaf_hash, entry, proof })
+        let recorded_at = self.recorded_at.take();
+        Ok(TreeClaim::Inclusion { position, leaf_hash, entry, recorded_at, proof })
     }
 
     fn take_entry(&mut self) -> anyhow::Result<Option<Entry>> {

@@ -7,7 +7,10 @@ mod groups;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
-use nuvale_types::{Digest, EpochChain, Position, Receipt, VerifiedCertificate, VerifyError};
+use nuvale_types::{
+    Checkpoint, Digest, Entry, Epoch, EpochChain, EvidenceKind, NodeId, Position, Receipt,
+    VerifiedCertificate, VerifyError,
+};
 
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
@@ -23,12 +26,34 @@ pub struct CertifiedLine {
 /// `None` for valid evidence.
 pub type LineResult = anyhow::Result<Option<CertifiedLine>>;
 
+/// What a valid document shows.
+#[derive(Clone, Debug)]
+pub enum ProvedFact {
+    /// A receipt if it has `entry`.
+    Leaf {
+        position: Position,
+        leaf_hash: Digest,
+        entry: Option<Entry>,
+    },
+    Leaves {
+        count: u64,
+    },
+    Prefix(Checkpoint),
+    BrokenEnclave {
+        node_id: NodeId,
+        kind: EvidenceKind,
+        epoch: Epoch,
+    },
+}
+
 /// The result for one document, or for the leaves of one read together with their checkpoint.
 pub struct Verdict {
     /// Where the first document starts.
     pub line_number: u64,
     pub document_count: u64,
     pub result: LineResult,
+    /// Present if `result` is no error.
+    pub fact: Option<ProvedFact>,
 }
 
 impl Verdict {
@@ -95,7 +120,7 @@ impl FileVerifier {
             "the {leaf_count} consecutive leaves from this line on are not directly followed by \
              a valid `checkpoint` line"
         );
-        Some(Verdict { line_number, document_count: leaf_count, result: Err(error) })
+        Some(Verdict { line_number, document_count: leaf_count, result: Err(error), fact: None })
     }
 
     fn record_results(
@@ -104,7 +129,7 @@ impl FileVerifier {
     ) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         for (line_number, checked) in results {
-            let result = match checked {
+            let (result, fact) = match checked {
                 Ok(Checked::Leaf { position, leaf_hash }) => {
                     verdicts.extend(self.push_leaf(line_number, position, leaf_hash));
                     continue;
@@ -114,18 +139,20 @@ impl FileVerifier {
                         verdicts.push(self.end_read(line_number, certificate, &proof));
                         continue;
                     }
-                    TreeClaim::Inclusion { position, leaf_hash, .. } => {
-                        Ok(Some(CertifiedLine { certificate, leaf: Some((position, leaf_hash)) }))
+                    TreeClaim::Inclusion { position, leaf_hash, entry, .. } => {
+                        let line = CertifiedLine { certificate, leaf: Some((position, leaf_hash)) };
+                        (Ok(Some(line)), Some(ProvedFact::Leaf { position, leaf_hash, entry }))
                     }
-                    TreeClaim::Consistency { .. } => {
-                        Ok(Some(CertifiedLine { certificate, leaf: None }))
+                    TreeClaim::Consistency { old_checkpoint, .. } => {
+                        let line = CertifiedLine { certificate, leaf: None };
+                        (Ok(Some(line)), Some(ProvedFact::Prefix(old_checkpoint)))
                     }
                 },
-                Ok(Checked::Evidence) => Ok(None),
-                Err(error) => Err(error),
+                Ok(Checked::Evidence(fact)) => (Ok(None), Some(fact)),
+                Err(error) => (Err(error), None),
             };
             verdicts.extend(self.finish());
-            verdicts.push(Verdict { line_number, document_count: 1, result });
+            verdicts.push(Verdict { line_number, document_count: 1, result, fact });
         }
         verdicts
     }
@@ -160,7 +187,8 @@ impl FileVerifier {
         let result = verify_run().map(|()| Some(CertifiedLine { certificate, leaf: None }));
         let (line_number, leaf_count) =
             read.map_or((end_line_number, 0), |read| (read.line_number, read.leaf_count));
-        Verdict { line_number, document_count: leaf_count + 1, result }
+        let fact = result.is_ok().then_some(ProvedFact::Leaves { count: leaf_count });
+        Verdict { line_number, document_count: leaf_count + 1, result, fact }
     }
 }
 

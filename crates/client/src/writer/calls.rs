@@ -11,6 +11,7 @@ use nuvale_types::{NodeId, StreamKey};
 
 use super::call::Call;
 use crate::committed::StreamProof;
+use crate::read_stream::CertificateChoice;
 use crate::{Client, NodeError};
 
 pub(super) enum CallEvent {
@@ -74,9 +75,15 @@ impl Calls {
         }
     }
 
-    pub fn start_query(&mut self, call_id: CallId, stream: StreamKey, query: StreamQuery) {
+    pub fn start_query(
+        &mut self,
+        call_id: CallId,
+        stream: StreamKey,
+        query: StreamQuery,
+        choice: CertificateChoice,
+    ) {
         if let State::Open(call, slot) = self.get_state(call_id) {
-            let request = call.node.clone().read_stream(stream, query);
+            let request = call.node.clone().read_stream(stream, query, choice);
             *slot = Some(Box::pin(async move {
                 Ok(CallEvent::Page(query, request.await?.into_iter().map(Into::into).collect()))
             }));

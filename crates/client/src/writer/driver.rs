@@ -19,6 +19,7 @@ use super::sealer::Signer;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
+use crate::read_stream::CertificateChoice;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
 /// How often a busy writer looks for a new epoch, and for a fork that another task has found.
@@ -130,7 +131,12 @@ impl Driver {
                 }
             }
             WriterAction::Query { call_id, query } => {
-                self.calls.start_query(call_id, self.stream, query)
+                // Only a writer with fixed numbers returns the entries of an earlier process.
+                let choice = match self.options.first_sequence.is_some() {
+                    true => CertificateChoice::Earliest,
+                    false => CertificateChoice::Newest,
+                };
+                self.calls.start_query(call_id, self.stream, query, choice)
             }
             WriterAction::Close { call_id } => self.calls.close_call(call_id),
             WriterAction::DropConnection { node_id } => {

@@ -16,13 +16,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_flow::StreamQuery;
 use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
 use self::driver::Driver;
 use self::inbox::{Admission, Inbox, Recipient};
 use crate::client::Node;
+use crate::read_stream::CertificateChoice;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
 /// The outcome of one [`StreamWriter::append_tagged`].
@@ -89,12 +89,15 @@ impl Client {
         let previous_entry = match first_sequence {
             // A stale answer is harmless: submissions on it are refused, and then signed again.
             None => {
-                let read_last = |node: Node| node.read_stream(stream, StreamQuery::LastEntry);
+                let read_last = |node: Node| node.read_last_entry(stream);
                 self.retry_for_stream(stream.stream_id, read_last).await?.pop()
             }
             Some(0) => None,
             Some(first_sequence) => {
-                let entry = self.find_entries(stream, first_sequence - 1, 1).await?.pop();
+                let entry = self
+                    .find_entries(stream, first_sequence - 1, 1, CertificateChoice::Newest)
+                    .await?
+                    .pop();
                 if entry.is_none() {
                     let next_sequence = self.get_next_sequence(stream).await?;
                     return Err(Error::SequencePastHead { first_sequence, next_sequence });

@@ -1,8 +1,10 @@
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use nuvale_api::files::generate_key;
-use nuvale_client::{AppendError, Client, ClientOptions, Error, Reader, Rejection, StreamOptions};
+use nuvale_client::{
+    AppendError, Client, ClientOptions, Error, Reader, Rejection, StreamOptions, TimeRange,
+};
 use nuvale_types::fixtures::{derive_auditor_key, derive_member_key};
 use nuvale_types::{
     AuditorId, Checkpoint, ClientIdentity, Digest, Epoch, MemberId, NodeId, Position,
@@ -249,4 +251,21 @@ async fn a_supplied_checkpoint_that_differs_is_no_proof_of_a_fork() {
         assert!(!error.to_string().contains("fork"), "{error}");
     }
     client.read(Position(0), 1, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_node_can_neither_shorten_a_time_range_nor_misdate_an_entry() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("old", 2));
+    let outdated = Arc::new(Mutex::new(mock.lock_ledger().clone()));
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("new", 1));
+    for behavior in [Behavior::Serve(outdated), Behavior::Corrupt] {
+        mock.set_behavior(0, behavior);
+        let (client, times) =
+            (mock.build_client(), TimeRange { since: Some(SystemTime::UNIX_EPOCH), until: None });
+        let mut reader = client.read_range(Position(0), u64::MAX, 0).restrict_to_times(times);
+        let leaves = reader.next_page().await.unwrap().unwrap().leaves;
+        let times = client.get_block_times(&leaves).await.unwrap();
+        assert!(times.into_iter().map(SystemTime::from).eq([SystemTime::UNIX_EPOCH; 3]));
+    }
 }

@@ -2,6 +2,7 @@
 //! change (V2 to V5). The core reads no clock and sends no message. Its only outputs are log records
 //! and requests to the enclave.
 
+mod block_times;
 mod certificates;
 mod chain;
 mod leader_change;
@@ -25,7 +26,7 @@ use self::leader_change::LeaderChange;
 use self::log::Log;
 pub use self::report::Report;
 pub use self::select_base::{BlockKey, ReportedChain, Selection, select_base};
-pub(crate) use self::validation::ValidatedBlock;
+pub(crate) use self::validation::{LoggingRules, ValidatedBlock};
 pub(crate) use self::votes::VoteCollector;
 pub(crate) use self::voting::{EnclaveEvent, SigningPermission};
 use self::voting::{EnclaveState, VoteQueue};

@@ -11,6 +11,7 @@ use nuvale_types::{
 };
 
 use super::{Chain, Core, PendingBlock, SigningPermission, ValidatedBlock};
+use crate::core::LoggingRules;
 use crate::epoch_config::EpochConfig;
 use crate::fixtures::*;
 use crate::output::Outbox;
@@ -47,7 +48,7 @@ fn validate_block(
     core.validate_next_block(
         &mut (Height(0), Digest::ZERO),
         find_batch,
-        |_| is_waste_tolerated,
+        |_| LoggingRules { refuses_useless_batches: !is_waste_tolerated, clock_ms: None },
         outbox,
     )
 }
@@ -56,7 +57,7 @@ fn validate_block(
 fn a_vote_is_requested_only_once_its_block_is_durable() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
-    assert!(core.queue_vote(&block, START_TIME));
+    assert!(core.queue_vote(&block, START_TIME, 0));
     core.request_signatures(PERMISSION, &mut outbox);
     assert!(matches!(
         [outbox.pop(), outbox.pop()],
@@ -77,7 +78,7 @@ fn a_vote_is_requested_only_once_its_block_is_durable() {
 fn a_vote_that_a_proposal_of_the_next_epoch_overtakes_is_not_that_epochs_last_vote() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
-    core.queue_vote(&block, START_TIME);
+    core.queue_vote(&block, START_TIME, 0);
     core.set_durable_record_count(1);
     core.request_signatures(PERMISSION, &mut outbox);
     for (channel, epoch, statement) in [
@@ -125,7 +126,7 @@ fn list_votes(branch: &Branch) -> Vec<Height> {
         (Core::new(config, chain, Counter::default(), None), Outbox::new(Epoch(0)));
     for block in branch.iter_full_blocks() {
         core.validate_carried_block(block.clone(), &mut outbox).unwrap();
-        core.queue_vote(&block, START_TIME);
+        core.queue_vote(&block, START_TIME, 0);
     }
     core.set_durable_record_count(branch.blocks.len() as u64);
     core.request_signatures(PERMISSION, &mut outbox);
@@ -150,4 +151,23 @@ fn a_valid_block_that_breaks_a_vote_rule_gets_no_vote_until_a_quorum_has_certifi
     assert_eq!(list_votes(&after_a_vote), [Height(1)]);
     assert_eq!(list_votes(&add_record(&genesis).add_pipelined_entry("b")), []);
     assert_eq!(list_votes(&add_record(&genesis).add_entries(&["b"])), [Height(2)]);
+}
+
+#[test]
+fn a_stale_block_gets_no_vote() {
+    for (clock_ms, expected_count) in [(10_000, 1), (10_001, 0)] {
+        let ((mut core, block), mut outbox) =
+            (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
+        validate_block(&mut core, &block, false, &mut outbox).unwrap();
+        let time_ms = block.block.header.timestamp_ms;
+        core.queue_vote(&block, START_TIME, time_ms + clock_ms);
+        core.set_durable_record_count(1);
+        core.request_signatures(PERMISSION, &mut outbox);
+        let statements = vec![(Statement::Vote(block.id), Signature::ZERO)];
+        let response = Response::Signed { epoch: Epoch(0), statements };
+        let event = core.handle_enclave_response(EnclaveChannel::Counter, response);
+        assert!(
+            matches!(event, Some(super::EnclaveEvent::Voted { votes, .. }) if votes.len() == expected_count)
+        );
+    }
 }

@@ -7,7 +7,7 @@ use nuvale_types::{
     Batch, Block, BlockId, Certificate, Digest, Justification, VerifiedCertificate, VerifyError,
 };
 
-use super::{BlockKey, Core, PendingBlock, get_key, get_ref_key};
+use super::{BlockKey, Core, PendingBlock, get_key, get_parent_key, get_ref_key};
 use crate::output::Outbox;
 
 /// A block that has passed S2 and is in the log.
@@ -18,6 +18,15 @@ pub(crate) struct ValidatedBlock {
     pub is_replayed: bool,
     /// S4: the commit certificate that the block's justification also is.
     pub certificate: Option<VerifiedCertificate>,
+}
+
+/// The rules that bind a block only before it is committed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LoggingRules {
+    /// S2.
+    pub refuses_useless_batches: bool,
+    /// B3 applies if this is set.
+    pub clock_ms: Option<u64>,
 }
 
 impl Core {
@@ -44,13 +53,13 @@ impl Core {
     }
 
     /// Validates the first valid block after `cursor` whose parent and batches are present, and moves
-    /// `cursor` to it. Invalid blocks on the way are dropped. So is one with a useless batch (S2), unless
-    /// the log has it already or `is_waste_tolerated`.
+    /// `cursor` to it. Invalid blocks on the way are dropped. So is one that breaks its logging
+    /// rules, unless the log has it already.
     pub fn validate_next_block<'pool>(
         &mut self,
         cursor: &mut BlockKey,
         find_batch: impl Fn(&Digest) -> Option<&'pool Arc<Batch>>,
-        is_waste_tolerated: impl Fn(BlockId) -> bool,
+        get_rules: impl Fn(BlockId) -> LoggingRules,
         outbox: &mut Outbox,
     ) -> Option<ValidatedBlock> {
         loop {
@@ -66,8 +75,8 @@ impl Core {
             let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
             let full_block = Arc::new(FullBlock { id: pending.id, block: pending.block, batches });
             let is_replayed = pending.logged.is_some();
-            let is_waste_tolerated = is_replayed || is_waste_tolerated(pending.id);
-            match self.accept_block(full_block, is_replayed, is_waste_tolerated, outbox) {
+            let rules = if is_replayed { LoggingRules::default() } else { get_rules(pending.id) };
+            match self.accept_block(full_block, is_replayed, rules, outbox) {
                 Ok(validated) => return Some(validated),
                 Err(error) => {
                     tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block")
@@ -84,7 +93,7 @@ impl Core {
     ) -> Result<ValidatedBlock, VerifyError> {
         full_block.verify_signatures(&self.config.committee)?;
         self.chain.remove_pending(get_key(full_block.id));
-        self.accept_block(full_block, false, true, outbox)
+        self.accept_block(full_block, false, LoggingRules::default(), outbox)
     }
 
     /// S2. The signatures of the leader and in the batches are verified.
@@ -92,13 +101,21 @@ impl Core {
         &mut self,
         full_block: Arc<FullBlock>,
         is_replayed: bool,
-        is_waste_tolerated: bool,
+        rules: LoggingRules,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
         let executed = self.chain.validate_block(full_block.clone())?;
-        if let Some(index) = executed.execution.useless_batch_index.filter(|_| !is_waste_tolerated)
+        if let Some(index) =
+            executed.execution.useless_batch_index.filter(|_| rules.refuses_useless_batches)
         {
             return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
+        }
+        if let Some(clock_ms) = rules.clock_ms {
+            let header = &full_block.block.header;
+            let allowed = self.chain.get_allowed_times(get_parent_key(header), clock_ms);
+            if !allowed.contains(&header.timestamp_ms) {
+                return Err(VerifyError::WrongTime { actual: header.timestamp_ms, allowed });
+            }
         }
         let certificate = self.verify_justification(&full_block.block)?;
         match is_replayed {

@@ -7,6 +7,7 @@ use nuvale_execution::FullBlock;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View};
 
+use super::block_times::is_recent;
 use super::{Core, ViewState, get_key, get_parent_key};
 use crate::output::Outbox;
 use crate::{EnclaveChannel, Output, Timestamp, Vote};
@@ -51,6 +52,8 @@ struct QueuedVote {
     /// S3: the vote waits until this many log records are durable.
     record_count: u64,
     validated_at: Timestamp,
+    /// B4.
+    is_recent: bool,
 }
 
 /// The chain that this node votes for in one view.
@@ -101,7 +104,12 @@ pub(crate) enum EnclaveEvent {
 impl Core {
     /// S2: queues a vote for a validated block of the current view that extends the last one. Returns
     /// `false` if the queue has overflowed, after which this node can vote only in a later view.
-    pub fn queue_vote(&mut self, full_block: &FullBlock, validated_at: Timestamp) -> bool {
+    pub fn queue_vote(
+        &mut self,
+        full_block: &FullBlock,
+        validated_at: Timestamp,
+        clock_ms: u64,
+    ) -> bool {
         assert_eq!(full_block.id.view, self.view.number);
         self.view.has_started = true;
         let (queue, block) = (&mut self.view.vote_queue, &full_block.block);
@@ -128,6 +136,7 @@ impl Core {
                 proposal_signature: block.proposal_signature,
                 record_count: self.log.get_record_count(),
                 validated_at,
+                is_recent: is_recent(&block.header, clock_ms),
             });
         }
         true
@@ -278,7 +287,7 @@ impl Core {
         let lowest_height =
             Height(self.chain.get_certified_height().0.saturating_sub(PIPELINE_WINDOW));
         let build_vote = |(&(statement, signature), queued): (_, &QueuedVote)| match statement {
-            Statement::Vote(block) if block.height >= lowest_height => {
+            Statement::Vote(block) if block.height >= lowest_height && queued.is_recent => {
                 Some(Vote { block, signature, proposal_signature: queued.proposal_signature })
             }
             _ => None,
@@ -292,13 +301,13 @@ impl Core {
     }
 
     /// Starts the current view again from the counter, and queues the votes that it lacks.
-    pub fn restart_view(&mut self, now: Timestamp) {
+    pub fn restart_view(&mut self, now: Timestamp, clock_ms: u64) {
         let ViewState { number, has_started, .. } = self.view;
         self.view =
             ViewState { has_started, ..ViewState::new(number, &self.config, self.counter()) };
         let blocks = self.chain.iter_validated().map(|block| block.full_block.clone());
         for block in blocks.filter(|block| block.id.view == number).collect::<Vec<_>>() {
-            self.queue_vote(&block, now);
+            self.queue_vote(&block, now, clock_ms);
         }
     }
 }

@@ -26,6 +26,8 @@ use crate::{Message, Timestamp, VoteRouting};
 /// While blocks commit in one round, `prepared` advances only this often. That saves the space of a
 /// certificate in most blocks, and keeps reports short.
 const MAX_PREPARED_LAG: u64 = 16;
+/// B5: it also advances with the first block after this interval, and with an empty one after twice that.
+const PREPARED_INTERVAL: Duration = Duration::from_millis(150);
 
 /// What the proposer reads of the other components.
 pub(crate) struct ProposerInputs<'a> {
@@ -46,6 +48,10 @@ pub(crate) struct Proposer {
     tip: BlockRef,
     /// The `prepared` block of `tip`, or the base.
     prepared: BlockRef,
+    /// When `prepared` advanced, or when the first block above `carried_height` was proposed.
+    prepared_at: Timestamp,
+    /// The height that the justifications of this view's blocks commit.
+    carried_height: Height,
     /// Taken by the view's first block.
     view_certificate: Option<Justification>,
     /// The proposals above `prepared`, lowest first.
@@ -84,6 +90,8 @@ impl Proposer {
             view,
             tip: base,
             prepared: base,
+            prepared_at: now,
+            carried_height: Height(0),
             view_certificate: Some(view_certificate),
             unprepared: VecDeque::new(),
             content_height: Height(0),
@@ -204,10 +212,16 @@ impl Proposer {
     }
 
     /// The highest proposal with a quorum of votes, if the next block should carry its certificate.
-    fn find_next_prepared(&self, chain: &Chain, votes: &VoteCollector) -> Option<BlockRef> {
+    fn find_next_prepared(
+        &self,
+        chain: &Chain,
+        votes: &VoteCollector,
+        now: Timestamp,
+    ) -> Option<BlockRef> {
         let block =
             self.unprepared[self.find_highest_with_votes(votes, self.config.quorums().quorum)?];
         let is_needed = block.height > chain.committed_height()
+            || now >= self.prepared_at + PREPARED_INTERVAL
             || self.unprepared.len() as u64 >= MAX_PREPARED_LAG
             || self.config.settings.vote_routing == VoteRouting::Leader;
         is_needed.then_some(block)
@@ -216,10 +230,17 @@ impl Proposer {
     fn build_block(&mut self, inputs: ProposerInputs, environment: &Environment) -> Option<Block> {
         let now = environment.now();
         let ProposerInputs { chain, votes, .. } = inputs;
-        let next_prepared = self.find_next_prepared(chain, votes);
+        let next_prepared = self.find_next_prepared(chain, votes, now);
         // S5: an empty block carries the certificate that uncommitted entries wait for.
-        let must_carry = next_prepared.is_some_and(|block| block.height > chain.committed_height())
+        let is_commit_waiting = next_prepared
+            .is_some_and(|block| block.height > chain.committed_height())
             && self.content_height > self.prepared.height.max(chain.committed_height());
+        // B5: so does one that puts a certificate for committed entries into every copy of the ledger.
+        let has_uncarried_content = self.content_height > self.carried_height;
+        let must_carry = is_commit_waiting
+            || has_uncarried_content
+                && next_prepared.is_some()
+                && now >= self.prepared_at + 2 * PREPARED_INTERVAL;
         if !must_carry && self.view_certificate.is_none() && !self.has_proposable_batch(chain, now)
         {
             return None;
@@ -246,6 +267,14 @@ impl Proposer {
         {
             return None;
         }
+        if certified.is_some() || !has_uncarried_content {
+            self.prepared_at = now;
+        }
+        if certified.is_some()
+            && let Some(block) = chain.find_valid_block(get_ref_key(prepared))
+        {
+            self.carried_height = block.header.prepared.height;
+        }
         let justification = certified
             .map(|(_, votes)| Justification::Votes(votes))
             .or(self.view_certificate.take());
@@ -263,7 +292,8 @@ impl Proposer {
             batch_list_digest: Header::hash_batch_list(&batch_digests),
             checkpoint: builder.finish().checkpoint,
             prepared: self.prepared,
-            timestamp_ms: environment.get_wall_time_ms(),
+            timestamp_ms: chain
+                .choose_block_time(get_ref_key(self.tip), environment.get_wall_time_ms()),
         };
         Some(Block { header, batch_digests, proposal_signature: Signature::ZERO, justification })
     }

@@ -7,7 +7,7 @@ use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertific
 
 use super::Replica;
 use crate::availability::{MAX_BLOCKS_PER_REPLY, Source};
-use crate::core::{BlockKey, PendingBlock, ValidatedBlock, get_key, get_parent_key};
+use crate::core::{BlockKey, LoggingRules, PendingBlock, ValidatedBlock, get_key, get_parent_key};
 use crate::{Message, Output, Vote, VoteRouting};
 
 impl Replica {
@@ -150,16 +150,24 @@ impl Replica {
         }
     }
 
-    /// S2: a block with a useless batch may be committed, as in a ledger of an earlier version. It may
-    /// also be the only base that a leader change can find, which shows when views keep failing.
+    /// S2, B3: a block that breaks these rules may be committed, as in a ledger of an earlier version.
+    /// It may also be the only base that a leader change can find, which shows when views keep failing.
     fn validate_next_block(&mut self, cursor: &mut BlockKey) -> Option<ValidatedBlock> {
         let committed_height =
             self.find_recovered_height().unwrap_or(self.core.chain().get_certified_height());
-        let (view, is_backing_off) = (self.core.view(), self.pacemaker.get_backoff_level() > 0);
+        let (view, backoff_level) = (self.core.view(), self.pacemaker.get_backoff_level());
+        let is_bound = |block: BlockId, max_backoff_level| {
+            block.height > committed_height
+                && (block.view >= view || backoff_level <= max_backoff_level)
+        };
+        let clock_ms = self.environment.get_wall_time_ms();
         self.core.validate_next_block(
             cursor,
             |digest| self.availability.find_batch(digest),
-            |block| block.height <= committed_height || block.view < view && is_backing_off,
+            |block| LoggingRules {
+                refuses_useless_batches: is_bound(block, 0),
+                clock_ms: is_bound(block, 2).then_some(clock_ms),
+            },
             &mut self.environment.outbox,
         )
     }
@@ -174,7 +182,7 @@ impl Replica {
         // The block or an ancestor has the view certificate, so a quorum has entered its view.
         self.enter_view(full_block.id.view);
         if full_block.id.view == self.core.view() {
-            if !self.core.queue_vote(&full_block, now) {
+            if !self.core.queue_vote(&full_block, now, self.environment.get_wall_time_ms()) {
                 self.rejoin.request_new_view();
             }
             if full_block.id.height > self.core.chain().get_certified_height() {

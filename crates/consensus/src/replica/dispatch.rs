@@ -21,6 +21,9 @@ impl Replica {
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
                 if is_connected {
+                    self.environment
+                        .outbox
+                        .send(peer, self.environment.clock.build_announcement(now));
                     self.availability.handle_connection(peer, &mut self.environment);
                 }
             }
@@ -36,7 +39,7 @@ impl Replica {
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::SuspendFetching { is_suspended } => self.is_fetching_suspended = is_suspended,
             Input::WallClockOffset { offset_ms } => {
-                self.environment.wall_clock_offset_ms = offset_ms
+                self.environment.clock.set_own_offset(offset_ms, &self.config.committee)
             }
             Input::Shutdown => {
                 self.pacemaker.handle_shutdown();
@@ -56,6 +59,15 @@ impl Replica {
             | Message::HaveStatements(_)
             | Message::Evidence(_)
             | Message::FetchEvidence => {}
+            Message::Clock { monotonic_ms, offset_ms } => {
+                let (time, now) = ((monotonic_ms, offset_ms), self.environment.now());
+                self.environment.clock.handle_announcement(
+                    sender,
+                    time,
+                    &self.config.committee,
+                    now,
+                );
+            }
             Message::FetchCommitted { from_height, block_count } if epoch <= own_epoch => {
                 let outbox = &mut self.environment.outbox;
                 serve_page(sender, epoch, from_height, block_count, self.core.chain(), outbox);
@@ -134,6 +146,7 @@ impl Replica {
             | Message::HaveStatements(_)
             | Message::Evidence(_)
             | Message::FetchEvidence
+            | Message::Clock { .. }
             | Message::FetchCommitted { .. }
             | Message::EpochEnded => {}
         }

@@ -117,6 +117,9 @@ impl Replica {
             self.request_missing_data();
         }
         self.advance_witness();
+        if let Some(message) = self.environment.clock.poll_announcement(now) {
+            self.environment.outbox.broadcast(message);
+        }
         let block_interval = self.config.settings.block_interval;
         if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {
             self.core.log_certificate(&mut self.environment.outbox);
@@ -262,7 +265,7 @@ impl Replica {
         self.core.reset_enclave(counter);
         self.rejoin.restart_signing();
         self.enter_view(self.core.get_first_view());
-        self.core.restart_view(now);
+        self.core.restart_view(now, self.environment.get_wall_time_ms());
         self.pacemaker.handle_interruption(now);
         (self.proposer, self.repeater) = (None, Repeater::default());
     }

@@ -12,6 +12,7 @@ mod message;
 mod read;
 mod read_pool;
 mod starting;
+mod times;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -109,6 +110,22 @@ impl Ledger for Service {
     ) -> Reply<ListStreamsResponse> {
         let call = Call::start(&self.served, &request)?;
         Ok(Response::new(read::list_streams(call, request.into_inner()).await?))
+    }
+
+    async fn find_positions(
+        &self,
+        request: Request<FindPositionsRequest>,
+    ) -> Reply<FindPositionsResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(times::find_positions(call, request.into_inner()).await?))
+    }
+
+    async fn get_block_times(
+        &self,
+        request: Request<GetBlockTimesRequest>,
+    ) -> Reply<GetBlockTimesResponse> {
+        let call = Call::start(&self.served, &request)?;
+        Ok(Response::new(times::get_block_times(call, request.into_inner()).await?))
     }
 
     async fn get_consistency_proof(

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, leaf::Content};
-use nuvale_storage::{Leaf, LedgerReader, StorageError};
+use nuvale_storage::{CertifiedGroup, Leaf, LedgerReader, StorageError};
 use nuvale_types::encoding::encode;
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, prove_inclusion};
 use nuvale_types::{
@@ -23,6 +23,8 @@ const DEFAULT_BLOCK_PAGE_BYTES: usize = 2 << 20;
 const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
 /// Two hashes for each level of the largest tree.
 const MAX_PROOF_BYTES: usize = 4 << 10;
+/// A page ends after this many searches for a certificate.
+const MAX_CERTIFIED_GROUPS: usize = 32;
 const PROOF_WAIT_MS: u32 = 200;
 
 /// The committed prefix against which a response is proved.
@@ -145,22 +147,58 @@ pub async fn read_stream(
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
-    let response = read_page(&call, max_count, move |reader| {
-        let entries =
+    let read = move |reader: LedgerReader<'_>| {
+        let mut entries =
             reader.read_stream(stream, from_sequence, max_count, MAX_PAGE_BYTES, prefix.size)?;
+        let groups = match request.with_earliest_certificates {
+            true => certify_entries(reader, &mut entries)?,
+            false => Vec::new(),
+        };
         let runs = group_runs(&entries);
         let positions = (runs.iter())
             .map(|run| run.first_position..run.first_position + run.entries.len() as u64);
         let range_proof = prefix.prove_runs(reader, positions)?;
-        Ok(proto::ReadStreamResponse { prefix: prefix.prove_prefix(reader)?, runs, range_proof })
-    })
-    .await?;
+        Ok(proto::ReadStreamResponse {
+            prefix: prefix.prove_prefix(reader)?,
+            runs,
+            range_proof,
+            groups,
+        })
+    };
+    let response = match request.with_earliest_certificates {
+        true => call.read_ledger(MAX_PAGE_BYTES, read).await?,
+        false => read_page(&call, max_count, read).await?,
+    };
     let visible_start = get_visible_start(&call);
     call.require(
         response.runs.iter().all(|run| run.first_position >= visible_start.0),
         "these entries are of a former member with the same ID: use another stream",
     )?;
     Ok(response)
+}
+
+/// Shortens `entries` to those that the result covers.
+fn certify_entries(
+    reader: LedgerReader<'_>,
+    entries: &mut Vec<(Position, Entry)>,
+) -> Result<Vec<proto::CertifiedGroup>, StorageError> {
+    let positions: Vec<_> = entries.iter().map(|(position, _)| *position).collect();
+    let (mut groups, mut remaining) = (Vec::new(), &positions[..]);
+    while !remaining.is_empty() && groups.len() < MAX_CERTIFIED_GROUPS {
+        let CertifiedGroup { entry_count, certificate, size } =
+            reader.certify_first_entries(remaining)?;
+        let group = remaining.split_off(..entry_count).expect("the group is a prefix");
+        let runs = group.chunk_by(|left, right| left.next() == *right);
+        let proof =
+            reader.prove_range(0..size, runs.map(|run| run[0].0..run[0].0 + run.len() as u64))?;
+        groups.push(proto::CertifiedGroup {
+            entry_count: entry_count as u32,
+            certificate: encode(&certificate).into(),
+            range_proof: encode_hashes(&proof.hashes),
+        });
+    }
+    entries.truncate(positions.len() - remaining.len());
+    Ok(groups)
 }
 
 fn group_runs(entries: &[(Position, Entry)]) -> Vec<proto::EntryRun> {

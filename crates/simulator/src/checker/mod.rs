@@ -131,7 +131,11 @@ impl Checker {
             // V1: a timeout is repeated even if no other node joins it.
             Output::Send(
                 _,
-                Envelope { message: Message::Heartbeat { .. } | Message::Timeouts(_), .. },
+                Envelope {
+                    message:
+                        Message::Heartbeat { .. } | Message::Clock { .. } | Message::Timeouts(_),
+                    ..
+                },
             ) => {}
             _ if identity.is_listed(self.get_newest_committee()) => self.last_activity_at = now,
             _ => {}

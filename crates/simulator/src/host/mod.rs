@@ -36,7 +36,7 @@ use crate::random::Random;
 use crate::{Acknowledgement, Coverage, Fault, HostIndex, Packet, Scenario, Violation};
 
 /// What the clocks show when a run starts, apart from each host's skew.
-const START_TIME: Timestamp = Duration::from_secs(1_800_000_000);
+pub(crate) const START_TIME: Timestamp = Duration::from_secs(1_800_000_000);
 
 /// What all hosts share.
 pub(crate) struct Environment {
@@ -128,6 +128,8 @@ pub(crate) struct Host {
     saved_committee: Arc<Committee>,
     plans: Option<InstalledPlans>,
     clock_offset: Duration,
+    /// How far the wall clock is ahead.
+    clock_error_ms: i64,
     process: Option<Process>,
 }
 
@@ -150,6 +152,7 @@ impl Host {
             start_count: 0,
             saved_committee: environment.checker.get_newest_committee().clone(),
             plans: None,
+            clock_error_ms: environment.random.draw_index(0..200) as i64,
             clock_offset: START_TIME + environment.random.draw_duration(1..10_000_000),
             process: None,
         }
@@ -230,6 +233,7 @@ impl Host {
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
         let join = self.build_join_state(&recovered, &counter, environment);
         let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
+        replica.handle_input(clock, self.read_wall_clock());
         self.load_plans(&mut replica);
         replica.handle_input(
             clock,
@@ -262,6 +266,16 @@ impl Host {
         self.start_count += 1;
         environment.has_topology_changed = true;
         Ok(())
+    }
+
+    fn read_wall_clock(&self) -> Input {
+        let true_offset_ms = START_TIME.as_millis() as i64 - self.clock_offset.as_millis() as i64;
+        Input::WallClockOffset { offset_ms: true_offset_ms + self.clock_error_ms }
+    }
+
+    pub fn set_clock_error(&mut self, error_ms: i64, now: Timestamp) {
+        self.clock_error_ms = error_ms;
+        self.schedule_event(now, Event::Input(self.read_wall_clock()));
     }
 
     /// The behaviors persist across restarts.

@@ -1,5 +1,6 @@
 //! Reading committed blocks for peers and auditors.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,11 +10,14 @@ use nuvale_types::{Certificate, Epoch, Header, Height};
 use super::Ledger;
 use super::entries::count_within;
 use crate::index::{BlockRow, TableId};
-use crate::log::RECORD_HEADER_BYTES;
+use crate::log::{Log, RECORD_HEADER_BYTES};
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock};
 
 /// The most blocks that one read returns.
 pub const MAX_READ_BLOCKS: u64 = 1024;
+/// Reading over the rest of a shorter block costs less than a separate read of the next header.
+const MIN_SKIPPED_BLOCK_BYTES: u32 = 32 << 10;
+const MAX_HEADER_READ_BYTES: usize = 1 << 20;
 
 /// Consecutive committed blocks of one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -100,6 +104,64 @@ impl Ledger {
         let length = extent.length.min((RECORD_HEADER_BYTES + size_of::<Header>()) as u32);
         let bytes = self.log.read_extent(Extent { length, ..extent })?;
         Ok(bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok()))
+    }
+
+    /// Returns the verified headers of one or more of the first `heights`, which must be committed.
+    pub(super) fn read_headers(
+        &self,
+        epoch: Epoch,
+        heights: Range<u64>,
+    ) -> Result<Vec<Header>, StorageError> {
+        let (store, rows) = self.locate_block_rows(epoch, Height(heights.start))?;
+        let (first_row, row_count) = (rows.start, MAX_READ_BLOCKS.min(heights.end - heights.start));
+        let rows: Vec<BlockRow> = store
+            .get_reader()
+            .read_rows(TableId::Blocks, first_row..rows.end.min(first_row + row_count))?;
+        let get_extent =
+            |&BlockRow { extent, .. }: &BlockRow| match extent.length < MIN_SKIPPED_BLOCK_BYTES {
+                true => extent,
+                false => {
+                    Extent { length: (RECORD_HEADER_BYTES + size_of::<Header>()) as u32, ..extent }
+                }
+            };
+        let costs = rows.iter().map(|row| row.extent.length.min(MIN_SKIPPED_BLOCK_BYTES) as usize);
+        let extents: Vec<_> =
+            rows[..count_within(costs, MAX_HEADER_READ_BYTES)].iter().map(get_extent).collect();
+        let decode_header = |(index, bytes): (usize, Bytes)| {
+            let header = bytes
+                .get(RECORD_HEADER_BYTES..)
+                .and_then(|mut body| decode_prefix::<Header>(&mut body).ok());
+            header
+                .filter(|header| header.compute_digest().0.starts_with(&rows[index].digest_prefix))
+                .ok_or_else(|| store.report_damaged_block(first_row + index as u64))
+        };
+        store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header).collect()
+    }
+
+    /// Where the log has other records between a committed block and the next one.
+    pub(super) fn locate_gap_after(
+        &self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<Option<(&Log, Range<LogOffset>)>, StorageError> {
+        let (store, Range { start: row, .. }) = self.locate_block_rows(epoch, height)?;
+        if row + 1 >= store.get_row_count(TableId::Blocks) {
+            return Ok(None);
+        }
+        let rows: Vec<BlockRow> = store.get_reader().read_rows(TableId::Blocks, row..row + 2)?;
+        let offsets = rows[0].extent.get_end()..rows[1].extent.offset;
+        Ok((!offsets.is_empty()).then_some((&*store.log, offsets)))
+    }
+
+    /// The store that has a committed block, and its rows from that block to the end of the epoch.
+    fn locate_block_rows(
+        &self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<(&Self, Range<u64>), StorageError> {
+        let store = self.find_store_of(epoch, height)?;
+        let rows = store.index.read().get_block_rows(epoch).expect("the epoch has a block");
+        Ok((store, rows.start + height.0 - 1..rows.end))
     }
 
     pub(super) fn parse_block(&self, extent: Extent, bytes: &Bytes) -> Option<StoredBlock> {

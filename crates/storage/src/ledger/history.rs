@@ -42,6 +42,19 @@ impl Ledger {
         History::get_initial_state(self.history.as_ref(), genesis)
     }
 
+    /// The store whose log has the committed block.
+    pub(super) fn find_store_of(
+        &self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<&Self, StorageError> {
+        let Some(History { ledger, .. }) = self.find_history_of(epoch, height) else {
+            return Ok(self);
+        };
+        let is_stored = (epoch, height) <= ledger.index.read().get_epoch_and_height();
+        is_stored.then_some(&**ledger).ok_or(StorageError::MissingHistory)
+    }
+
     /// The history, if the block belongs to it.
     pub(super) fn find_history_of(&self, epoch: Epoch, height: Height) -> Option<&History> {
         (self.history.as_ref())

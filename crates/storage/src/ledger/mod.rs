@@ -2,6 +2,7 @@
 
 mod archiver;
 mod blocks;
+mod certificates;
 mod challenge;
 mod check;
 mod entries;
@@ -15,23 +16,28 @@ mod recent_batches;
 mod repair;
 mod scrubber;
 mod status;
+mod time_index;
+mod times;
 mod writer;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nuvale_types::{Epoch, EpochChain, Height, VerifiedCertificate};
+use nuvale_types::{Epoch, EpochChain, Header, Height, VerifiedCertificate};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
+pub use certificates::CertifiedGroup;
 pub use entries::{Leaf, MAX_READ_LEAVES};
 pub(crate) use history::History;
 pub use history::HistoryStatus;
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
 pub use status::StorageStatus;
+use time_index::TimeIndex;
+pub use times::BlockSpan;
 pub use writer::LedgerWriter;
 
 use crate::file_id::FileId;
@@ -47,6 +53,8 @@ const MAX_PENDING_REPAIRS: usize = 1 << 16;
 
 /// 64 MiB of table pages, which is every page of the newest million entries.
 const CACHED_PAGE_COUNT: usize = 16_384;
+/// 5 MB of headers.
+const CACHED_HEADER_COUNT: usize = 16_384;
 
 /// The committed ledger. Reads may block on the disk, and never return damaged data.
 pub struct Ledger {
@@ -60,6 +68,9 @@ pub struct Ledger {
     snapshot_bounds: Mutex<SnapshotBounds>,
     /// Pages that were read and checked. A page never changes.
     page_cache: Cache<(TableId, u64), Arc<[u8]>>,
+    /// By epoch and height.
+    header_cache: Cache<(Epoch, u64), Header>,
+    time_index: Mutex<TimeIndex>,
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
@@ -82,6 +93,8 @@ impl Ledger {
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),
             page_cache: Cache::new(CACHED_PAGE_COUNT),
+            header_cache: Cache::new(CACHED_HEADER_COUNT),
+            time_index: Mutex::default(),
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),

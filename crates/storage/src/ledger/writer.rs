@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::archiver::Archiver;
 use super::scrubber::start_scrubbers;
+use super::time_index::start_time_indexer;
 use crate::archive::ArchiveWriter;
 use crate::log::{Catalog, locate_batches};
 use crate::snapshot::{Snapshot, estimate_replay_cost};
@@ -31,6 +32,7 @@ pub struct LedgerWriter {
     flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
+    _time_indexer: Worker<Infallible>,
     archiver: Option<Worker<Infallible>>,
 }
 
@@ -54,6 +56,7 @@ impl LedgerWriter {
         let mut writer = Self {
             _scrubbers: start_scrubbers(&ledger, options),
             archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
+            _time_indexer: start_time_indexer(ledger.clone()),
             replay_segment,
             ledger,
             state,
@@ -76,6 +79,10 @@ impl LedgerWriter {
         self.state.apply_commit(commit);
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
         self.retain_batches(commit, &extents);
+        commit
+            .blocks
+            .iter()
+            .for_each(|block| self.ledger.record_header(&block.full_block.block.header));
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);
         let is_flush_due = index.is_flush_due();

@@ -80,6 +80,9 @@ fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
     for position in (0..size).step_by(37).chain(near_snapshot) {
         let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
         assert_answer(leaves, missing.contains(&position));
+        let spans = readers.map(|it| it.list_block_spans(position..size));
+        let is_refused = !status.is_complete && spans[0].is_err();
+        assert_answer(spans, is_refused);
         let proofs = readers.map(|reader| {
             [
                 prove_inclusion(&reader, position, size),

@@ -10,3 +10,4 @@ mod full_disk;
 mod harness;
 mod join;
 mod reads;
+mod times;

@@ -14,6 +14,7 @@ mod forge_entries;
 mod forge_origins;
 mod hide_votes;
 mod message_signer;
+mod misdate_blocks;
 mod names;
 mod replay_batches;
 mod slow_leader;

@@ -12,6 +12,7 @@ use super::flood_messages::FloodMessages;
 use super::forge_entries::ForgeEntries;
 use super::forge_origins::ForgeOrigins;
 use super::hide_votes::HideVotes;
+use super::misdate_blocks::MisdateBlocks;
 use super::replay_batches::ReplayBatches;
 use super::slow_leader::SlowLeader;
 use super::withhold_batches::WithholdBatches;
@@ -24,7 +25,7 @@ type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 12] = [
+const BEHAVIORS: [(&str, Constructor); 13] = [
     (FLOOD_NAME, build_behavior::<FloodMessages>),
     ("slow-leader", build_behavior::<SlowLeader>),
     ("delay-certificates", build_behavior::<DelayCertificates>),
@@ -34,6 +35,7 @@ const BEHAVIORS: [(&str, Constructor); 12] = [
     ("replay-batches", build_behavior::<ReplayBatches>),
     ("withhold-batches", build_behavior::<WithholdBatches>),
     ("withhold-votes", build_behavior::<WithholdVotes>),
+    ("misdate-blocks", build_behavior::<MisdateBlocks>),
     ("abuse-rejoins", build_behavior::<AbuseRejoins>),
     ("hide-votes", build_behavior::<HideVotes>),
     ("equivocate", build_behavior::<Equivocate>),

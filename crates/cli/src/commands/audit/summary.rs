@@ -42,6 +42,11 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
     for NodeDefect { finding, .. } in &report.node_defects {
         print_progress(format_args!("warning: a bad response from {}", finding.description));
     }
+    if let positions @ [_, ..] = &report.backward_time_positions[..] {
+        print_progress(format_args!(
+            "warning: block times go backward at the positions {positions:?}"
+        ));
+    }
     if is_json { print_json(&build_json(report, duration)) } else { print_text(report, duration) }
 }
 
@@ -74,6 +79,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "may_be_incomplete": report.may_be_incomplete(),
         "remedy": report.may_be_incomplete().then_some(INCOMPLETE_COPY_REMEDY),
         "bad_responses": Vec::from_iter(report.node_defects.iter().map(|defect| &defect.finding.description)),
+        "backward_time_positions": report.backward_time_positions,
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
         "first_bad_position": finding.map(|finding| finding.position),
         "finding": finding.map(describe_finding),

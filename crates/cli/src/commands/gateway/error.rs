@@ -106,9 +106,10 @@ impl From<Error> for ApiError {
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
             Error::BeyondLedger { .. } => ErrorCode::NotFound,
             Error::Fork(_) => ErrorCode::Fork,
-            Error::Timeout { .. } | Error::UnknownNode(_) | Error::Shutdown => {
-                ErrorCode::Unavailable
-            }
+            Error::Timeout { .. }
+            | Error::UnknownNode(_)
+            | Error::NoAgreement
+            | Error::Shutdown => ErrorCode::Unavailable,
         };
         code.with_message(error)
     }

@@ -153,6 +153,25 @@ impl Ledger for MockService {
         Ok(Response::new(self.get_ledger()?.lock().read_stream(request)))
     }
 
+    /// Every block has the time 0. A corrupt node omits the last leaf.
+    async fn find_positions(
+        &self,
+        request: Request<FindPositionsRequest>,
+    ) -> Answer<FindPositionsResponse> {
+        let size = request.get_ref().freshness.unwrap().min_size;
+        let end = size - u64::from(matches!(self.get_behavior(), Behavior::Corrupt));
+        Ok(Response::new(FindPositionsResponse { ranges: vec![PositionRange { start: 0, end }] }))
+    }
+
+    async fn get_block_times(
+        &self,
+        _: Request<GetBlockTimesRequest>,
+    ) -> Answer<GetBlockTimesResponse> {
+        let timestamp_ms = matches!(self.get_behavior(), Behavior::Corrupt).into();
+        let blocks = vec![BlockSpan { end_position: u64::MAX, timestamp_ms }];
+        Ok(Response::new(GetBlockTimesResponse { blocks }))
+    }
+
     async fn list_streams(&self, _: Request<ListStreamsRequest>) -> Answer<ListStreamsResponse> {
         let ledger = self.get_ledger()?;
         let stream_ids = match self.get_behavior() {

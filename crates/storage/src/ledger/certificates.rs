@@ -1,0 +1,111 @@
+//! Finds the earliest certificate in the log that commits an entry, which proves when it was recorded.
+
+use std::sync::Arc;
+
+use nuvale_types::encoding::decode;
+use nuvale_types::{Certificate, Header, Justification, Position};
+
+use super::LedgerReader;
+use crate::file::PAGE_BYTES;
+use crate::log::LogScanner;
+use crate::{LogItem, RecordKind, StorageError};
+
+/// Entries whose blocks are at most this far apart share a certificate.
+const MAX_GROUP_DURATION_MS: u64 = 250;
+
+#[derive(Clone, Debug)]
+pub struct CertifiedGroup {
+    pub entry_count: usize,
+    /// The reader verifies it.
+    pub certificate: Arc<Certificate>,
+    /// Of the checkpoint that the certificate commits.
+    pub size: u64,
+}
+
+impl LedgerReader<'_> {
+    /// Certifies the first of the ascending `positions`, and those that were appended shortly after.
+    pub fn certify_first_entries(
+        self,
+        positions: &[Position],
+    ) -> Result<CertifiedGroup, StorageError> {
+        let (mut entry_count, mut first_ms) = (0, None);
+        for header in self.iter_headers_from(positions[0].0)? {
+            let Header { timestamp_ms, checkpoint, .. } = header?;
+            if timestamp_ms.abs_diff(*first_ms.get_or_insert(timestamp_ms)) > MAX_GROUP_DURATION_MS
+            {
+                break;
+            }
+            entry_count = positions.partition_point(|position| position.0 < checkpoint.size);
+            if entry_count == positions.len() {
+                break;
+            }
+        }
+        let certificate = self.find_earliest_certificate(positions[entry_count - 1].0)?;
+        Ok(CertifiedGroup { entry_count, size: self.get_claimed_size(&certificate), certificate })
+    }
+
+    fn find_earliest_certificate(self, position: u64) -> Result<Arc<Certificate>, StorageError> {
+        let covers_position = |certificate: &Arc<Certificate>| {
+            !certificate.header.is_recovery() && self.get_claimed_size(certificate) > position
+        };
+        // Taken first, so that the search below passes every block before it.
+        let newest = self.ledger.get_certificate().expect("an entry is committed");
+        let mut previous_prepared = None;
+        for header in self.iter_headers_from(position)? {
+            let header = header?;
+            if previous_prepared.replace(header.prepared) != Some(header.prepared)
+                && header.prepared.checkpoint.size > position
+                && let Some(certificate) = self.read_justification(&header)?.filter(covers_position)
+            {
+                return Ok(certificate);
+            }
+            if let Some(certificate) =
+                self.read_records_after(&header)?.into_iter().find(covers_position)
+            {
+                return Ok(certificate);
+            }
+        }
+        Ok(newest.as_shared().clone())
+    }
+
+    fn get_claimed_size(self, certificate: &Certificate) -> u64 {
+        let epochs = self.ledger.get_epochs();
+        let claim =
+            epochs.get_committee(certificate.header.epoch).and_then(|it| certificate.get_claim(it));
+        claim.map_or(0, |(_, block)| block.checkpoint.size)
+    }
+
+    /// S4: the certificate that the block's justification forms with its `prepared` header.
+    fn read_justification(self, header: &Header) -> Result<Option<Arc<Certificate>>, StorageError> {
+        self.check_disk_access()?;
+        let page = self.ledger.read_limited_blocks(header.epoch, header.height, 1, 0)?;
+        let justification =
+            page.blocks.first().and_then(|stored| stored.block.justification.clone());
+        let Some(Justification::Votes(votes)) = justification else { return Ok(None) };
+        let height = header.prepared.height.0;
+        let header = self.get_first_header(header.epoch, height..height + 1)?;
+        Ok(Some(Arc::new(Certificate { header, votes })))
+    }
+
+    /// The certificate records between the block and the next committed one.
+    fn read_records_after(self, header: &Header) -> Result<Vec<Arc<Certificate>>, StorageError> {
+        let mut certificates = Vec::new();
+        let Some((log, offsets)) = self.ledger.locate_gap_after(header.epoch, header.height)?
+        else {
+            return Ok(certificates);
+        };
+        self.check_disk_access()?;
+        log.wait_until_durable(offsets.end)?;
+        let scanner = LogScanner::new(log.segments.clone(), offsets.start).stop_at(offsets.end);
+        for item in scanner.with_durable_end(offsets.end).with_read_bytes(2 * PAGE_BYTES) {
+            match item? {
+                LogItem::Record(record) if record.kind == RecordKind::Certificate => {
+                    certificates.extend(decode(&record.body).ok());
+                }
+                LogItem::Record(_) => {}
+                LogItem::Damage(_) | LogItem::TornTail(_) => break,
+            }
+        }
+        Ok(certificates)
+    }
+}

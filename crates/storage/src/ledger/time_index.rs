@@ -1,0 +1,148 @@
+//! Divides the committed blocks into runs within which times never decrease, so that a search by time
+//! is a binary search per run. A run usually lasts an epoch. Ledgers of version 0.1.0 may have more.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use crossbeam_channel::bounded;
+use nuvale_types::{Epoch, Header, Height};
+
+use super::Ledger;
+use super::pacer::{Interruption, StopSignal};
+use crate::log::LogId;
+use crate::worker::{Worker, lower_thread_priority};
+use crate::{StorageError, file};
+
+const TIME_INDEX_MAGIC: [u8; 8] = *b"NUVALTIM";
+/// After a crash, the headers of this period are read again.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Run {
+    pub epoch: Epoch,
+    pub heights: Range<u64>,
+    /// Bounds of the run's times.
+    pub first_ms: u64,
+    pub last_ms: u64,
+}
+
+/// In ledger order. Blocks that no run covers have not been read yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct TimeIndex(Vec<Run>);
+
+impl TimeIndex {
+    /// No run may cover the block yet.
+    pub fn insert_header(&mut self, header: &Header) {
+        let Header { epoch, height: Height(height), timestamp_ms, .. } = *header;
+        let index = self.0.partition_point(|run| (run.epoch, run.heights.start) < (epoch, height));
+        let heights = height..height + 1;
+        self.0.insert(index, Run { epoch, heights, first_ms: timestamp_ms, last_ms: timestamp_ms });
+        self.merge_with_previous(index + 1);
+        self.merge_with_previous(index);
+    }
+
+    fn merge_with_previous(&mut self, index: usize) {
+        if let Some([.., previous, run]) = self.0.get_mut(..=index)
+            && (previous.epoch, previous.heights.end) == (run.epoch, run.heights.start)
+            && previous.last_ms <= run.first_ms
+        {
+            (previous.heights.end, previous.last_ms) = (run.heights.end, run.last_ms);
+            self.0.remove(index);
+        }
+    }
+
+    /// The first block that no run covers. `last_heights` has one item per epoch.
+    fn find_gap(&self, last_heights: &[u64]) -> Option<(Epoch, Range<u64>)> {
+        let mut runs = self.0.iter().peekable();
+        (0..).map(Epoch).zip(last_heights).find_map(|(epoch, last_height)| {
+            let mut start = 1;
+            while let Some(run) =
+                runs.next_if(|run| (run.epoch, run.heights.start) == (epoch, start))
+            {
+                start = run.heights.end;
+            }
+            let next_run = runs.peek().filter(|run| run.epoch == epoch);
+            let end = next_run.map_or(last_height + 1, |run| run.heights.start);
+            (start < end).then_some((epoch, start..end))
+        })
+    }
+}
+
+impl Ledger {
+    /// The runs that may have a block within `times_ms`.
+    pub(super) fn list_runs(&self, times_ms: &Range<u64>) -> Result<Vec<Run>, StorageError> {
+        let (last_heights, index) = (self.list_last_heights(), self.time_index.lock());
+        if index.find_gap(&last_heights).is_some() {
+            return Err(StorageError::IncompleteTimeIndex);
+        }
+        let overlaps = |run: &&Run| run.first_ms < times_ms.end && times_ms.start <= run.last_ms;
+        Ok(index.0.iter().filter(overlaps).cloned().collect())
+    }
+
+    fn get_time_index_path(&self) -> PathBuf {
+        self.files.directory.join("times")
+    }
+
+    /// A crash may have lost the certificate of the last blocks that the file covers.
+    fn load_time_index(&self) -> Option<TimeIndex> {
+        let (path, last_heights) = (self.get_time_index_path(), self.list_last_heights());
+        let bytes = file::read_envelope_file(&path).ok()?;
+        let (log_id, mut index): (LogId, TimeIndex) =
+            file::decode_envelope(TIME_INDEX_MAGIC, &bytes, &path).ok()??;
+        index.0.retain_mut(|run| {
+            let last_height = last_heights.get(run.epoch.0 as usize).unwrap_or(&0);
+            run.heights.end = run.heights.end.min(last_height + 1);
+            !run.heights.is_empty()
+        });
+        (log_id == self.log.segments.log_id).then_some(index)
+    }
+}
+
+/// Reads the headers that the index lacks, and saves it. Call it before the first commit.
+pub(super) fn start_time_indexer(ledger: Arc<Ledger>) -> Worker<Infallible> {
+    let mut saved = ledger.load_time_index().unwrap_or_default();
+    ledger.time_index.lock().clone_from(&saved);
+    Worker::spawn("time-index", bounded(0), move |receiver| {
+        lower_thread_priority();
+        let stop = StopSignal(receiver);
+        loop {
+            let result = match fill_gaps(&ledger, &stop) {
+                Err(Interruption::Failed(error)) => {
+                    tracing::debug!(%error, "cannot extend the time index yet");
+                    stop.sleep(SAVE_INTERVAL / 10)
+                }
+                result => result,
+            };
+            let index = ledger.time_index.lock().clone();
+            if index != saved {
+                let bytes =
+                    file::encode_envelope(TIME_INDEX_MAGIC, &(ledger.log.segments.log_id, &index));
+                match file::write_atomically(&ledger.get_time_index_path(), &bytes) {
+                    Ok(()) => saved = index,
+                    Err(error) => tracing::warn!(%error, "cannot save the time index"),
+                }
+            }
+            if result.is_err() {
+                return;
+            }
+        }
+    })
+}
+
+/// Returns after `SAVE_INTERVAL`.
+fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
+    let deadline = Instant::now() + SAVE_INTERVAL;
+    while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
+        let last_heights = ledger.list_last_heights();
+        let gap = ledger.time_index.lock().find_gap(&last_heights);
+        let Some((epoch, heights)) = gap else { return stop.sleep(remaining) };
+        let headers = ledger.read_headers(epoch, heights)?;
+        headers.iter().for_each(|header| ledger.time_index.lock().insert_header(header));
+        stop.sleep(Duration::ZERO)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Searches by time, and the certificates of later receipts.
+
+use std::fs;
+
+use nuvale_execution::LogRecord;
+use nuvale_storage::{Ledger, StorageError};
+use nuvale_types::Position;
+
+use crate::harness::{History, TestNode, build_options, build_records, wait_until};
+
+/// Returns the history and each leaf's time. The epoch ends with each hundredth block.
+fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
+    let (mut history, mut leaf_times_ms) = (History::with_blocks(0), Vec::new());
+    for (index, timestamp_ms) in times_ms.into_iter().enumerate() {
+        history.builder.timestamp_ms = timestamp_ms;
+        if index % 100 == 99 {
+            history.end_epoch()
+        } else {
+            history.add_blocks(1)
+        }
+        leaf_times_ms.resize(history.leaves.len(), timestamp_ms);
+    }
+    (history, leaf_times_ms)
+}
+
+fn assert_searches(ledger: &Ledger, leaf_times_ms: &[u64]) {
+    let (reader, size) = (ledger.get_reader(), leaf_times_ms.len() as u64 - 3);
+    wait_until("the time index is complete", || {
+        !matches!(reader.find_positions(0..1, size), Err(StorageError::IncompleteTimeIndex))
+    });
+    for since_ms in (0..130).step_by(7) {
+        for times_ms in
+            [since_ms..since_ms, since_ms..since_ms + 1, since_ms..99, since_ms..u64::MAX]
+        {
+            let ranges = reader.find_positions(times_ms.clone(), size).unwrap();
+            assert!(ranges.array_windows().all(|[left, right]| left.end < right.start));
+            let expected =
+                (0..size).filter(|position| times_ms.contains(&leaf_times_ms[*position as usize]));
+            assert!(ranges.into_iter().flatten().eq(expected), "{times_ms:?}");
+        }
+    }
+    let mut actual = leaf_times_ms[..5].to_vec();
+    for span in reader.list_block_spans(5..size).unwrap() {
+        actual.resize(span.end_position as usize, span.timestamp_ms);
+    }
+    assert_eq!(actual, leaf_times_ms);
+}
+
+#[test]
+fn a_search_is_exact_with_any_times_and_any_state_of_the_index_file() {
+    let (history, leaf_times_ms) = build_history((0..250).map(|index| match index {
+        30 | 170..180 => 1 << 60,
+        60..70 | 100 => 3,
+        _ => index / 2,
+    }));
+    let directory = tempfile::tempdir().unwrap();
+    let (open_node, path) = (
+        || TestNode::open(directory.path(), build_options()),
+        directory.path().join("index/times"),
+    );
+    open_node().commit(&history.commits[..65]);
+    let outdated = fs::read(&path).unwrap();
+    let mut node = open_node();
+    node.commit(&history.commits[65..]);
+    assert_searches(&node.storage.ledger, &leaf_times_ms);
+    drop(node);
+    for content in [fs::read(&path).unwrap(), outdated, b"damaged".to_vec()] {
+        fs::write(&path, content).unwrap();
+        assert_searches(&open_node().storage.ledger, &leaf_times_ms);
+    }
+}
+
+#[test]
+fn an_entry_gets_the_first_record_or_justification_that_commits_it() {
+    let (history, _) = build_history((0..30).map(|index| index * 1000));
+    for has_records in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut node = TestNode::open(directory.path(), build_options());
+        let records = history.commits.iter().flat_map(build_records);
+        node.append(
+            records.filter(|record| has_records || matches!(record, LogRecord::Block(_))).collect(),
+        )
+        .unwrap();
+        history
+            .commits
+            .iter()
+            .for_each(|commit| node.storage.ledger_writer.apply_commit(commit).unwrap());
+        let positions = Vec::from_iter((0..node.get_size()).map(Position));
+        let mut start = 0;
+        for commit in &history.commits {
+            let group = node
+                .storage
+                .ledger
+                .get_reader()
+                .certify_first_entries(&positions[start..])
+                .unwrap();
+            start += group.entry_count;
+            assert_eq!(
+                (group.certificate.header, group.size),
+                (commit.certificate.header, start as u64)
+            );
+        }
+    }
+}
