@@ -126,3 +126,24 @@ pub fn sign_configuration_record(
         .collect();
     ConfigurationRecord { change, signatures }
 }
+
+/// A signature whose `R` is `[nonce]B` plus the point of small order with `torsion_index`.
+pub fn sign_with_torsion(
+    key: &SigningKey,
+    message: &[u8],
+    nonce: u64,
+    torsion_index: usize,
+) -> crate::Signature {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::scalar::clamp_integer;
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest, Sha512};
+
+    let expanded_seed = *Sha512::digest(key.seed()).first_chunk().expect("SHA-512 gives 64 bytes");
+    let (secret, nonce) =
+        (Scalar::from_bytes_mod_order(clamp_integer(expanded_seed)), Scalar::from(nonce));
+    let r = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[torsion_index]).compress().0;
+    let challenge = Sha512::digest([&r[..], key.public_key().as_bytes(), message].concat());
+    let s = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+    crate::Signature([r, s.to_bytes()].as_flattened().try_into().expect("two halves of 32 bytes"))
+}

@@ -4,12 +4,12 @@
 //! keys are known in advance, so each is decompressed once, and a batch needs one multiplication per
 //! distinct key.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::{fmt, io};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
@@ -188,6 +188,25 @@ impl<'key> SignatureBatch<'key> {
             }
         }
         verify_cofactored(unconfirmed)
+    }
+
+    /// Succeeds if libsodium and OpenSSL accept every signature too: `R` is the canonical encoding of
+    /// `[s]B - [k]A`, and is not of small order. Without AVX-512 IFMA it takes twice the time.
+    pub fn verify_strictly(self) -> Result<(), VerifyError> {
+        static SMALL_ORDER_POINTS: LazyLock<[CompressedEdwardsY; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress()));
+        #[cfg(feature = "meter")]
+        crate::meter::finish_verification();
+        let is_valid = |(index, is_confirmed): (usize, bool)| {
+            let (Equation { r, s, k, .. }, key) = (&self.equations[index], self.keys[index]);
+            !SMALL_ORDER_POINTS.iter().any(|point| point.0 == r.0)
+                && (is_confirmed
+                    || EdwardsPoint::vartime_double_scalar_mul_basepoint(k, &-key.point, s)
+                        .compress()
+                        == *r)
+        };
+        let are_valid = confirm_equations(&self.equations).into_iter().enumerate().all(is_valid);
+        are_valid.then_some(()).ok_or(VerifyError::InvalidSignature)
     }
 }
 

@@ -31,13 +31,30 @@ impl VerifiedVotes {
             return Ok(());
         }
         committee.verify_signatures(&Statement::Vote(block), &unknown)?;
+        self.insert_votes(committee, block, &unknown);
+        Ok(())
+    }
+
+    /// Like [`VerifiedVotes::verify`], and accepts only votes that every Ed25519 library accepts.
+    pub fn verify_strictly(
+        &mut self,
+        committee: &Committee,
+        block: BlockId,
+        votes: &[NodeSignature],
+    ) -> Result<(), VerifyError> {
+        let mut signatures = SignatureBatch::default();
+        committee.queue_signatures(&Statement::Vote(block), votes, &mut signatures)?;
+        signatures.verify_strictly().map(|()| self.insert_votes(committee, block, votes))
+    }
+
+    fn insert_votes(&mut self, committee: &Committee, block: BlockId, votes: &[NodeSignature]) {
+        let scope = Some((committee.ledger_id(), committee.epoch(), block));
         if std::mem::replace(&mut self.scope, scope) != scope {
             self.votes.clear();
         }
-        self.votes.extend(unknown);
+        self.votes.extend(votes);
         self.votes.sort_by_key(|vote| vote.node_id);
         self.votes.dedup_by_key(|vote| vote.node_id);
-        Ok(())
     }
 
     /// Verifies several lists of votes together, and returns one set per list.

@@ -10,7 +10,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 use tokio::process::Child;
 
-use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster};
+use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 

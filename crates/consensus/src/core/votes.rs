@@ -12,6 +12,7 @@ use super::chain::remove_below;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Validity {
     Unknown,
+    /// In every Ed25519 library, so that members can verify their receipts with any.
     Valid,
     Invalid,
 }
@@ -56,8 +57,11 @@ impl VoteCollector {
         let slot = self.get_slot(block);
         let certificate = certificate.verify_with(committee, &mut slot.verified)?;
         for &signed in &certificate.votes {
-            let vote = CollectedVote { digest: block.digest, signed, validity: Validity::Valid };
-            slot.votes.insert(signed.node_id, vote);
+            let vote = CollectedVote { digest: block.digest, signed, validity: Validity::Unknown };
+            let known = slot.votes.entry(signed.node_id).or_insert(vote);
+            if (known.digest, known.validity) != (block.digest, Validity::Valid) {
+                *known = vote;
+            }
         }
         Ok(certificate)
     }
@@ -111,9 +115,10 @@ impl VoteCollector {
         committee: &Committee,
     ) -> bool {
         let Slot { votes, verified } = self.get_slot(block);
-        let are_all_valid = verified.verify(committee, block, signatures).is_ok();
+        let are_all_valid = verified.verify_strictly(committee, block, signatures).is_ok();
         for signed in signatures {
-            let is_valid = are_all_valid || verified.verify(committee, block, &[*signed]).is_ok();
+            let is_valid =
+                are_all_valid || verified.verify_strictly(committee, block, &[*signed]).is_ok();
             let vote = votes.get_mut(&signed.node_id).expect("the vote was collected");
             vote.validity = if is_valid { Validity::Valid } else { Validity::Invalid };
         }
@@ -126,5 +131,32 @@ impl VoteCollector {
 
     pub fn remove_below_view(&mut self, lowest_view: View) {
         self.slots.retain(|(_, view), _| *view >= lowest_view);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::Statement;
+    use nuvale_types::fixtures::{
+        build_committee, collect_signatures, derive_enclave_key, sign_with_torsion,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_vote_that_only_zip_215_accepts_enters_no_new_certificate() {
+        let committee = build_committee(4, 1);
+        let block = BlockId { view: View(1), height: Height(4), digest: Digest::ZERO };
+        let message =
+            Statement::Vote(block).encode_signed_bytes(committee.ledger_id(), committee.epoch());
+        for (nonce, torsion_index) in [(5, 1), (0, 0)] {
+            let mut votes = collect_signatures(&committee, Statement::Vote(block), 4);
+            votes[0].signature =
+                sign_with_torsion(&derive_enclave_key(NodeId(0)), &message, nonce, torsion_index);
+            committee.verify_signatures(&Statement::Vote(block), &votes).unwrap();
+            let mut collector = VoteCollector::default();
+            votes.iter().for_each(|vote| collector.insert_unverified(block, *vote));
+            assert_eq!(collector.collect_verified(block, 3, &committee).unwrap(), votes[1..]);
+        }
     }
 }
