@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hyper_util::rt::TokioIo;
@@ -99,6 +99,21 @@ impl ConnectionPool {
 }
 
 impl Node {
+    /// Times a TCP handshake, which the node's kernel answers whatever its load. A failure only
+    /// leaves the node without a sample.
+    pub(crate) async fn measure_round_trip(self) -> Result<(), NodeError> {
+        let committee = self.client.cluster().get_committee();
+        if let Some(node) = committee.find_node(self.id)
+            && let Ok(addresses) = resolve_address(&node.client_address).await
+        {
+            let started_at = Instant::now();
+            if connect_to_any(&addresses).await.is_ok() {
+                self.client.cluster().health().record_round_trip(self.id, started_at.elapsed());
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `None` if the call must use gRPC. The permit must live as long as the connection.
     pub(crate) async fn connect_for_append(
         &self,

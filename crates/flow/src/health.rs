@@ -7,6 +7,7 @@ use std::time::Duration;
 use nuvale_types::{Committee, Digest, NodeId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use crate::proximity::Proximity;
 use crate::timeouts::SLOW_LATENCY;
 use crate::{MovingAverage, Timestamp};
 
@@ -63,6 +64,12 @@ impl ClusterHealth {
             Failure::Unavailable | Failure::Refused => return,
         };
         self.lock_nodes().record_fault(node_id, fault, now);
+    }
+
+    /// The result of [`crate::WriterAction::MeasureRoundTrip`].
+    pub fn record_round_trip(&self, node_id: NodeId, round_trip: Duration) {
+        let committee = self.get_committee();
+        self.lock_nodes().proximity.record_sample(node_id, round_trip, &committee);
     }
 
     /// Returns whether the retry budget allows a probe of the node that no [`crate::Writer`] or
@@ -217,6 +224,7 @@ impl NodeHealth {
 #[derive(Default)]
 pub(crate) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
+    pub proximity: Proximity,
 }
 
 impl Health {
@@ -270,8 +278,8 @@ impl Health {
     }
 
     /// Chooses the candidate with the least severe and then the oldest fault. Among those without a
-    /// fault it chooses `preferred`, or else by rendezvous hashing of `seed`, which spreads the
-    /// clients of a failed node over all others.
+    /// fault it chooses `preferred`, or else a near one by rendezvous hashing of `seed`, which spreads
+    /// the clients of a failed node over the others.
     pub fn choose_node(
         &self,
         candidates: impl Iterator<Item = NodeId>,
@@ -280,9 +288,14 @@ impl Health {
         now: Timestamp,
     ) -> Option<NodeId> {
         candidates.min_by_key(|node_id| {
-            let rank = Digest::hash_parts(&[&seed.to_le_bytes(), &node_id.0.to_le_bytes()]);
-            (self.get_fault(*node_id, now), *node_id != preferred, rank)
+            (self.get_fault(*node_id, now), *node_id != preferred, self.rank_node(*node_id, seed))
         })
+    }
+
+    /// Lower is better.
+    pub fn rank_node(&self, node_id: NodeId, seed: u64) -> (bool, Digest) {
+        let hash = Digest::hash_parts(&[&seed.to_le_bytes(), &node_id.0.to_le_bytes()]);
+        (self.proximity.is_far(node_id), hash)
     }
 }
 

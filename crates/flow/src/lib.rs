@@ -20,6 +20,7 @@ mod ingress;
 mod latency;
 pub mod limits;
 pub mod peer;
+mod proximity;
 mod refusal;
 mod request;
 mod router;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_types::NodeId;
+use nuvale_types::{Committee, NodeId};
 use parking_lot::Mutex;
 
 use crate::health::RETRY_INTERVAL;
@@ -62,13 +62,39 @@ impl Rotation {
         self.router.pinned_node.is_some()
     }
 
-    /// Consecutive members, and consecutive streams of a member, prefer consecutive voting nodes.
+    fn find_configured_node(&self, committee: &Committee) -> Option<NodeId> {
+        let preferred = self.router.preferred_node.filter(|id| committee.find_node(*id).is_some());
+        self.router.pinned_node.or(preferred)
+    }
+
+    /// Consecutive members, and consecutive streams of a member, get consecutive voting nodes.
+    fn get_default_node(&self, committee: &Committee) -> NodeId {
+        let voters = &committee.configuration().nodes;
+        voters[(self.seed % voters.len() as u64) as usize].id
+    }
+
+    /// The clients whose default node is far spread over the near nodes.
     pub fn get_preferred_node(&self) -> NodeId {
         let committee = self.router.health.get_committee();
-        let voters = &committee.configuration().nodes;
-        let configured = self.router.preferred_node.filter(|id| committee.find_node(*id).is_some());
-        let default = voters[(self.seed % voters.len() as u64) as usize].id;
-        self.router.pinned_node.or(configured).unwrap_or(default)
+        self.find_configured_node(&committee).unwrap_or_else(|| {
+            let (default, health) =
+                (self.get_default_node(&committee), self.router.health.lock_nodes());
+            if !health.proximity.is_far(default) {
+                return default;
+            }
+            let voters = committee.configuration().nodes.iter().map(|node| node.id);
+            voters.min_by_key(|node_id| health.rank_node(*node_id, self.seed)).unwrap_or(default)
+        })
+    }
+
+    /// Returns the node whose round trip the caller should measure now.
+    pub fn poll_round_trip_sample(&self, now: Timestamp) -> Option<NodeId> {
+        let committee = self.router.health.get_committee();
+        if self.find_configured_node(&committee).is_some() {
+            return None;
+        }
+        let default = self.get_default_node(&committee);
+        self.router.health.lock_nodes().proximity.poll_sample(default, &committee, now)
     }
 
     pub fn choose_node(&mut self, now: Timestamp) -> NodeId {

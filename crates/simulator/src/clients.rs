@@ -228,7 +228,9 @@ impl Simulation {
                 ClientRequest::Query(query, self.clients.get_client(stream).sealed.clone()),
             ),
             WriterAction::Close { call_id } => (call_id, ClientRequest::Close),
-            WriterAction::DropConnection { .. } | WriterAction::Duplicate { .. } => return,
+            WriterAction::MeasureRoundTrip { .. }
+            | WriterAction::DropConnection { .. }
+            | WriterAction::Duplicate { .. } => return,
         };
         let hosts_by_call = &mut self.clients.get_client(stream).hosts_by_call;
         let host_index = hosts_by_call[&call_id];

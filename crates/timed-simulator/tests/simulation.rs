@@ -46,6 +46,16 @@ fn a_healthy_lan_commits_within_milliseconds_and_keeps_its_leader() {
 }
 
 #[test]
+fn no_append_crosses_to_the_far_site_twice() {
+    let mut simulation = build_simulation("three-sites", 2.0, "");
+    simulation.workload.phases[0].duration_s = 3.0;
+    let report = simulation.run().unwrap();
+    // The far site is a round trip of 10 ms away, and the two near sites commit in about 10 ms.
+    assert!(report.clients.total.latency.p99_ms < 24.0, "{report}");
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+}
+
+#[test]
 fn a_paused_leader_is_replaced_and_catches_up() {
     let faults = r#"steps = [{ at_s = 1, action = "pause", nodes = ["leader"], duration_s = 1 }]"#;
     let report = build_simulation("lan", 3.0, faults).run().unwrap();

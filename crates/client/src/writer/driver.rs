@@ -139,6 +139,9 @@ impl Driver {
                 self.calls.start_query(call_id, self.stream, query, choice)
             }
             WriterAction::Close { call_id } => self.calls.close_call(call_id),
+            WriterAction::MeasureRoundTrip { node_id } => {
+                self.spawn_request(node_id, Node::measure_round_trip)
+            }
             WriterAction::DropConnection { node_id } => {
                 self.client.0.connections.discard_connection(node_id)
             }

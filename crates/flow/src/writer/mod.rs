@@ -77,6 +77,8 @@ pub enum WriterAction {
     Query { call_id: CallId, query: StreamQuery },
     /// End the call and its query. Every call gets this action unless the writer is dropped.
     Close { call_id: CallId },
+    /// Time a TCP handshake, and pass the result to [`crate::ClusterHealth::record_round_trip`].
+    MeasureRoundTrip { node_id: NodeId },
     /// Make the client's next request to the node connect again.
     DropConnection { node_id: NodeId },
     /// Send the submission on a call of its own. The writer needs no answer.

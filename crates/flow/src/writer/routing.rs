@@ -56,6 +56,8 @@ pub(super) struct Routing {
     /// The returns since the last one that passed its trial.
     return_count: u32,
     return_time: Timestamp,
+    /// As of the last health check.
+    preferred_node: Option<NodeId>,
     reconnect_time: Timestamp,
     health_check_time: Timestamp,
 }
@@ -345,8 +347,14 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.get_health().has_new_fault(call.node_id, call.started_at, now) {
             return self.leave_node(now);
         }
-        let is_due = now >= self.routing.return_time && self.routing.standby_calls.is_empty();
-        if let Some(preferred) = is_due.then(|| self.rotation.get_preferred_node())
+        let sampled_node = self.rotation.poll_round_trip_sample(now);
+        self.actions.extend(sampled_node.map(|node_id| WriterAction::MeasureRoundTrip { node_id }));
+        let preferred = self.rotation.get_preferred_node();
+        if self.routing.preferred_node.replace(preferred).is_some_and(|last| last != preferred) {
+            self.routing.return_time = now;
+        }
+        if now >= self.routing.return_time
+            && self.routing.standby_calls.is_empty()
             && preferred != call.node_id
             && self.get_health().lock_nodes().try_take_return(preferred, now)
         {

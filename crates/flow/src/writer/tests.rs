@@ -208,7 +208,9 @@ impl World {
                         calls.get_mut(&call_id).unwrap().1.push_back(action);
                     }
                     WriterAction::Close { call_id } => drop(calls.remove(&call_id).unwrap()),
-                    WriterAction::DropConnection { .. } | WriterAction::Duplicate { .. } => {}
+                    WriterAction::MeasureRoundTrip { .. }
+                    | WriterAction::DropConnection { .. }
+                    | WriterAction::Duplicate { .. } => {}
                 }
             }
             client.calls = calls;

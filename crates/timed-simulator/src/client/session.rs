@@ -88,6 +88,14 @@ impl Session {
             .await
     }
 
+    pub async fn measure_round_trip(self: Rc<Self>, node_id: NodeId) {
+        let (port, started_at) = (&self.process.cluster.get_host(node_id).client_port, read_time());
+        if port.connect_tcp(&self.process.interface, self.caller).await.is_some() {
+            self.thread.spend_time(0.0).await;
+            self.process.health.record_round_trip(node_id, read_time() - started_at);
+        }
+    }
+
     /// Raises the highest checkpoint. Returns the CPU time of verifying `certificate`.
     pub fn accept_certificate(&self, certificate: Option<&VerifiedCertificate>) -> f64 {
         let Some(certificate) = certificate else { return 0.0 };

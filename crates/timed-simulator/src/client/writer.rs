@@ -209,6 +209,9 @@ impl StreamWriter {
                 tasks.query = Some(spawn_task(self.clone().run_query(call_id, node_id, query)));
             }
             WriterAction::Close { call_id } => drop(calls.remove(&call_id)),
+            WriterAction::MeasureRoundTrip { node_id } => {
+                spawn_task(self.client.session.clone().measure_round_trip(node_id)).detach()
+            }
             WriterAction::DropConnection { node_id } => self.client.discard_connection(node_id),
             WriterAction::Duplicate { node_id, transmission } => {
                 if self.duplicate_count.get() < MAX_BACKGROUND_REQUESTS {
