@@ -63,10 +63,38 @@ precomputation saves 10 µs per certificate, which did not justify a second veri
 
 The benchmark is in the commit "Compare BLS certificates and key tables with Ed25519 lists".
 
-### Not tried
+### Tables with eight IFMA lanes of our own: kept
 
-Decompressing `R` takes 4 to 5 µs of the remaining 12, in scalar code. Eight square roots in the lanes
-of one IFMA register would cut that, but need field arithmetic of our own in the most sensitive code.
+The rejection above was of the library's tables, not of tables. `nuvale-ed25519` computes `[s]B - [k]A` from a table per
+key and compares its encoding with `R`. That needs no square root and no random coefficients, and eight signatures share one
+inversion. The lanes split one signature, so a single vote gains as much as a batch.
+
+It only confirms. Whatever it does not confirm goes to the library, which keeps ZIP 215 for unusual encodings and for keys
+of mixed order. Tests compare the field operations with big integers at the limbs' bounds, and whole equations with the
+library. Its one `unsafe` block is the call after the feature detection.
+
+µs per signature with 400 keys, one run each, on a machine with 60 to 80 other runnable threads:
+
+| Variant | Single | Batch of 8 | Batch of 256 |
+|---|---|---|---|
+| `ed25519-zebra`, in the same runs | 34 to 46 | 18 to 24 | 17 to 20 |
+| 64 windows of 4 bits per key (48 KiB), no doublings | 20 to 23 | 12 to 15 | 9 to 14 |
+| A signed comb per key (6 KiB), 7 doublings | 13.9 | 5.8 | 5.3 |
+
+The guess for the large tables was 2.5 µs. Over half of their time was cache misses, because 400 of them take 19 MB.
+In a running node even the base point's table of 96 KiB, which the last row had, missed the cache: selecting entries took
+half of the verification time. The kept version therefore has a 6 KiB table for the base point too, and prefetches the
+keys' tables. A table takes 0.2 ms to build.
+
+A whole node gains much less than the loop suggests. On seven 4-core machines at the peak, the network threads used
+0.78 cores with the tables and 0.87 without.
+
+| Not used | Why |
+|---|---|
+| `ed25519-simd`, which publishes 4 µs | It selects AVX-512 at compile time, so one binary could not serve every processor |
+| The same design for AVX2 | Counting operations gave 15 µs against the library's 18 to 23. Not built |
+
+Processors without IFMA, such as AMD family 25 before Genoa, gain nothing.
 
 ## Decoding a submission
 
