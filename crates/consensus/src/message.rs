@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_flow::peer::Channel;
 use nuvale_types::{
-    Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, Signature,
+    Block, BlockId, Certificate, Digest, Epoch, EpochProof, Evidence, Height, NodeId, Signature,
     SignedStatement, Timeout, View,
 };
 
@@ -28,7 +28,11 @@ pub struct Envelope {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// S1.
-    Proposal(Arc<Block>),
+    Proposal {
+        block: Arc<Block>,
+        /// Where to fetch each of the block's batches first. Empty in a small cluster.
+        origins: Vec<NodeId>,
+    },
     /// S2: the sender's votes.
     Votes(Vec<Vote>),
     /// A commit certificate that the recipient may lack.
@@ -124,11 +128,6 @@ impl Message {
             | Self::Statements(_) => Channel::CatchUp,
             _ => Channel::Control,
         }
-    }
-
-    /// Whether the message proves itself, so that any node may deliver it.
-    pub fn is_relayable(&self) -> bool {
-        matches!(self, Self::Proposal(_) | Self::Certificate(_))
     }
 }
 

@@ -57,7 +57,7 @@ impl Settings {
         };
         let is_small = node_count <= MAX_NODES_FOR_BROADCAST_VOTES;
         let batch_interval = overrides.batch_interval.unwrap_or(scale(50, 500));
-        let block_interval = overrides.block_interval.unwrap_or(scale(60, 1000));
+        let block_interval = overrides.block_interval.unwrap_or(scale(40, 1000));
         let min_view_timeout = overrides.min_view_timeout.unwrap_or(scale(3000, 100_000));
         Self {
             vote_routing: overrides.vote_routing.unwrap_or(if is_small {
@@ -67,17 +67,13 @@ impl Settings {
             }),
             batch_interval,
             block_interval,
-            pipeline_depth: overrides.pipeline_depth.unwrap_or(if is_small {
-                16
-            } else {
-                2 + 32 / node_count as u64
-            }),
+            pipeline_depth: overrides.pipeline_depth.unwrap_or(if is_small { 16 } else { 4 }),
             heartbeat_interval: min_view_timeout / 5,
             min_view_timeout,
             max_view_timeout: min_view_timeout.max(Duration::from_secs(4)),
             commit_allowance: scale(1000, 15_000) + 2 * (batch_interval + block_interval),
             acknowledgement_interval: scale(5000, 50_000),
-            fetch_delay: Duration::from_millis(3) + 4 * batch_interval,
+            fetch_delay: Duration::from_millis(4) + 2 * batch_interval,
             retry_interval: min_view_timeout / 2,
             rejoin_timeout: Duration::from_secs(1),
         }

@@ -1,5 +1,7 @@
 //! The interface between a driver and what it drives.
 
+use std::time::Duration;
+
 use nuvale_types::Signature;
 
 use crate::{Input, Output, Replica, Status, Timestamp};
@@ -19,6 +21,12 @@ pub trait StateMachine: Send {
     /// Selects a behavior by name. An honest replica has none.
     fn set_behavior(&mut self, _name: &str) -> Result<(), String> {
         Err("faults can be set only on a test ledger".into())
+    }
+
+    /// How long the behaviors make the transport hold each batch that it relays. It drops them at
+    /// `Duration::MAX`.
+    fn get_relay_delay(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -141,7 +141,11 @@ impl Driver {
                 self.peer_inputs.push_inputs(connection_id, inputs, permit)
             }
             Event::Enclave(event) => self.handle_enclave_event(now, event)?,
-            Event::SetBehavior(name, reply) => drop(reply.send(self.replica.set_behavior(&name))),
+            Event::SetBehavior(name, reply) => {
+                let result = self.replica.set_behavior(&name);
+                self.peers.set_relay_delay(self.replica.get_relay_delay());
+                drop(reply.send(result));
+            }
             Event::Failure(error) => return Err(error),
         }
         Ok(())
@@ -190,7 +194,11 @@ impl Driver {
                     self.enclave.send_request(channel, &request)
                 }
                 // If the committer has stopped, its failure is already queued.
-                Output::Commit(commit) => drop(self.commits.send(BatchOutcome::Commit(commit))),
+                Output::Commit(commit) => {
+                    let commit_latency = self.replica.get_status().commit_latency;
+                    self.peers.record_commit(&commit.certificate, commit_latency);
+                    drop(self.commits.send(BatchOutcome::Commit(commit)));
+                }
                 Output::DiscardBatch(batch) => {
                     drop(self.commits.send(BatchOutcome::Discard(batch)))
                 }

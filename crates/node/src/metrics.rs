@@ -46,6 +46,7 @@ pub struct Metrics {
     pub socket_writes: Counter,
     pub dropped_frames: Counter,
     pub forwarded_frames: Counter,
+    pub unauthenticated_batches: Counter,
     pub enclave_connected: Gauge,
     pub enclave_key_exposed: Gauge,
     pub client_connections: Gauge,
@@ -122,6 +123,10 @@ impl Metrics {
             forwarded_frames: register_counter(
                 "peer_forwarded_frames",
                 "Frames that peers gave this node to relay",
+            ),
+            unauthenticated_batches: register_counter(
+                "peer_unauthenticated_batches",
+                "Relayed batches without a valid tag of their origin",
             ),
             budget_refusals: register_counter(
                 "budget_refusals",

@@ -94,7 +94,7 @@ pub struct Tuning {
     /// Saves the n² vote messages of a block, and 15% of the CPU time at 7 nodes. It is off up to 12
     /// nodes because it adds a hop. Turn it on where cores are scarce: see `journal/latency.md`.
     pub votes_to_leader: Option<bool>,
-    /// Lets a node exchange batches with 2√n peers instead of n. It is off below 20 nodes because it
+    /// Lets a node exchange batches with about 2√n peers instead of n. It is off below 20 nodes because it
     /// adds a hop. Turn it on if packets or a busy origin's link limit a smaller cluster: see
     /// `journal/large-clusters.md`.
     pub relay_batches: Option<bool>,

@@ -317,6 +317,7 @@ impl Wiring {
             repairs: Box::new(self.build_stored_blocks()),
             joins: Box::new(joins),
             forwarded_frames: self.metrics.forwarded_frames.clone(),
+            unauthenticated_batches: self.metrics.unauthenticated_batches.clone(),
             events: self.events.clone(),
         });
         let node_count = self.membership.get_newest_committee().quorums().node_count;

@@ -221,7 +221,7 @@ impl Simulation {
         let recipients = self.choose_hosts();
         let is_dropped = self.environment.random.choose_from::<fn(Option<&Message>) -> bool, _>([
             |message| message.is_none(),
-            |message| matches!(message, Some(Message::Proposal(_) | Message::Blocks(_))),
+            |message| matches!(message, Some(Message::Proposal { .. } | Message::Blocks(_))),
             |message| matches!(message, Some(Message::Votes(_))),
             |message| matches!(message, Some(Message::Heartbeat { .. } | Message::Certificate(_))),
             |message| matches!(message, Some(Message::NewView { .. } | Message::ViewStart(_))),

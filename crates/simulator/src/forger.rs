@@ -90,7 +90,9 @@ impl Forgery<'_> {
 
     fn alter_message(&mut self, message: &mut Message) {
         match message {
-            Message::Proposal(block) | Message::CommittedBlock(block) => self.alter_block(block),
+            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
+                self.alter_block(block)
+            }
             Message::Blocks(blocks) => blocks.iter_mut().for_each(|block| self.alter_block(block)),
             Message::Votes(votes) => votes.iter_mut().for_each(|vote| self.alter_vote(vote)),
             Message::Certificate(certificate) => self.alter_certificate(certificate),
@@ -170,7 +172,7 @@ impl Forgery<'_> {
 
     fn alter_block(&mut self, shared: &mut Arc<Block>) {
         let earlier = self.choose_earlier(|message| match message {
-            Message::Proposal(block) => Some(block.clone()),
+            Message::Proposal { block, .. } => Some(block.clone()),
             _ => None,
         });
         let earlier = earlier.unwrap_or_else(|| shared.clone());

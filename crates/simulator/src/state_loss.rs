@@ -109,7 +109,9 @@ impl Simulation {
         let find_view = |simulation: &Self| Some(simulation.hosts[index].find_status()?.view);
         let initial_view = find_view(self);
         self.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
-            Some(Message::Heartbeat { .. } | Message::Proposal(_) | Message::Report(_)) => false,
+            Some(Message::Heartbeat { .. } | Message::Proposal { .. } | Message::Report(_)) => {
+                false
+            }
             Some(Message::Timeouts(_)) => recipient == index,
             _ => true,
         });

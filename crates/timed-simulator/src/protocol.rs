@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::Envelope;
-use nuvale_flow::peer::Hop;
 use nuvale_flow::{Answers, Failure, ProvedEntry, StreamQuery};
 use nuvale_types::meter::Work;
 use nuvale_types::{
-    Certificate, MemberId, StreamKey, Submission, VerifiedBatch, VerifiedCertificate,
+    Certificate, MemberId, NodeId, StreamKey, Submission, VerifiedBatch, VerifiedCertificate,
 };
 
 /// The framing of a client's request or response, and its small fields.
 pub const MESSAGE_OVERHEAD_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 5;
+const ORIGIN_TAG_BYTES: usize = 40;
 
 /// A batch is verified once. Each recipient is charged for that work.
 pub struct CheckedBatch {
@@ -26,9 +26,17 @@ pub struct CheckedBatch {
 }
 
 #[derive(Clone)]
+pub enum Hop {
+    /// From the batch's sender, with the nodes to which the recipient forwards it.
+    First { forward_to: Vec<NodeId> },
+    /// From a relay, with a tag that `origin` has created.
+    Second { origin: NodeId },
+}
+
+#[derive(Clone)]
 pub enum Frame {
     Ping,
-    Message { hop: Hop, envelope: Rc<Envelope>, encoded_bytes: usize },
+    Message { envelope: Rc<Envelope>, encoded_bytes: usize },
     Batch { hop: Hop, batch: Rc<CheckedBatch> },
 }
 
@@ -38,7 +46,10 @@ impl Frame {
             + match self {
                 Self::Ping => 0,
                 Self::Message { encoded_bytes, .. } => *encoded_bytes,
-                Self::Batch { batch, .. } => batch.encoded_bytes,
+                Self::Batch { hop: Hop::First { forward_to }, batch } => {
+                    ORIGIN_TAG_BYTES * forward_to.len() + batch.encoded_bytes
+                }
+                Self::Batch { batch, .. } => ORIGIN_TAG_BYTES + batch.encoded_bytes,
             }
     }
 }

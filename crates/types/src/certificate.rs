@@ -73,6 +73,10 @@ impl Certificate {
         (!self.header.is_recovery()).then(|| BlockTime::from_timestamp_ms(self.header.timestamp_ms))
     }
 
+    pub fn has_vote_of(&self, node_id: NodeId) -> bool {
+        self.votes.binary_search_by_key(&node_id, |vote| vote.node_id).is_ok()
+    }
+
     /// S4: what the certificate commits if its votes are valid.
     pub fn get_claim(&self, committee: &Committee) -> Result<(CommitPath, BlockRef), VerifyError> {
         let (actual, required) = (self.votes.len(), committee.quorums().quorum);

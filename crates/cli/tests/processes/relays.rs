@@ -17,17 +17,22 @@ async fn a_cluster_with_relays_commits_with_relays_and_the_leader_down() {
     let mut cluster = TestCluster::create_from(specification).await;
     cluster.start_and_wait().await;
     let load = RecordedLoad::start(&cluster, LoadShape { rate: 100, ..LoadShape::LIGHT }).await;
-    // Nodes 0 to 4 are each the preferred relay of one group for the others of them.
     let leader = cluster.find_leader().await.unwrap();
     let killed = BTreeSet::from([leader, NodeId(1), NodeId(2), NodeId(3)]);
     cluster.kill_nodes(&Vec::from_iter(killed)).unwrap();
-    // A batch of this size leaves through another node than its origin.
+    // Batches of this size take turns among several relays of each group.
     let receipts = cluster.append_lines(0, &("x".repeat(60_000) + "\n").repeat(8)).await;
     cluster.verify_lines(&receipts).await;
     load.finish_and_check(&cluster).await;
-    let mut forwarded_count = 0.0;
+    let (mut forwarded_count, mut dropped_count) = (0.0, 0.0);
     for node_id in cluster.list_running_nodes() {
         forwarded_count += cluster.read_metric(node_id, "nuvale_peer_forwarded_frames_total").await;
+        dropped_count +=
+            cluster.read_metric(node_id, "nuvale_peer_unauthenticated_batches_total").await;
     }
-    assert!(forwarded_count > 0.0);
+    // Fetches would hide invalid origin tags. A reconnection invalidates those in flight.
+    assert!(
+        forwarded_count > dropped_count,
+        "{forwarded_count} forwarded, {dropped_count} dropped"
+    );
 }

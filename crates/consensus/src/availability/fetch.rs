@@ -31,6 +31,7 @@ type MissingItems = BTreeMap<Missing, Option<NodeId>>;
 
 #[derive(Clone, Copy, Debug)]
 struct Attempt {
+    has_asked_origins: bool,
     count: usize,
     due_at: Timestamp,
 }
@@ -71,12 +72,22 @@ impl Fetcher {
         let first_retry = delay.max(config.settings.retry_interval / 2);
         let backoff = Backoff::new(first_retry, MAX_BACKOFF_FACTOR * first_retry);
         for (item, holder) in missing {
-            let attempt =
-                self.attempts.entry(item).or_insert(Attempt { count: 0, due_at: now + delay });
+            let attempt = self.attempts.entry(item).or_insert(Attempt {
+                has_asked_origins: false,
+                count: 0,
+                due_at: now + delay,
+            });
             if !environment.timers.is_due(Timer::Fetch, attempt.due_at) {
                 continue;
             }
-            // After a relay, the leader is asked. It has the data, and learns what was withheld.
+            if !std::mem::replace(&mut attempt.has_asked_origins, true)
+                && request_from_origins(item, chain, pool, environment)
+            {
+                attempt.due_at = now + delay;
+                environment.timers.is_due(Timer::Fetch, attempt.due_at);
+                continue;
+            }
+            // After another holder, the leader is asked. It has the data, and learns what was withheld.
             let is_leader_next = attempt.count == 1
                 && holder != Some(leader_id)
                 && !config.is_leader_of(demand.view);
@@ -121,7 +132,7 @@ impl Fetcher {
 
 /// What a proposal names is usually in flight, and fetching it adds to any congestion that delays it.
 /// What a leader change needs is not in flight.
-fn get_fetch_delay(demand: &Demand, settings: &Settings) -> Duration {
+pub(super) fn get_fetch_delay(demand: &Demand, settings: &Settings) -> Duration {
     let adapted = (demand.commit_latency / 2).min(2 * settings.min_view_timeout);
     if demand.has_view_started { settings.fetch_delay.max(adapted) } else { Duration::ZERO }
 }
@@ -154,6 +165,28 @@ fn find_missing_data(
     } else if !chain.is_obsolete(key) {
         missing.entry(Missing::Block(key)).or_insert(holder);
     }
+}
+
+/// Asks each connected origin for its missing batches. Returns whether there is one.
+fn request_from_origins(
+    item: Missing,
+    chain: &Chain,
+    pool: &Pool,
+    environment: &mut Environment,
+) -> bool {
+    let Missing::BatchesOf(key) = item else { return false };
+    let pending = chain.find_pending(key).expect("the block is pending");
+    let mut requests = BTreeMap::<NodeId, Vec<Digest>>::new();
+    for (digest, origin) in pending.block.batch_digests.iter().zip(&pending.origins) {
+        if pool.find_batch(digest).is_none() && environment.peers.contains(*origin) {
+            requests.entry(*origin).or_default().push(*digest);
+        }
+    }
+    let has_request = !requests.is_empty();
+    for (origin, digests) in requests {
+        environment.outbox.send(origin, Message::FetchBatches(digests));
+    }
+    has_request
 }
 
 fn build_request(item: Missing, chain: &Chain, pool: &Pool) -> Message {

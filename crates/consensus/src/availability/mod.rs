@@ -7,6 +7,7 @@ mod serve;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod unproposed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +16,19 @@ use nuvale_execution::{BatchEffect, Commit};
 use nuvale_types::{Batch, Block, BlockId, Digest, Height, NodeId, View};
 
 use self::catch_up::CatchUp;
-use self::fetch::Fetcher;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
+use self::fetch::{Fetcher, get_fetch_delay};
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
 pub(crate) use self::serve::{answer_batch_query, serve_batches, serve_blocks, serve_page};
 use self::stale::{StaleBatches, send_offers};
+use self::unproposed::UnproposedBatches;
 use crate::core::{BlockKey, Chain};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::timers::Timer;
-use crate::{Message, Output, Recipients, Timestamp};
+use crate::{Message, Output, Recipients, Timestamp, VoteRouting};
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -50,6 +52,7 @@ pub(crate) struct Availability {
     fetcher: Fetcher,
     catch_up: CatchUp,
     stale_batches: StaleBatches,
+    unproposed_batches: UnproposedBatches,
     scanned_at: Timestamp,
     /// When the oldest useful batch with entries arrived, as of the last scan.
     pub oldest_batch_at: Option<Timestamp>,
@@ -62,6 +65,7 @@ impl Availability {
             fetcher: Fetcher::default(),
             catch_up: CatchUp::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
+            unproposed_batches: UnproposedBatches::default(),
             scanned_at: now,
             oldest_batch_at: None,
             config,
@@ -90,6 +94,9 @@ impl Availability {
     ) {
         if sender == self.config.node_id {
             environment.outbox.push(Output::SendBatch(Recipients::All, batch.clone()));
+            if self.config.settings.vote_routing == VoteRouting::Leader {
+                self.unproposed_batches.insert_batch(batch.digest(), environment.now());
+            }
         }
         self.catch_up.accept_batch(sender, batch);
         self.insert_batch(sender, batch.clone(), environment);
@@ -237,6 +244,20 @@ impl Availability {
         self.fetcher.record_proposal(self.config.committee.get_leader(block.view), block, now);
     }
 
+    pub fn record_proposed_batches(&mut self, block: &Block) {
+        self.unproposed_batches.remove_proposed(block);
+    }
+
+    /// Where followers fetch the batches of this node's proposal first. The leader of a large cluster
+    /// could not serve the whole group of a failed relay.
+    pub fn list_origins(&self, block: &Block) -> Vec<NodeId> {
+        let find_origin = |digest| Some(self.pool.find_batch(digest)?.header().origin);
+        match self.config.settings.vote_routing {
+            VoteRouting::All => Vec::new(),
+            VoteRouting::Leader => block.batch_digests.iter().map_while(find_origin).collect(),
+        }
+    }
+
     /// Notes that `peer` may have commits beyond the highest certificate.
     pub fn record_peer_ahead(&mut self, peer: NodeId) {
         self.catch_up.record_peer_ahead(peer);
@@ -265,5 +286,8 @@ impl Availability {
             self.catch_up.request_pages(demand, &self.config, chain, environment);
         }
         self.fetcher.request_missing_data(demand, &self.config, chain, &self.pool, environment);
+        let timeout = demand.commit_latency + get_fetch_delay(demand, &self.config.settings);
+        let leader_id = self.config.committee.get_leader(demand.view);
+        self.unproposed_batches.offer_overdue(leader_id, timeout, environment);
     }
 }

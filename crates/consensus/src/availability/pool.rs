@@ -97,7 +97,7 @@ impl Pool {
     }
 
     /// Returns the batches that it has evicted: the oldest of a source that is over its limit, then
-    /// those of the largest source. A block that names one later makes this node fetch it again.
+    /// those of the largest sender. A block that names one later makes this node fetch it again.
     pub fn insert(
         &mut self,
         source: Source,
@@ -123,10 +123,23 @@ impl Pool {
             self.sources.get(&newest_source).filter(|queue| queue.bytes > MAX_SOURCE_BYTES);
         let queue = over_limit.or_else(|| {
             let is_full = self.uncommitted_bytes > MAX_UNCOMMITTED_BYTES;
-            is_full.then(|| self.sources.values().max_by_key(|queue| queue.bytes))?
+            is_full.then(|| self.find_largest_queue())?
         })?;
         let oldest = *queue.by_arrival_index.values().next().expect("no queue is empty");
         self.remove(&oldest)
+    }
+
+    /// The largest queue of the sender with the most bytes, which gains nothing by naming many origins.
+    fn find_largest_queue(&self) -> Option<&SourceQueue> {
+        let mut sender_bytes = BTreeMap::<NodeId, usize>::new();
+        for (source, queue) in &self.sources {
+            *sender_bytes.entry(source.sender).or_default() += queue.bytes;
+        }
+        let largest = self
+            .sources
+            .iter()
+            .max_by_key(|(source, queue)| (sender_bytes[&source.sender], queue.bytes));
+        largest.map(|(_, queue)| queue)
     }
 
     pub fn remove(&mut self, digest: &Digest) -> Option<PooledBatch> {

@@ -39,6 +39,8 @@ pub(crate) struct PendingBlock {
     pub block: Arc<Block>,
     pub source: NodeId,
     pub received_at: Timestamp,
+    /// The origin of each batch, as far as the proposal names them.
+    pub origins: Vec<NodeId>,
     /// Set if the block was replayed from the log.
     pub logged: Option<Arc<FullBlock>>,
 }

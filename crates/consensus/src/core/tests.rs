@@ -33,6 +33,7 @@ fn receive_first_block(batches: Vec<Arc<Batch>>) -> (Core, Arc<FullBlock>) {
         block,
         source: NodeId(1),
         received_at: START_TIME,
+        origins: Vec::new(),
         logged: None,
     });
     (core, full_block)

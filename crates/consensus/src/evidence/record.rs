@@ -103,7 +103,7 @@ pub(super) struct Extractor<'epoch, F> {
 impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
     pub fn extract_from_message(&mut self, sender: NodeId, message: &Message) {
         match message {
-            Message::Proposal(block) | Message::CommittedBlock(block) => {
+            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
                 self.extract_from_block(block)
             }
             Message::Blocks(blocks) => {

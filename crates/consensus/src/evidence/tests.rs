@@ -224,7 +224,7 @@ fn votes_of_two_heights_conflict_once_the_linking_headers_arrive() {
     node.receive_vote(branch[2].header.compute_id());
     for block in branch.into_iter().skip(1).rev() {
         assert!(!node.store_statements().contains(&EvidenceKind::ConflictingVotes));
-        node.receive_message(LEADER_ID, Message::Proposal(block));
+        node.receive_message(LEADER_ID, Message::Proposal { block, origins: Vec::new() });
     }
     assert!(node.store_statements().contains(&EvidenceKind::ConflictingVotes));
 }
@@ -264,7 +264,10 @@ fn votes_that_misstate_the_view_of_a_committed_block_mask_no_conflict() {
 fn a_conflict_with_a_log_that_is_older_than_the_store_is_found() {
     let mut node = Node::new(10);
     let branch = build_chain(node.epochs.current(), Some(&node.ledger.0[4]), 1, 1);
-    node.receive_message(LEADER_ID, Message::Proposal(branch[0].clone()));
+    node.receive_message(
+        LEADER_ID,
+        Message::Proposal { block: branch[0].clone(), origins: Vec::new() },
+    );
     assert_eq!(node.store_statements(), [EvidenceKind::ConflictingProposals]);
 }
 

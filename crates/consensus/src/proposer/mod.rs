@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_execution::Commit;
+use nuvale_flow::peer::SendInterval;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Batch, Block, BlockId, BlockRef, CommitPath, Digest, FORMAT_VERSION, Header, Height,
     Justification, NodeId, Signature, View,
 };
 
-use self::selection::{BatchSelector, Selection};
+use self::selection::{BatchDelays, BatchSelector, Selection};
 use crate::availability::Pool;
 use crate::core::{Chain, VoteCollector, get_ref_key};
 use crate::environment::Environment;
@@ -34,6 +35,7 @@ pub(crate) struct ProposerInputs<'a> {
     pub chain: &'a Chain,
     pub votes: &'a mut VoteCollector,
     pub pool: &'a Pool,
+    pub commit_latency: Duration,
     /// Whether this node is still writing an earlier block.
     pub is_disk_busy: bool,
     /// How long one round of messages and writes takes.
@@ -108,7 +110,9 @@ impl Proposer {
         inputs: ProposerInputs,
         environment: &mut Environment,
     ) -> Option<Header> {
-        let interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy);
+        let scaled = SendInterval::Block
+            .get_duration(self.config.quorums().node_count, inputs.commit_latency);
+        let interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy).max(scaled);
         if !self.has_pipeline_capacity(inputs.chain, inputs.votes)
             || !environment.timers.is_due(Timer::Proposal, self.proposed_at + interval)
         {
@@ -257,9 +261,9 @@ impl Proposer {
         let ancestors: Vec<_> =
             chain.iter_uncommitted(get_ref_key(self.tip)).map(|block| &block.execution).collect();
         let mut builder = chain.state().start_block(&ancestors);
-        let gap_timeout = self.config.settings.get_gap_timeout(inputs.round_delay);
+        let delays = BatchDelays::new(&self.config, inputs.round_delay);
         let Selection { batches, useless, .. } =
-            self.selector.take_batches(&mut builder, inputs.pool, gap_timeout, now);
+            self.selector.take_batches(&mut builder, inputs.pool, delays, now);
         self.useless_batches.extend(useless);
         if batches.is_empty()
             && self.view_certificate.is_none()

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use nuvale_execution::{BatchEffect, BlockBuilder};
+use nuvale_flow::peer::is_large_cluster;
 use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
 use nuvale_types::{Batch, Digest, NodeId};
 
@@ -21,6 +22,24 @@ const MAX_QUEUED_BATCHES: usize = 16_384;
 /// A source is late while this many of its batches were fetched widely within `LATE_PERIOD`.
 const LATE_BATCH_COUNT: usize = 4;
 const LATE_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BatchDelays {
+    /// How long a batch waits that has overtaken a predecessor of one of its submissions.
+    pub gap_timeout: Duration,
+    /// How long the leader's own batches wait, so that a proposal does not overtake their relays.
+    pub own_batch_delay: Duration,
+}
+
+impl BatchDelays {
+    pub fn new(config: &EpochConfig, round_delay: Duration) -> Self {
+        let is_relayed = is_large_cluster(config.quorums().node_count);
+        Self {
+            gap_timeout: config.settings.get_gap_timeout(round_delay),
+            own_batch_delay: if is_relayed { round_delay / 2 } else { Duration::ZERO },
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 struct QueuedBatch {
@@ -37,20 +56,42 @@ struct SourceQueue {
     batches: VecDeque<QueuedBatch>,
     /// Sources take their turns in the order in which they began to wait for one.
     turn_index: u64,
-    /// When the first batch stops waiting for its predecessor or for the overhead allowance.
+    /// When the first batch stops waiting for its predecessor, its relays or the overhead allowance.
     blocked_until: Timestamp,
-    /// When the latest batches were found to be late, newest first.
-    late_times: VecDeque<Timestamp>,
+    late_until: Timestamp,
 }
 
 impl SourceQueue {
     fn is_late(&self, now: Timestamp) -> bool {
-        self.late_times.get(LATE_BATCH_COUNT - 1).is_some_and(|time| now < *time + LATE_PERIOD)
+        now < self.late_until
     }
 
     /// The first batch, unless a quorum must acknowledge it first.
     fn find_available(&self, quorum: usize, now: Timestamp) -> Option<&QueuedBatch> {
         self.batches.front().filter(|first| !self.is_late(now) || first.holders.len() + 1 >= quorum)
+    }
+}
+
+/// When the latest batches of each sender were found to be late, newest first. All that it has sent in
+/// other nodes' names count together, and apart from its own.
+#[derive(Clone, Debug, Default)]
+struct LateTimes(BTreeMap<(NodeId, bool), VecDeque<Timestamp>>);
+
+impl LateTimes {
+    fn get_key(source: Source) -> (NodeId, bool) {
+        (source.sender, source.sender == source.origin)
+    }
+
+    fn record_late_batch(&mut self, source: Source, now: Timestamp) {
+        let times = self.0.entry(Self::get_key(source)).or_default();
+        times.push_front(now);
+        times.truncate(LATE_BATCH_COUNT);
+    }
+
+    fn get_period_end(&self, source: Source) -> Timestamp {
+        let oldest =
+            self.0.get(&Self::get_key(source)).and_then(|times| times.get(LATE_BATCH_COUNT - 1));
+        oldest.map_or(Timestamp::ZERO, |time| *time + LATE_PERIOD)
     }
 }
 
@@ -62,7 +103,7 @@ struct TakenBatch {
 }
 
 /// By nonce and digest.
-type ParkedBatches = BTreeMap<(u64, Digest), (Source, QueuedBatch)>;
+type ParkedBatches = BTreeMap<(u64, Digest), QueuedBatch>;
 
 /// The result of [`BatchSelector::take_batches`].
 #[derive(Debug, Default)]
@@ -86,9 +127,10 @@ pub(super) struct BatchSelector {
     queues: BTreeMap<Source, SourceQueue>,
     /// The uncommitted batches of this view's chain.
     taken: HashMap<Digest, TakenBatch>,
-    /// By origin: the batches that are useless until a lost predecessor arrives. Dropping them
+    /// The batches that are useless until a lost predecessor arrives. Dropping them
     /// would cost each later batch of their streams a view timeout too.
-    parked: BTreeMap<NodeId, ParkedBatches>,
+    parked: BTreeMap<Source, ParkedBatches>,
+    late_times: LateTimes,
     turn_count: u64,
     overhead: OverheadMeter,
 }
@@ -105,6 +147,7 @@ impl BatchSelector {
             queues: BTreeMap::new(),
             taken: inherited.map(|digest| (digest, TakenBatch::default())).collect(),
             parked: BTreeMap::new(),
+            late_times: LateTimes::default(),
             turn_count: 0,
             overhead: OverheadMeter::new(&config, now),
             config,
@@ -134,6 +177,7 @@ impl BatchSelector {
         if queue.batches.is_empty() {
             self.turn_count += 1;
             queue.turn_index = self.turn_count;
+            queue.late_until = self.late_times.get_period_end(source);
         }
         if index == 0 {
             queue.blocked_until = Timestamp::ZERO;
@@ -157,16 +201,15 @@ impl BatchSelector {
         available.map(|queue| queue.blocked_until).min()
     }
 
-    /// Adds batches to `builder` until the block is full or every queue waits. A batch that has
-    /// overtaken a predecessor of one of its submissions waits for at most `gap_timeout`.
+    /// Adds batches to `builder` until the block is full or every queue waits.
     pub fn take_batches(
         &mut self,
         builder: &mut BlockBuilder,
         pool: &Pool,
-        gap_timeout: Duration,
+        delays: BatchDelays,
         now: Timestamp,
     ) -> Selection {
-        self.queues.retain(|_, queue| !queue.batches.is_empty() || !queue.late_times.is_empty());
+        self.queues.retain(|_, queue| !queue.batches.is_empty());
 
         let mut selection = Selection::default();
         let mut has_progress = true;
@@ -175,14 +218,7 @@ impl BatchSelector {
             sources.sort_by_key(|source| self.queues[source].turn_index);
             for source in sources {
                 has_progress |= !builder.is_sealed()
-                    && self.consume_first_batch(
-                        source,
-                        builder,
-                        &mut selection,
-                        pool,
-                        gap_timeout,
-                        now,
-                    );
+                    && self.consume_first_batch(source, builder, &mut selection, pool, delays, now);
             }
         }
         selection
@@ -195,7 +231,7 @@ impl BatchSelector {
         builder: &mut BlockBuilder,
         selection: &mut Selection,
         pool: &Pool,
-        gap_timeout: Duration,
+        delays: BatchDelays,
         now: Timestamp,
     ) -> bool {
         let queue = self.queues.get_mut(&source).expect("the source has a queue");
@@ -209,9 +245,11 @@ impl BatchSelector {
         };
         let (batch, gap_deadline) = (
             &pool.find_uncommitted(&first.digest).expect("it is not gone").batch,
-            first.queued_at + gap_timeout,
+            first.queued_at + delays.gap_timeout,
         );
-        queue.blocked_until = self.overhead.get_allowed_time(batch);
+        let is_own = source.sender == self.config.node_id;
+        let ready_at = first.queued_at + delays.own_batch_delay * u32::from(is_own);
+        queue.blocked_until = self.overhead.get_allowed_time(batch).max(ready_at);
         if now < queue.blocked_until || !selection.has_room_for(batch) {
             return false;
         }
@@ -233,10 +271,10 @@ impl BatchSelector {
             queue.turn_index = self.turn_count;
             selection.bytes += batch.encoded().len();
             selection.batches.push(batch.clone());
-            self.requeue_parked_batch(source.origin, pool);
+            self.requeue_parked_batches(source.origin, pool);
         } else if effect.has_gap {
-            let parked = self.parked.entry(source.origin).or_default();
-            parked.insert((first.nonce, first.digest), (source, first));
+            let parked = self.parked.entry(source).or_default();
+            parked.insert((first.nonce, first.digest), first);
             if parked.len() > MAX_QUEUED_BATCHES {
                 parked.pop_first();
             }
@@ -246,16 +284,22 @@ impl BatchSelector {
         true
     }
 
-    /// Gives the oldest parked batch of `origin` another turn.
-    fn requeue_parked_batch(&mut self, origin: NodeId, pool: &Pool) {
-        let Some(parked) = self.parked.get_mut(&origin) else { return };
-        let mut oldest = std::iter::from_fn(|| parked.pop_first());
-        let is_waiting = |digest: &Digest| {
-            pool.find_uncommitted(digest).is_some() && !self.taken.contains_key(digest)
+    /// Gives the oldest parked batch of `origin` another turn. That of each sender gets one, so that a
+    /// forged batch takes no turn from a true one.
+    fn requeue_parked_batches(&mut self, origin: NodeId, pool: &Pool) {
+        let is_waiting = |queued: &QueuedBatch| {
+            pool.find_uncommitted(&queued.digest).is_some()
+                && !self.taken.contains_key(&queued.digest)
         };
-        if let Some((_, (source, queued))) = oldest.find(|((_, digest), _)| is_waiting(digest)) {
-            self.insert_queued_batch(source, queued);
-        }
+        let mut requeued = Vec::new();
+        self.parked.retain(|source, parked| {
+            if source.origin == origin {
+                let mut oldest = std::iter::from_fn(|| Some(parked.pop_first()?.1));
+                requeued.extend(oldest.find(is_waiting).map(|queued| (*source, queued)));
+            }
+            !parked.is_empty()
+        });
+        requeued.into_iter().for_each(|(source, queued)| self.insert_queued_batch(source, queued));
     }
 
     /// A proposed batch is late once more nodes fetch it than can be faulty.
@@ -264,9 +308,10 @@ impl BatchSelector {
             && fetchers.insert(fetcher)
             && fetchers.len() == self.config.quorums().max_faulty + 1
         {
-            let times = &mut self.queues.entry(*source).or_default().late_times;
-            times.push_front(now);
-            times.truncate(LATE_BATCH_COUNT);
+            self.late_times.record_late_batch(*source, now);
+            for (source, queue) in &mut self.queues {
+                queue.late_until = self.late_times.get_period_end(*source);
+            }
         }
     }
 

@@ -3,13 +3,15 @@ use std::time::Duration;
 
 use nuvale_types::{Batch, NodeId, Submission};
 
-use super::selection::{BatchSelector, Selection};
+use super::selection::{BatchDelays, BatchSelector, Selection};
 use crate::Timestamp;
 use crate::availability::{Pool, Source};
 use crate::core::Chain;
 use crate::fixtures::*;
 
 const GAP_TIMEOUT: Duration = Duration::from_millis(5);
+const DELAYS: BatchDelays =
+    BatchDelays { gap_timeout: GAP_TIMEOUT, own_batch_delay: Duration::from_millis(2) };
 
 struct TestLeader {
     selector: BatchSelector,
@@ -48,7 +50,7 @@ impl TestLeader {
 
     fn select_batches(&mut self) -> Selection {
         let mut builder = self.chain.state().start_block(&[]);
-        self.selector.take_batches(&mut builder, &self.pool, GAP_TIMEOUT, self.now)
+        self.selector.take_batches(&mut builder, &self.pool, DELAYS, self.now)
     }
 
     /// Has `sender` deliver batches in the name of `origin` that every follower fetches.
@@ -164,4 +166,34 @@ fn the_successors_of_a_lost_batch_follow_it_as_soon_as_it_arrives() {
     assert_eq!((batches, useless), (vec![unrelated], vec![]));
     let first = leader.add_batch(1, 1, &[&first]);
     assert_eq!(leader.select_batches().batches, [first, second, third]);
+}
+
+#[test]
+fn an_own_batch_waits_for_its_relays() {
+    let mut leader = TestLeader::new(&[]);
+    let [own, other] =
+        [0, 1].map(|origin| leader.add_batch(origin, 0, &[&sign_stream::<1>(origin.into(), 1)[0]]));
+    assert_eq!(leader.select_batches().batches, [other]);
+    leader.now += DELAYS.own_batch_delay;
+    assert_eq!(leader.select_batches().batches, [own]);
+}
+
+#[test]
+fn a_sender_gains_no_allowance_for_late_batches_by_naming_more_origins() {
+    let mut leader = TestLeader::new(&[]);
+    leader.make_source_late(NodeId(6), NodeId(1));
+    leader.deliver_batch(NodeId(6), &build_batch(NodeId(2), 0, &sign_stream::<1>(0, 1)));
+    assert_eq!(leader.select_batches().batches, []);
+}
+
+#[test]
+fn a_forged_batch_with_a_gap_does_not_keep_a_true_one_parked() {
+    let ([first, second], [_, after_gap], mut leader) =
+        (sign_stream(0, 1), sign_stream(1, 1), TestLeader::new(&[]));
+    leader.deliver_batch(NodeId(6), &build_batch(NodeId(1), 0, &[after_gap]));
+    let second = leader.add_batch(1, 2, &[&second]);
+    leader.now += GAP_TIMEOUT;
+    assert_eq!(leader.select_batches().batches, []);
+    let first = leader.add_batch(1, 1, &[&first]);
+    assert_eq!(leader.select_batches().batches, [first, second]);
 }

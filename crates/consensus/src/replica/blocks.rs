@@ -8,19 +8,18 @@ use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertific
 use super::Replica;
 use crate::availability::{MAX_BLOCKS_PER_REPLY, Source};
 use crate::core::{BlockKey, LoggingRules, PendingBlock, ValidatedBlock, get_key, get_parent_key};
-use crate::{Message, Output, Vote, VoteRouting};
+use crate::{Message, Output, Vote};
 
 impl Replica {
     pub(super) fn handle_proposal(
         &mut self,
         sender: NodeId,
         block: Arc<Block>,
+        origins: Vec<NodeId>,
     ) -> Result<(), VerifyError> {
+        VerifyError::check_limit("the origin count", origins.len(), block.batch_digests.len())?;
         let Some(id) = self.verify_new_block(&block)? else { return Ok(()) };
-        // Only large clusters relay proposals.
-        let may_deliver = sender == self.config.committee.get_leader(id.view)
-            || self.config.settings.vote_routing == VoteRouting::Leader;
-        if !may_deliver || id.view < self.core.view() {
+        if sender != self.config.committee.get_leader(id.view) || id.view < self.core.view() {
             return Ok(());
         }
         let now = self.environment.now();
@@ -30,7 +29,8 @@ impl Replica {
         // A second block at one height is evidence already. It is fetched again if it ever matters.
         if !self.core.chain().has_block_at(id.view, id.height) {
             self.availability.record_proposal(id, now);
-            self.insert_block(sender, id, block);
+            self.availability.record_proposed_batches(&block);
+            self.insert_block(sender, id, block, origins);
         }
         Ok(())
     }
@@ -70,7 +70,7 @@ impl Replica {
             }
             let Some(id) = self.verify_new_block(&block)? else { break };
             expected = Some(get_parent_key(&block.header));
-            self.insert_block(sender, id, block);
+            self.insert_block(sender, id, block, Vec::new());
         }
         Ok(())
     }
@@ -83,7 +83,7 @@ impl Replica {
         if self.availability.accept_page_block(sender, &block)
             && let Some(id) = self.verify_new_block(&block)?
         {
-            self.insert_block(sender, id, block);
+            self.insert_block(sender, id, block, Vec::new());
         }
         Ok(())
     }
@@ -107,13 +107,20 @@ impl Replica {
         Ok(Some(id).filter(|id| id.height > self.core.chain().committed_height()))
     }
 
-    fn insert_block(&mut self, source: NodeId, id: BlockId, block: Arc<Block>) {
+    fn insert_block(
+        &mut self,
+        source: NodeId,
+        id: BlockId,
+        block: Arc<Block>,
+        origins: Vec<NodeId>,
+    ) {
         let received_at = self.environment.now();
         self.core.insert_pending_block(PendingBlock {
             id,
             block,
             source,
             received_at,
+            origins,
             logged: None,
         });
         self.count_votes(id);
@@ -136,6 +143,7 @@ impl Replica {
             block,
             source,
             received_at,
+            origins: Vec::new(),
             logged: Some(full_block),
         });
         self.validate_blocks();

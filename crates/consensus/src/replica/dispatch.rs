@@ -91,7 +91,7 @@ impl Replica {
         message: Message,
     ) -> Result<(), VerifyError> {
         match message {
-            Message::Proposal(block) => self.handle_proposal(sender, block)?,
+            Message::Proposal { block, origins } => self.handle_proposal(sender, block, origins)?,
             Message::Votes(votes) => self.handle_votes(sender, &votes)?,
             Message::Certificate(certificate) => self.handle_certificate(certificate)?,
             Message::Heartbeat { proposal, needs_votes, certificate } => {

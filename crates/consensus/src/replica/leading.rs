@@ -22,6 +22,7 @@ fn get_proposer_inputs<'a>(
         votes,
         pool: availability.pool(),
         is_disk_busy,
+        commit_latency: pacemaker.get_commit_latency(),
         round_delay: pacemaker.get_round_delay(now),
     }
 }
@@ -123,9 +124,10 @@ impl Replica {
         else {
             return;
         };
-        self.environment.outbox.broadcast(Message::Proposal(block.clone()));
+        let origins = self.availability.list_origins(&block);
+        self.environment.outbox.broadcast(Message::Proposal { block: block.clone(), origins });
         // S1: the leader validates and votes as any other node does.
-        if let Err(error) = self.handle_proposal(self.config.node_id, block) {
+        if let Err(error) = self.handle_proposal(self.config.node_id, block, Vec::new()) {
             tracing::error!(%error, "own proposal is invalid: check that the enclave has this node's key");
             self.pacemaker.request_timeout(id.view, &mut self.environment);
         }

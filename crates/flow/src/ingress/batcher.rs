@@ -11,6 +11,7 @@ use nuvale_types::{Batch, Submission, VerifyError};
 use super::Ingress;
 use super::credit::get_cost;
 use super::pending::Admission;
+use crate::peer::SendInterval;
 use crate::{Refusal, RefusalReason, Timestamp};
 
 /// Leaves room for the batch's header.
@@ -87,7 +88,9 @@ impl Ingress {
         if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 {
             let stretched =
                 (self.credit.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
-            batcher.next_batch_time = now + batcher.min_interval.max(stretched);
+            let scaled = SendInterval::Batch
+                .get_duration(self.credit.node_count, self.credit.latency.get_average());
+            batcher.next_batch_time = now + batcher.min_interval.max(stretched).max(scaled);
         }
         Some((submissions, arrived_at))
     }

@@ -2,11 +2,13 @@
 
 mod channel;
 mod input_queue;
+mod intervals;
 mod outbox;
 mod relay;
 mod routes;
 
 pub use channel::{Channel, count_control_threads};
 pub use input_queue::{ConnectionId, InputQueue};
+pub use intervals::{SendInterval, get_ping_interval, is_large_cluster};
 pub use outbox::{Outbox, OutboxFull, Urgency};
-pub use routes::{Hop, Route, Routes};
+pub use routes::{Route, Routes};

@@ -14,8 +14,8 @@ const MAX_WRITE_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Immediate,
-    /// May wait for other frames, which saves packets.
-    Coalesced,
+    /// May wait for other frames until this long after the last write, which saves packets.
+    Coalesced(Duration),
 }
 
 /// The frame was dropped.
@@ -28,23 +28,23 @@ pub struct Outbox<Frame> {
     /// Each with what it counts for in `queued_bytes`.
     frames: VecDeque<(Frame, usize)>,
     queued_bytes: usize,
-    has_immediate_frame: bool,
+    /// The shortest that a queued frame allows.
     coalescing_delay: Duration,
     written_at: Timestamp,
 }
 
-impl<Frame> Outbox<Frame> {
-    /// `batch_interval` is the least time between two batches of one origin.
-    pub fn new(batch_interval: Duration) -> Self {
+impl<Frame> Default for Outbox<Frame> {
+    fn default() -> Self {
         Self {
             frames: VecDeque::new(),
             queued_bytes: 0,
-            has_immediate_frame: false,
-            coalescing_delay: batch_interval / 2,
+            coalescing_delay: Duration::ZERO,
             written_at: Timestamp::ZERO,
         }
     }
+}
 
+impl<Frame> Outbox<Frame> {
     /// Returns whether the wake time has become earlier.
     pub fn push_frame(
         &mut self,
@@ -56,7 +56,11 @@ impl<Frame> Outbox<Frame> {
             return Err(OutboxFull);
         }
         let wake_time = self.get_wake_time();
-        self.has_immediate_frame |= urgency == Urgency::Immediate;
+        self.coalescing_delay = match urgency {
+            Urgency::Immediate => Duration::ZERO,
+            Urgency::Coalesced(delay) if self.frames.is_empty() => delay,
+            Urgency::Coalesced(delay) => delay.min(self.coalescing_delay),
+        };
         self.queued_bytes += encoded_bytes + FRAME_OVERHEAD_BYTES;
         self.frames.push_back((frame, encoded_bytes + FRAME_OVERHEAD_BYTES));
         Ok(self.get_wake_time() != wake_time)
@@ -64,7 +68,7 @@ impl<Frame> Outbox<Frame> {
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
         self.frames.front()?;
-        let is_urgent = self.has_immediate_frame || self.queued_bytes >= MAX_WRITE_BYTES;
+        let is_urgent = self.coalescing_delay.is_zero() || self.queued_bytes >= MAX_WRITE_BYTES;
         Some(if is_urgent { Timestamp::ZERO } else { self.written_at + self.coalescing_delay })
     }
 
@@ -79,7 +83,7 @@ impl<Frame> Outbox<Frame> {
             self.queued_bytes -= bytes;
             frames.push(frame);
         }
-        self.has_immediate_frame = !self.frames.is_empty();
+        self.coalescing_delay = Duration::ZERO;
         self.written_at = now;
     }
 }
@@ -98,11 +102,11 @@ mod tests {
 
     #[test]
     fn a_coalesced_frame_waits_for_the_delay_or_an_immediate_frame() {
-        let mut outbox = Outbox::new(4 * MILLISECOND);
-        assert_eq!(outbox.push_frame(1, 100, Urgency::Coalesced), Ok(true));
+        let mut outbox = Outbox::default();
+        assert_eq!(outbox.push_frame(1, 100, Urgency::Coalesced(2 * MILLISECOND)), Ok(true));
         assert_eq!(take_frames(&mut outbox, 10), [1]);
-        assert_eq!(outbox.push_frame(2, 100, Urgency::Coalesced), Ok(true));
-        assert_eq!(outbox.push_frame(3, 100, Urgency::Coalesced), Ok(false));
+        assert_eq!(outbox.push_frame(2, 100, Urgency::Coalesced(2 * MILLISECOND)), Ok(true));
+        assert_eq!(outbox.push_frame(3, 100, Urgency::Coalesced(2 * MILLISECOND)), Ok(false));
         assert_eq!(outbox.get_wake_time(), Some(12 * MILLISECOND));
         assert_eq!(take_frames(&mut outbox, 11), [0; 0]);
         assert_eq!(outbox.push_frame(4, 100, Urgency::Immediate), Ok(true));
@@ -111,7 +115,7 @@ mod tests {
 
     #[test]
     fn a_full_outbox_drops_frames_until_the_next_write() {
-        let mut outbox = Outbox::new(MILLISECOND);
+        let mut outbox = Outbox::default();
         assert_eq!(outbox.push_frame(1, MAX_QUEUED_BYTES, Urgency::Immediate), Ok(true));
         assert_eq!(outbox.push_frame(2, 1, Urgency::Immediate), Err(OutboxFull));
         assert_eq!(take_frames(&mut outbox, 0), [1]);

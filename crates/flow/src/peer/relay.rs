@@ -1,75 +1,101 @@
-//! Spreads batches, proposals and certificates over two hops in large clusters.
+//! Chooses the node that forwards an origin's batch to one group of a large cluster.
 //!
-//! Nodes form about √n groups. An origin sends each batch to its own group and to one node of every
-//! other group, which forwards it. A node then exchanges batches with 2√n peers instead of n.
+//! A block waits for its slowest batch, so one overloaded relay would delay every commit.
 
 use nuvale_types::NodeId;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
 
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct RelayPlan {
-    /// The other nodes of this node's group.
-    pub neighbors: Vec<NodeId>,
-    /// Each other group, starting with its preferred relay.
-    pub remote_groups: Vec<Vec<NodeId>>,
-    own_index: usize,
+use crate::{MovingAverage, Random};
+
+/// An origin uses one more relay per group for each this many bytes of a batch, so that many nodes
+/// share the copies of a busy member's entries.
+const BATCH_BYTES_PER_RELAY: usize = 4 << 10;
+/// A node is lagging once this many certificates in a row lack its vote.
+const LAGGING_CERTIFICATE_COUNT: u64 = 8;
+/// A node is slow if its vote latency exceeds this share of its group's median by the margin.
+const SLOW_LATENCY_PERCENT: u64 = 120;
+const SLOW_LATENCY_MARGIN_US: u64 = 500;
+
+/// What an origin knows of a possible relay.
+#[derive(Debug)]
+pub struct Candidate {
+    pub node_id: NodeId,
+    pub is_leader: bool,
+    /// The certificates since the last one with its vote.
+    pub missed_certificate_count: u64,
+    /// As it reports it. A short one shows that it has cores to spare.
+    pub vote_latency_us: MovingAverage<4>,
 }
 
-impl RelayPlan {
-    /// `node_ids` includes `own_id`, and is the same on every node.
-    pub fn new(node_ids: &[NodeId], own_id: NodeId) -> Self {
-        let group_size = node_ids.len().isqrt().max(1);
-        let own_index = node_ids.iter().position(|node_id| *node_id == own_id).unwrap_or(0);
-        let mut plan = Self { own_index, ..Self::default() };
-        // Groups differ in size by at most one node.
-        let group_count = node_ids.len() / group_size;
-        for group_index in 0..group_count {
-            let mut group: Vec<_> =
-                node_ids.iter().copied().skip(group_index).step_by(group_count).collect();
-            if group.contains(&own_id) {
-                group.retain(|node_id| *node_id != own_id);
-                plan.neighbors = group;
-            } else {
-                // Nodes of equal rank relay for each other, so their connections carry data both ways.
-                let rank = own_index / group_count % group.len();
-                group.rotate_left(rank);
-                plan.remote_groups.push(group);
-            }
-        }
-        plan
+impl Candidate {
+    /// Lower is better. The leader comes last, because every commit waits for its link.
+    fn get_rank(&self) -> (bool, bool) {
+        (self.is_leader, self.missed_certificate_count >= LAGGING_CERTIFICATE_COUNT)
+    }
+}
+
+/// One group without the origin itself.
+#[derive(Debug)]
+pub struct RelayGroup {
+    /// In the order in which the origin prefers them.
+    pub candidates: Vec<Candidate>,
+    batch_count: usize,
+}
+
+/// Divides `node_ids` into about √(n/2) groups whose sizes differ by at most one. The group of `own_id`
+/// is the first.
+pub fn form_groups(node_ids: &[NodeId], own_id: NodeId) -> Vec<RelayGroup> {
+    let group_count = node_ids.len().div_ceil(2).isqrt();
+    let own_index = node_ids.iter().position(|node_id| *node_id == own_id).unwrap_or(0);
+    let build_candidate = |&node_id| Candidate {
+        node_id,
+        is_leader: false,
+        missed_certificate_count: 0,
+        vote_latency_us: MovingAverage::default(),
+    };
+    // Each origin has its own order, which spreads the origins over the relays.
+    let mut random = Random::seed_from_u64(own_id.0.into());
+    let form_group = |index| {
+        let members = node_ids.iter().skip(index % group_count).step_by(group_count);
+        let mut candidates: Vec<_> =
+            members.filter(|node_id| **node_id != own_id).map(build_candidate).collect();
+        candidates.shuffle(&mut random);
+        RelayGroup { candidates, batch_count: 0 }
+    };
+    (own_index..own_index + group_count).map(form_group).collect()
+}
+
+impl RelayGroup {
+    pub fn iter_node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.candidates.iter().map(|candidate| candidate.node_id)
     }
 
-    /// The origins of a disconnected relay spread over all other nodes of its group.
+    /// Takes turns among the first few candidates of the best rank that are not slow. It never uses their
+    /// second half, where the demoted ones are.
     pub fn choose_relay(
-        &self,
-        group: &[NodeId],
-        is_connected: impl Fn(&NodeId) -> bool,
+        &mut self,
+        batch_bytes: usize,
+        is_connected: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        group.first().copied().filter(&is_connected).or_else(|| {
-            let connected: Vec<_> = group.iter().copied().filter(&is_connected).collect();
-            self.own_index.checked_rem(connected.len()).map(|index| connected[index])
-        })
+        let mut usable: Vec<_> =
+            self.candidates.iter().filter(|candidate| is_connected(candidate.node_id)).collect();
+        let best_rank = usable.iter().map(|candidate| candidate.get_rank()).min()?;
+        usable.retain(|candidate| candidate.get_rank() == best_rank);
+
+        let mut latencies_us: Vec<_> =
+            usable.iter().map(|candidate| candidate.vote_latency_us.get_value()).collect();
+        let (_, median_us, _) = latencies_us.select_nth_unstable(usable.len() / 2);
+        let limit_us = *median_us * SLOW_LATENCY_PERCENT / 100 + SLOW_LATENCY_MARGIN_US;
+        usable.retain(|candidate| candidate.vote_latency_us.get_value() <= limit_us);
+
+        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(usable.len().div_ceil(2));
+        self.batch_count += 1;
+        Some(usable[self.batch_count % relay_count].node_id)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_node_receives_a_batch_once() {
-        for node_count in [4, 20, 31, 100, 101] {
-            let node_ids: Vec<_> = (0..node_count).map(NodeId).collect();
-            for &origin in &node_ids {
-                let plan = RelayPlan::new(&node_ids, origin);
-                let mut reached = plan.neighbors;
-                for relay in plan.remote_groups.iter().map(|group| group[0]) {
-                    reached.push(relay);
-                    reached.extend(RelayPlan::new(&node_ids, relay).neighbors);
-                }
-                reached.push(origin);
-                reached.sort();
-                assert_eq!(reached, node_ids);
-            }
-        }
+    /// Makes `relay` the last choice. It returns only after other relays have failed too.
+    pub fn demote_relay(&mut self, relay: NodeId) {
+        self.candidates.sort_by_key(|candidate| candidate.node_id == relay);
     }
 }

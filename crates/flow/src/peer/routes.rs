@@ -1,129 +1,124 @@
-//! Chooses the links that carry a broadcast.
+//! Chooses the links that carry a batch.
+//!
+//! In a small cluster an origin sends it to every node. In a large one it sends it to one relay in each
+//! group, which forwards it to the rest of the group: see `journal/large-clusters.md`.
 
-use nuvale_types::{Batch, NodeId};
+#[cfg(test)]
+mod tests;
 
-use super::Urgency;
-use super::relay::RelayPlan;
+use std::collections::VecDeque;
+use std::time::Duration;
 
-/// The fewest nodes for which relaying is worth its extra hop.
-const MIN_NODES_FOR_RELAY: usize = 20;
-/// Sending this many bytes takes longer than the extra hop, so such messages are relayed too.
-const MIN_RELAYED_BROADCAST_BYTES: usize = 256 << 10;
+use nuvale_types::{Digest, NodeId};
 
-/// What the recipient of a frame does besides processing it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hop {
-    Last,
-    /// It forwards the frame to its relay group.
-    Relay,
-    /// It sends the batch to all nodes on its origin's behalf.
-    Spread,
-}
+use super::relay::{Candidate, RelayGroup, form_groups};
+use super::{SendInterval, Urgency, is_large_cluster};
 
-/// One copy of a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// For how many of its latest batches an origin remembers the relays.
+const MAX_TRACKED_BATCHES: usize = 256;
+
+/// One copy of a batch that its origin sends.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
     pub node_id: NodeId,
-    pub hop: Hop,
-    pub urgency: Urgency,
-}
-
-fn build_routes(node_ids: &[NodeId], hop: Hop, urgency: Urgency) -> Vec<Route> {
-    node_ids.iter().map(|&node_id| Route { node_id, hop, urgency }).collect()
+    /// The nodes to which `node_id` forwards the batch.
+    pub forward_to: Vec<NodeId>,
 }
 
 /// The routes of one node in one configuration.
 #[derive(Debug, Default)]
 pub struct Routes {
-    /// In ascending order.
     peer_ids: Vec<NodeId>,
-    /// Set if batches are relayed.
-    relay_plan: Option<RelayPlan>,
+    /// This node's group first. Empty unless batches are relayed.
+    groups: Vec<RelayGroup>,
+    /// Newest first, each with its relay in every group.
+    sent_batches: VecDeque<(Digest, Vec<Option<NodeId>>)>,
+    commit_latency: Duration,
 }
 
 impl Routes {
     /// `node_ids` is the same on every node. `relay_batches` overrides the choice by cluster size.
     pub fn new(node_ids: &[NodeId], own_id: NodeId, relay_batches: Option<bool>) -> Self {
-        let is_relaying = relay_batches.unwrap_or(node_ids.len() >= MIN_NODES_FOR_RELAY);
-        let mut peer_ids: Vec<_> = node_ids.iter().copied().filter(|id| *id != own_id).collect();
-        peer_ids.sort_unstable();
-        Self { peer_ids, relay_plan: is_relaying.then(|| RelayPlan::new(node_ids, own_id)) }
+        let is_relaying = relay_batches.unwrap_or(is_large_cluster(node_ids.len()));
+        Self {
+            peer_ids: node_ids.iter().copied().filter(|node_id| *node_id != own_id).collect(),
+            groups: if is_relaying { form_groups(node_ids, own_id) } else { Vec::new() },
+            ..Self::default()
+        }
     }
 
-    /// `is_relayable` tells whether the message proves itself, so that any node may deliver it.
-    pub fn route_message(
-        &self,
-        encoded_bytes: usize,
-        is_relayable: bool,
-        is_connected: impl Fn(&NodeId) -> bool,
+    /// The copies that bring an own batch to every node.
+    pub fn route_batch(
+        &mut self,
+        digest: Digest,
+        batch_bytes: usize,
+        is_connected: impl Fn(NodeId) -> bool,
     ) -> Vec<Route> {
-        if is_relayable && encoded_bytes * self.peer_ids.len() >= MIN_RELAYED_BROADCAST_BYTES {
-            return self.route_through_relays(is_connected);
+        if self.groups.is_empty() {
+            let route_directly = |&node_id| Route { node_id, forward_to: Vec::new() };
+            return self.peer_ids.iter().map(route_directly).collect();
         }
-        build_routes(&self.peer_ids, Hop::Last, Urgency::Immediate)
-    }
-
-    /// A large batch goes to a pseudorandom node, so that all nodes share the copies that a busy
-    /// member's entries need.
-    pub fn route_batch(&self, batch: &Batch, is_connected: impl Fn(&NodeId) -> bool) -> Vec<Route> {
-        let copy_count = (self.relay_plan.as_ref())
-            .map_or(0, |plan| plan.neighbors.len() + plan.remote_groups.len());
-        if batch.encoded().len() * copy_count >= MIN_RELAYED_BROADCAST_BYTES {
-            let connected: Vec<_> = self.peer_ids.iter().copied().filter(&is_connected).collect();
-            let [low, high, ..] = batch.digest().0;
-            let index = usize::from(u16::from_le_bytes([low, high])).checked_rem(connected.len());
-            if let Some(index) = index {
-                return build_routes(&[connected[index]], Hop::Spread, Urgency::Immediate);
-            }
-        }
-        self.route_through_relays(is_connected)
-    }
-
-    /// Passes on a relayable message that arrived with [`Hop::Relay`].
-    pub fn forward_message(&self) -> Vec<Route> {
-        self.route_to_neighbors(Urgency::Immediate)
-    }
-
-    /// Passes on a batch that arrived with `hop`. A cluster without relays passes on nothing:
-    /// recipients charge a batch to the node that delivers it, so a faulty peer could otherwise
-    /// exhaust this node's quota and queues.
-    pub fn forward_batch(&self, hop: Hop, is_connected: impl Fn(&NodeId) -> bool) -> Vec<Route> {
-        match hop {
-            Hop::Relay => self.route_to_neighbors(Urgency::Coalesced),
-            Hop::Spread if self.relay_plan.is_some() => self.route_through_relays(is_connected),
-            Hop::Spread | Hop::Last => Vec::new(),
-        }
-    }
-
-    /// To one node of each other group and to the own group, or to all if there are no groups.
-    fn route_through_relays(&self, is_connected: impl Fn(&NodeId) -> bool) -> Vec<Route> {
-        let Some(plan) = &self.relay_plan else {
-            return build_routes(&self.peer_ids, Hop::Last, Urgency::Immediate);
+        let choose_relay = |group: &mut RelayGroup| group.choose_relay(batch_bytes, &is_connected);
+        let relays: Vec<_> = self.groups.iter_mut().map(choose_relay).collect();
+        let build_route = |(group, relay): (&RelayGroup, &Option<NodeId>)| {
+            let others = group.iter_node_ids().filter(|node_id| Some(*node_id) != *relay);
+            Some(Route { node_id: (*relay)?, forward_to: others.collect() })
         };
-        let groups = plan.remote_groups.iter();
-        let relays: Vec<_> =
-            groups.filter_map(|group| plan.choose_relay(group, &is_connected)).collect();
-        let mut routes = build_routes(&relays, Hop::Relay, Urgency::Immediate);
-        routes.extend(self.route_to_neighbors(Urgency::Immediate));
+        let routes = self.groups.iter().zip(&relays).filter_map(build_route).collect();
+        self.sent_batches.truncate(MAX_TRACKED_BATCHES - 1);
+        self.sent_batches.push_front((digest, relays));
         routes
     }
 
-    fn route_to_neighbors(&self, urgency: Urgency) -> Vec<Route> {
-        let neighbors = self.relay_plan.as_ref().map_or(&[][..], |plan| &plan.neighbors);
-        build_routes(neighbors, Hop::Last, urgency)
+    /// The only nodes to which this node forwards, which bounds the copies that a peer can make it send.
+    pub fn iter_neighbors(&self) -> impl Iterator<Item = NodeId> {
+        self.groups.first().into_iter().flat_map(RelayGroup::iter_node_ids)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub fn get_forward_urgency(&self) -> Urgency {
+        let node_count = self.peer_ids.len() + 1;
+        Urgency::Coalesced(SendInterval::Forward.get_duration(node_count, self.commit_latency))
+    }
 
-    #[test]
-    fn only_a_relaying_node_spreads_a_batch() {
-        let count_copies = |is_relaying| {
-            let routes = Routes::new(&[NodeId(0), NodeId(1)], NodeId(0), Some(is_relaying));
-            routes.forward_batch(Hop::Spread, |_| true).len()
+    /// `has_voted` tells whose votes the commit's certificate has. Those nodes have answered first.
+    pub fn record_commit(
+        &mut self,
+        leader_id: NodeId,
+        has_voted: impl Fn(NodeId) -> bool,
+        commit_latency: Duration,
+    ) {
+        self.commit_latency = commit_latency;
+        for Candidate { node_id, is_leader, missed_certificate_count: missed_count, .. } in
+            self.iter_candidates()
+        {
+            *is_leader = *node_id == leader_id;
+            *missed_count = if has_voted(*node_id) { 0 } else { *missed_count + 1 };
+        }
+    }
+
+    /// A peer that has not voted lately reports zero.
+    pub fn record_vote_latency(&mut self, peer: NodeId, latency_us: u32) {
+        if let Some(candidate) = self.iter_candidates().find(|candidate| candidate.node_id == peer)
+            && latency_us > 0
+        {
+            candidate.vote_latency_us.record_value(latency_us.into());
+        }
+    }
+
+    /// `peer` has had to fetch the batch `digest` from this node, so its relay has failed.
+    pub fn record_fetch(&mut self, peer: NodeId, digest: Digest) {
+        let Some((_, relays)) = self.sent_batches.iter_mut().find(|(sent, _)| *sent == digest)
+        else {
+            return;
         };
-        assert_eq!([true, false].map(count_copies), [1, 0]);
+        for (group, relay) in self.groups.iter_mut().zip(relays) {
+            if let Some(relay) = relay.take_if(|_| group.iter_node_ids().any(|id| id == peer)) {
+                group.demote_relay(relay);
+            }
+        }
+    }
+
+    fn iter_candidates(&mut self) -> impl Iterator<Item = &mut Candidate> {
+        self.groups.iter_mut().flat_map(|group| &mut group.candidates)
     }
 }

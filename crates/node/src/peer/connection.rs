@@ -3,13 +3,14 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::tls::{build_client_config, get_server_name};
 use nuvale_flow::limits::{
-    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
 };
-use nuvale_flow::peer::{Channel, Urgency};
+use nuvale_flow::peer::{Channel, Urgency, get_ping_interval};
 use nuvale_types::{NodeIdentity, SigningKey};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::runtime::Handle;
@@ -22,6 +23,7 @@ use super::frame::Frame;
 use super::hello::{ALPN_PROTOCOL, HandshakeError, read_hello, write_hello};
 use super::inbound::{Inbound, read_frames};
 use super::link::{Connection, Link, SOCKET_BUFFER_BYTES};
+use super::origin_tag::TagKeys;
 use crate::listener::{buffer_socket, move_to_current_runtime};
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
@@ -57,7 +59,7 @@ impl Connector {
             runtime.spawn(async move {
                 let maintain = connector.maintain_connection(&link, channel, accepted);
                 link.closed.run_until_cancelled(maintain).await;
-                link.set_connection(channel, None);
+                link.set_connection(channel, false);
             });
         }
         link
@@ -79,9 +81,10 @@ impl Connector {
                 }
                 None => accepted.recv().await.expect("the link holds the sender"),
             };
-            let committee = self.inbound.membership.get_committee();
-            let settings = self.settings.derive_consensus_settings(&committee);
-            link.set_connection(channel, Some(settings.batch_interval));
+            if channel == Channel::Payload {
+                *link.tag_keys.lock() = Some(TagKeys::export(&connection));
+            }
+            link.set_connection(channel, true);
             tokio::select! {
                 Err(error) = self.run_connection(link, channel, connection) => {
                     // The other two connections usually end for the same reason.
@@ -91,7 +94,7 @@ impl Connector {
                 }
                 connection = accepted.recv() => replacement = connection,
             }
-            link.set_connection(channel, None);
+            link.set_connection(channel, false);
         }
     }
 
@@ -150,7 +153,8 @@ impl Connector {
         let mut tasks = JoinSet::new();
         tasks.spawn(read_frames(self.inbound.clone(), link.clone(), channel, reader));
         tasks.spawn(self.clone().write_frames(link.clone(), channel, writer));
-        tasks.spawn(send_pings(link.clone(), channel));
+        let node_count = self.inbound.membership.get_committee().quorums().node_count;
+        tasks.spawn(send_pings(link.clone(), channel, get_ping_interval(channel, node_count)));
         tasks.join_next().await.expect("the set has tasks")?
     }
 
@@ -177,10 +181,14 @@ impl Connector {
 }
 
 /// Fails when the peer has been idle for too long.
-async fn send_pings(link: Arc<Link>, channel: Channel) -> anyhow::Result<Infallible> {
+async fn send_pings(
+    link: Arc<Link>,
+    channel: Channel,
+    interval: Duration,
+) -> anyhow::Result<Infallible> {
     while link.count_idle_interval(channel) < MAX_IDLE_INTERVALS {
         link.push_frame(channel, Frame::Ping, Urgency::Immediate);
-        tokio::time::sleep(PING_INTERVAL).await;
+        tokio::time::sleep(interval).await;
     }
-    anyhow::bail!("the peer sent nothing for {:?}", MAX_IDLE_INTERVALS * PING_INTERVAL)
+    anyhow::bail!("the peer sent nothing for {:?}", MAX_IDLE_INTERVALS * interval)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{Batch, Epoch};
+use nuvale_types::{Batch, Epoch, NodeId};
 
 /// Many commit latencies' worth of one peer's batches. Consensus fetches any that are dropped.
 const MAX_BYTES: usize = 4 << 20;
@@ -10,25 +10,26 @@ const MAX_BATCH_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct EarlyBatches {
-    batches: Vec<Arc<Batch>>,
+    /// Each with its authenticated sender.
+    batches: Vec<(NodeId, Arc<Batch>)>,
     byte_count: usize,
 }
 
 impl EarlyBatches {
-    pub fn push(&mut self, batch: Arc<Batch>) {
+    pub fn push(&mut self, sender: NodeId, batch: Arc<Batch>) {
         if self.batches.len() < MAX_BATCH_COUNT && self.byte_count < MAX_BYTES {
             self.byte_count += batch.encoded().len();
-            self.batches.push(batch);
+            self.batches.push((sender, batch));
         }
     }
 
     /// Once `epoch` has reached that of the oldest batch, returns those of `epoch` and drops the rest.
-    pub fn take_due(&mut self, epoch: Epoch) -> Vec<Arc<Batch>> {
-        if self.batches.first().is_none_or(|oldest| oldest.header().epoch > epoch) {
+    pub fn take_due(&mut self, epoch: Epoch) -> Vec<(NodeId, Arc<Batch>)> {
+        if self.batches.first().is_none_or(|(_, oldest)| oldest.header().epoch > epoch) {
             return Vec::new();
         }
         let mut batches = std::mem::take(self).batches;
-        batches.retain(|batch| batch.header().epoch == epoch);
+        batches.retain(|(_, batch)| batch.header().epoch == epoch);
         batches
     }
 }

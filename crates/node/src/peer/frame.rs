@@ -1,20 +1,21 @@
-//! The peer wire format: the length of what follows (`u32`, little-endian), a kind byte, a body.
+//! The peer wire format: the length of what follows (`u32`, little-endian), a kind byte, the origin
+//! tags of that kind, a body.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use nuvale_flow::peer::Channel;
-use nuvale_types::encoding::encode;
+use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
-use nuvale_types::{Block, Epoch, Height, VerifyError};
+use nuvale_types::{Block, Epoch, Height, NodeId, VerifyError};
 use tokio_util::codec::LengthDelimitedCodec;
+
+use super::origin_tag::OriginTag;
 
 /// The longest frame is a repair reply.
 const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 const MAX_HEALTH_REPORT_BYTES: usize = 1024;
-const RELAY_BATCH_KIND: u8 = 3;
-const SPREAD_BATCH_KIND: u8 = 7;
 const HEALTH_KIND: u8 = 8;
 
 /// Each body stays encoded, so that a broadcast encodes it once.
@@ -25,12 +26,10 @@ pub enum Frame {
     /// A consensus `Envelope`.
     Message(Bytes),
     Batch(Bytes),
-    /// A batch that the recipient forwards to its relay group.
-    RelayBatch(Bytes),
-    /// A large batch that the recipient sends to all nodes on its origin's behalf.
-    SpreadBatch(Bytes),
-    /// A relayable `Envelope` that the recipient forwards to its relay group.
-    RelayMessage(Bytes),
+    /// The sender's own batch, with a tag for each node to which the recipient forwards it.
+    BatchToRelay(Vec<(NodeId, OriginTag)>, Bytes),
+    /// Another node's batch.
+    RelayedBatch(OriginTag, Bytes),
     /// The epochs and heights of damaged blocks.
     RepairRequest(Bytes),
     /// A [`RepairBlock`].
@@ -59,8 +58,8 @@ impl Frame {
     /// Keeps a faulty peer's batches and repairs off the threads of more urgent channels.
     pub fn is_allowed_on(&self, channel: Channel) -> bool {
         match self {
-            Self::Ping | Self::Message(_) | Self::RelayMessage(_) | Self::Health(_) => true,
-            Self::Batch(_) | Self::RelayBatch(_) | Self::SpreadBatch(_) => {
+            Self::Ping | Self::Message(_) | Self::Health(_) => true,
+            Self::Batch(_) | Self::BatchToRelay(..) | Self::RelayedBatch(..) => {
                 channel != Channel::Control
             }
             Self::RepairRequest(_)
@@ -79,48 +78,51 @@ impl Frame {
             Self::Ping => (0, &[]),
             Self::Message(body) => (1, body),
             Self::Batch(body) => (2, body),
-            Self::RelayBatch(body) => (RELAY_BATCH_KIND, body),
+            Self::BatchToRelay(_, body) => (3, body),
             Self::RepairRequest(body) => (4, body),
             Self::RepairReply(body) => (5, body),
             Self::JoinRequest(body) => (12, body),
             Self::JoinReply(body) => (13, body),
-            Self::RelayMessage(body) => (6, body),
-            Self::SpreadBatch(body) => (SPREAD_BATCH_KIND, body),
+            Self::RelayedBatch(_, body) => (6, body),
             Self::Health(body) => (HEALTH_KIND, body),
         }
     }
 
+    fn encode_tags(&self) -> Vec<u8> {
+        match self {
+            Self::BatchToRelay(tags, _) => encode(tags),
+            Self::RelayedBatch(tag, _) => encode(tag),
+            _ => Vec::new(),
+        }
+    }
+
     pub fn get_encoded_bytes(&self) -> usize {
-        5 + self.get_parts().1.len()
+        5 + self.encode_tags().len() + self.get_parts().1.len()
     }
 
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
-        let (kind, body) = self.get_parts();
-        buffer.put_u32_le(1 + body.len() as u32);
+        let ((kind, body), tags) = (self.get_parts(), self.encode_tags());
+        buffer.put_u32_le((1 + tags.len() + body.len()) as u32);
         buffer.put_u8(kind);
+        buffer.put_slice(&tags);
         buffer.put_slice(body);
     }
 
     /// Decodes what [`build_codec`] has split off.
     pub fn decode(mut content: BytesMut) -> Result<Self, VerifyError> {
         let kind = content.try_get_u8().ok();
-        // A relay forwards these before it decodes them.
-        if matches!(kind, Some(RELAY_BATCH_KIND | SPREAD_BATCH_KIND)) {
-            VerifyError::check_limit("the batch's length", content.len(), MAX_BATCH_BYTES)?;
-        }
         // A copy, because a batch outlives the read buffer and would keep all of it allocated.
         let body = Bytes::copy_from_slice(&content);
         match kind {
             Some(0) => Ok(Self::Ping),
             Some(1) => Ok(Self::Message(body)),
             Some(2) => Ok(Self::Batch(body)),
-            Some(RELAY_BATCH_KIND) => Ok(Self::RelayBatch(body)),
+            Some(3) => split_tags(body).map(|(tags, batch)| Self::BatchToRelay(tags, batch)),
             Some(4) => Ok(Self::RepairRequest(body)),
             Some(5) => Ok(Self::RepairReply(body)),
             Some(12) => Ok(Self::JoinRequest(body)),
             Some(13) => Ok(Self::JoinReply(body)),
-            Some(6) => Ok(Self::RelayMessage(body)),
-            Some(SPREAD_BATCH_KIND) => Ok(Self::SpreadBatch(body)),
+            Some(6) => split_tags(body).map(|(tag, batch)| Self::RelayedBatch(tag, batch)),
             Some(HEALTH_KIND) => {
                 VerifyError::check_limit("the report's length", body.len(), MAX_HEALTH_REPORT_BYTES)
                     .map(|()| Self::Health(body))
@@ -128,6 +130,14 @@ impl Frame {
             _ => Err(VerifyError::Malformed(format!("unknown frame kind {kind:?}"))),
         }
     }
+}
+
+/// Checks the length of the batch after the tags, because a relay forwards it before it decodes it.
+fn split_tags<Tags: BorshDeserialize>(body: Bytes) -> Result<(Tags, Bytes), VerifyError> {
+    let mut batch = &body[..];
+    let tags = decode_prefix(&mut batch)?;
+    VerifyError::check_limit("the batch's length", batch.len(), MAX_BATCH_BYTES)?;
+    Ok((tags, body.slice_ref(batch)))
 }
 
 pub fn build_codec() -> LengthDelimitedCodec {
@@ -142,14 +152,12 @@ mod tests {
 
     #[test]
     fn a_batch_to_forward_is_refused_above_the_size_limit() {
-        for build_frame in [Frame::RelayBatch, Frame::SpreadBatch] {
-            let is_accepted = |batch_bytes| {
-                let mut buffer = Vec::new();
-                build_frame(vec![0; batch_bytes].into()).encode_into(&mut buffer);
-                let content = build_codec().decode(&mut buffer[..].into()).unwrap().unwrap();
-                Frame::decode(content).is_ok()
-            };
-            assert_eq!([MAX_BATCH_BYTES, MAX_BATCH_BYTES + 1].map(is_accepted), [true, false]);
-        }
+        let is_accepted = |batch_bytes| {
+            let mut buffer = Vec::new();
+            Frame::BatchToRelay(Vec::new(), vec![0; batch_bytes].into()).encode_into(&mut buffer);
+            let content = build_codec().decode(&mut buffer[..].into()).unwrap().unwrap();
+            Frame::decode(content).is_ok()
+        };
+        assert_eq!([MAX_BATCH_BYTES, MAX_BATCH_BYTES + 1].map(is_accepted), [true, false]);
     }
 }

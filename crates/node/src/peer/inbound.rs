@@ -7,11 +7,11 @@ use std::time::Instant;
 
 use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
-use nuvale_consensus::{Envelope, Input, JoinReply, JoinRequest};
+use nuvale_consensus::{Envelope, Input, JoinReply, JoinRequest, Message};
 use nuvale_flow::limits::{
     CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
 };
-use nuvale_flow::peer::{Channel, Hop};
+use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
     Batch, Committee, Epoch, Height, NodeId, PublicKey, VerifiedBatch, VerifyError,
@@ -51,6 +51,7 @@ pub struct Inbound {
     pub joins: Box<dyn JoinHandler>,
     pub events: EventSender,
     pub forwarded_frames: Counter,
+    pub unauthenticated_batches: Counter,
 }
 
 #[derive(Default)]
@@ -121,7 +122,7 @@ fn read_chunks(reader: impl AsyncRead + Unpin) -> impl Stream<Item = anyhow::Res
 /// An input whose signatures, if it is a batch, are not verified yet.
 enum Decoded {
     Message(Input),
-    Batch(Arc<Batch>),
+    Batch { sender: NodeId, batch: Arc<Batch> },
 }
 
 /// A malformed frame is an error, which closes the connection. An invalid batch is only dropped,
@@ -136,36 +137,42 @@ fn process_frames(
     }
     let (sender, committee) = (link.peer_id, inbound.membership.get_committee());
     for frame in &frames {
-        match frame {
-            Frame::RelayBatch(encoded) => inbound.peers.forward_batch(Hop::Relay, encoded),
-            Frame::SpreadBatch(encoded) => inbound.peers.forward_batch(Hop::Spread, encoded),
-            // Recipients hold this node responsible for any other message.
-            Frame::RelayMessage(body) if decode::<Envelope>(body)?.message.is_relayable() => {
-                inbound.peers.forward_message(body);
-            }
-            _ => continue,
+        if let Frame::BatchToRelay(tags, encoded) = frame {
+            inbound.peers.forward_batch(tags, encoded);
+            inbound.forwarded_frames.inc();
         }
-        inbound.forwarded_frames.inc();
     }
     let mut decoded = Vec::with_capacity(frames.len());
-    decoded.extend(
-        link.early_batches.lock().take_due(committee.epoch()).into_iter().map(Decoded::Batch),
-    );
+    let due = link.early_batches.lock().take_due(committee.epoch());
+    decoded.extend(due.into_iter().map(|(sender, batch)| Decoded::Batch { sender, batch }));
+    let decode_batch = |encoded, tag: Option<_>| {
+        let batch = Arc::new(Batch::decode(encoded).ok()?);
+        let Some(sender) =
+            tag.map_or(Some(sender), |tag| inbound.peers.authenticate_origin(&batch, tag))
+        else {
+            inbound.unauthenticated_batches.inc();
+            return None;
+        };
+        if batch.header().epoch == committee.epoch().next() {
+            link.early_batches.lock().push(sender, batch.clone());
+        }
+        (batch.header().epoch == committee.epoch()).then_some(Decoded::Batch { sender, batch })
+    };
     for frame in frames {
         match frame {
             Frame::Ping => {}
             Frame::Health(body) => *link.health_report.lock() = Some((Instant::now(), body)),
-            Frame::Message(body) | Frame::RelayMessage(body) => {
-                decoded.push(Decoded::Message(Input::Message { sender, envelope: decode(&body)? }))
-            }
-            Frame::Batch(encoded) | Frame::RelayBatch(encoded) | Frame::SpreadBatch(encoded) => {
-                let Ok(batch) = Batch::decode(encoded).map(Arc::new) else { continue };
-                if batch.header().epoch == committee.epoch() {
-                    decoded.push(Decoded::Batch(batch));
-                } else if batch.header().epoch == committee.epoch().next() {
-                    link.early_batches.lock().push(batch);
+            Frame::Message(body) => {
+                let envelope: Envelope = decode(&body)?;
+                if let Message::BatchReceived(acknowledgement) = envelope.message {
+                    inbound.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
                 }
+                decoded.push(Decoded::Message(Input::Message { sender, envelope }))
             }
+            Frame::Batch(encoded) | Frame::BatchToRelay(_, encoded) => {
+                decoded.extend(decode_batch(encoded, None))
+            }
+            Frame::RelayedBatch(tag, encoded) => decoded.extend(decode_batch(encoded, Some(tag))),
             Frame::RepairRequest(body) => inbound.repairs.serve_repairs(sender, decode(&body)?),
             Frame::RepairReply(body) => inbound.repairs.apply_repair(decode(&body)?)?,
             Frame::JoinRequest(body) => inbound.joins.serve_request(sender, decode(&body)?),
@@ -177,7 +184,9 @@ fn process_frames(
     let mut verified = verify_batches(&decoded, &committee).into_iter();
     let to_input = |item| match item {
         Decoded::Message(input) => Some(input),
-        Decoded::Batch(_) => verified.next().flatten().map(|batch| Input::Batch { sender, batch }),
+        Decoded::Batch { sender, .. } => {
+            verified.next().flatten().map(|batch| Input::Batch { sender, batch })
+        }
     };
     Ok(decoded.into_iter().filter_map(to_input).collect())
 }
@@ -186,7 +195,7 @@ fn process_frames(
 fn verify_batches(decoded: &[Decoded], committee: &Committee) -> Vec<Option<VerifiedBatch>> {
     let batches = || {
         decoded.iter().filter_map(|item| match item {
-            Decoded::Batch(batch) => Some(batch.clone()),
+            Decoded::Batch { batch, .. } => Some(batch.clone()),
             Decoded::Message(_) => None,
         })
     };

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::early_batches::EarlyBatches;
 use super::frame::Frame;
 use super::hello::HandshakeLog;
+use super::origin_tag::TagKeys;
 use super::outbox::Outbox;
 use crate::events::EventSender;
 use crate::listener::BufferedSocket;
@@ -39,6 +40,8 @@ pub struct Link {
     pub peer_id: NodeId,
     pub host_key: PublicKey,
     pub early_batches: Mutex<EarlyBatches>,
+    /// Of the latest connection for payloads.
+    pub tag_keys: Mutex<Option<TagKeys>>,
     /// Held while the replica is told about the connection, so that no input follows that of `retire`.
     is_retired: Mutex<bool>,
     is_connected: AtomicBool,
@@ -74,6 +77,7 @@ impl Link {
             peer_id: identity.id,
             host_key: identity.host_key,
             early_batches: Mutex::default(),
+            tag_keys: Mutex::default(),
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),
             handshake_log: HandshakeLog::default(),
@@ -135,10 +139,9 @@ impl Link {
         self.channels[channel as usize].idle_interval_count.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// `batch_interval` is set while there is a connection.
-    pub fn set_connection(&self, channel: Channel, batch_interval: Option<Duration>) {
+    pub fn set_connection(&self, channel: Channel, is_open: bool) {
         let is_retired = self.is_retired.lock();
-        self.get_outbox(channel).reset_queue(batch_interval);
+        self.get_outbox(channel).reset_queue(is_open);
         if channel == Channel::Control {
             *self.health_report.lock() = None;
             *self.handshake_log.mismatch.lock() = None;

@@ -7,6 +7,7 @@ mod frame;
 mod hello;
 mod inbound;
 mod link;
+mod origin_tag;
 mod outbox;
 mod topology;
 

@@ -1,7 +1,5 @@
 //! Shares one peer's `nuvale_flow::peer::Outbox` between the senders and the task that writes.
 
-use std::time::Duration;
-
 use nuvale_flow::peer::{self, OutboxFull, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,9 +20,9 @@ impl Outbox {
         Self { queue: Mutex::new(None), notify: Notify::new(), created_at: Instant::now() }
     }
 
-    /// Discards the queue. Without a `batch_interval` the outbox is closed, and discards every frame.
-    pub fn reset_queue(&self, batch_interval: Option<Duration>) {
-        *self.queue.lock() = batch_interval.map(peer::Outbox::new);
+    /// Discards the queue. A closed outbox discards every frame.
+    pub fn reset_queue(&self, is_open: bool) {
+        *self.queue.lock() = is_open.then(peer::Outbox::default);
     }
 
     pub fn is_open(&self) -> bool {

@@ -5,26 +5,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use nuvale_consensus::{Envelope, Recipients};
-use nuvale_flow::peer::{Channel, Hop, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Route, Routes, Urgency};
 use nuvale_types::encoding::encode;
-use nuvale_types::{Batch, Committee, NodeId, NodeIdentity, PublicKey};
-use parking_lot::RwLock;
+use nuvale_types::{Batch, Certificate, Committee, NodeId, NodeIdentity, PublicKey};
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::frame::Frame;
 use super::link::Link;
+use super::origin_tag::OriginTag;
 
 #[derive(Default)]
 struct Topology {
     links: BTreeMap<NodeId, Arc<Link>>,
-    routes: Routes,
+    routes: Mutex<Routes>,
+    committee: Option<Arc<Committee>>,
 }
 
 /// Sending never blocks, and may lose the frame.
 #[derive(Default)]
 pub struct Peers {
     topology: RwLock<Topology>,
+    /// Zero, except for a faulty behavior on a test ledger.
+    relay_delay: Mutex<Duration>,
 }
 
 impl Peers {
@@ -33,11 +38,9 @@ impl Peers {
         if let Recipients::One(node_id) = recipients {
             return self.send_frame(node_id, channel, Frame::Message(encoded));
         }
-        let (topology, is_relayable) = (self.topology.read(), envelope.message.is_relayable());
-        let routes = topology
-            .routes
-            .route_message(encoded.len(), is_relayable, |id| topology.is_connected(id));
-        topology.push_frames(routes, channel, |hop| build_message_frame(hop, &encoded));
+        for link in self.topology.read().links.values() {
+            link.push_frame(channel, Frame::Message(encoded.clone()), Urgency::Immediate);
+        }
     }
 
     pub fn send_frame(&self, recipient: NodeId, channel: Channel, frame: Frame) {
@@ -46,30 +49,76 @@ impl Peers {
         }
     }
 
+    /// A batch for one recipient answers its fetch.
     pub fn send_batch(&self, recipients: Recipients, batch: &Batch) {
+        let (digest, encoded) = (batch.digest(), batch.encoded());
         if let Recipients::One(node_id) = recipients {
-            return self.send_frame(
-                node_id,
-                Channel::Payload,
-                Frame::Batch(batch.encoded().clone()),
-            );
+            self.topology.read().routes.lock().record_fetch(node_id, digest);
+            return self.send_frame(node_id, Channel::Payload, Frame::Batch(encoded.clone()));
         }
-        let topology = self.topology.read();
-        let routes = topology.routes.route_batch(batch, |id| topology.is_connected(id));
-        topology
-            .push_frames(routes, Channel::Payload, |hop| build_batch_frame(hop, batch.encoded()));
+        let Topology { links, routes, .. } = &*self.topology.read();
+        let routes = routes
+            .lock()
+            .route_batch(digest, encoded.len(), |node_id| links[&node_id].is_connected());
+        let create_tag =
+            |node_id| Some((node_id, links[&node_id].tag_keys.lock().as_mut()?.create_tag(digest)));
+        for Route { node_id, forward_to } in routes {
+            let tags: Vec<_> = forward_to.into_iter().filter_map(create_tag).collect();
+            let frame = match tags.is_empty() {
+                true => Frame::Batch(encoded.clone()),
+                false => Frame::BatchToRelay(tags, encoded.clone()),
+            };
+            links[&node_id].push_frame(Channel::Payload, frame, Urgency::Immediate);
+        }
     }
 
-    pub(super) fn forward_batch(&self, received_hop: Hop, encoded: &Bytes) {
-        let topology = self.topology.read();
-        let routes = topology.routes.forward_batch(received_hop, |id| topology.is_connected(id));
-        topology.push_frames(routes, Channel::Payload, |hop| build_batch_frame(hop, encoded));
+    pub(super) fn forward_batch(&self, tags: &[(NodeId, OriginTag)], encoded: &Bytes) {
+        let (topology, delay) = (self.topology.read(), *self.relay_delay.lock());
+        let routes = topology.routes.lock();
+        let (neighbors, urgency) =
+            (Vec::from_iter(routes.iter_neighbors()), routes.get_forward_urgency());
+        // The consensus thread takes this lock too.
+        drop(routes);
+        let find_tag = |neighbor| tags.iter().find(|(node_id, _)| *node_id == neighbor);
+        for (node_id, tag) in neighbors.into_iter().filter_map(find_tag) {
+            let (link, frame) =
+                (topology.links[node_id].clone(), Frame::RelayedBatch(*tag, encoded.clone()));
+            let send = move |()| link.push_frame(Channel::Payload, frame, urgency);
+            match delay {
+                Duration::ZERO => send(()),
+                Duration::MAX => {}
+                _ => drop(tokio::spawn(tokio::time::sleep(delay).map(send))),
+            }
+        }
     }
 
-    pub(super) fn forward_message(&self, encoded: &Bytes) {
-        let topology = self.topology.read();
-        let routes = topology.routes.forward_message();
-        topology.push_frames(routes, Channel::Control, |hop| build_message_frame(hop, encoded));
+    /// Returns the origin that `batch` names, if that node has created `tag` for it.
+    pub(super) fn authenticate_origin(&self, batch: &Batch, tag: OriginTag) -> Option<NodeId> {
+        let (topology, origin) = (self.topology.read(), batch.header().origin);
+        let mut keys = topology.links.get(&origin)?.tag_keys.lock();
+        keys.as_mut()?.accept_tag(tag, batch.digest()).then_some(origin)
+    }
+
+    /// See [`Routes::record_commit`].
+    pub fn record_commit(&self, certificate: &Certificate, commit_latency: Duration) {
+        let Topology { routes, committee: Some(committee), .. } = &*self.topology.read() else {
+            return;
+        };
+        let leader_id = committee.get_leader(certificate.header.view);
+        routes.lock().record_commit(
+            leader_id,
+            |node_id| certificate.has_vote_of(node_id),
+            commit_latency,
+        );
+    }
+
+    pub(super) fn record_vote_latency(&self, peer: NodeId, latency_us: u32) {
+        self.topology.read().routes.lock().record_vote_latency(peer, latency_us);
+    }
+
+    /// See `StateMachine::get_relay_delay`.
+    pub fn set_relay_delay(&self, delay: Duration) {
+        *self.relay_delay.lock() = delay;
     }
 
     pub fn list_connected(&self) -> Vec<NodeId> {
@@ -109,7 +158,7 @@ impl Peers {
     /// outlasts a change of the peer's address.
     pub(super) fn apply_committee(
         &self,
-        committee: &Committee,
+        committee: &Arc<Committee>,
         own_id: NodeId,
         relay_batches: Option<bool>,
         start_link: impl Fn(&NodeIdentity) -> Arc<Link>,
@@ -126,38 +175,7 @@ impl Peers {
             topology.links.entry(identity.id).or_insert_with(|| start_link(identity));
         }
         let node_ids: Vec<_> = nodes().map(|identity| identity.id).collect();
-        topology.routes = Routes::new(&node_ids, own_id, relay_batches);
-    }
-}
-
-impl Topology {
-    fn is_connected(&self, node_id: &NodeId) -> bool {
-        self.links.get(node_id).is_some_and(|link| link.is_connected())
-    }
-
-    fn push_frames(
-        &self,
-        routes: Vec<Route>,
-        channel: Channel,
-        build_frame: impl Fn(Hop) -> Frame,
-    ) {
-        for Route { node_id, hop, urgency } in routes {
-            self.links[&node_id].push_frame(channel, build_frame(hop), urgency);
-        }
-    }
-}
-
-fn build_message_frame(hop: Hop, encoded: &Bytes) -> Frame {
-    match hop {
-        Hop::Last => Frame::Message(encoded.clone()),
-        Hop::Relay | Hop::Spread => Frame::RelayMessage(encoded.clone()),
-    }
-}
-
-fn build_batch_frame(hop: Hop, encoded: &Bytes) -> Frame {
-    match hop {
-        Hop::Last => Frame::Batch(encoded.clone()),
-        Hop::Relay => Frame::RelayBatch(encoded.clone()),
-        Hop::Spread => Frame::SpreadBatch(encoded.clone()),
+        topology.routes = Routes::new(&node_ids, own_id, relay_batches).into();
+        topology.committee = Some(committee.clone());
     }
 }

@@ -54,7 +54,7 @@ impl Observations {
             committee.map(|committee| SignedStatement::from_proposal(committee, block, signature))
         };
         match &envelope.message {
-            Message::Proposal(block) => {
+            Message::Proposal { block, .. } => {
                 let signed = build_proposal(block.header.compute_id(), block.proposal_signature);
                 observe(signed, Some(block.header));
             }

@@ -49,7 +49,7 @@ impl Behavior for AbuseRejoins {
         let is_leader = context.replica.get_status().leader_id == context.replica.node_id();
         let is_withheld = matches!(&output, Output::Send(_, envelope) if matches!(
             envelope.message,
-            Message::NewView { .. } | Message::Proposal(_) | Message::Heartbeat { .. }
+            Message::NewView { .. } | Message::Proposal { .. } | Message::Heartbeat { .. }
         ));
         if !(is_leader && is_withheld) {
             context.emit_output(output);

@@ -1,6 +1,7 @@
 //! The interface of a behavior, and what it can do.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use nuvale_consensus::{
     EnclaveChannel, Envelope, Input, Message, Output, Recipients, Replica, TestSwitch, Timestamp,
@@ -27,6 +28,11 @@ pub(super) trait Behavior: Send {
 
     /// Runs before the behavior is removed.
     fn stop(&mut self, _context: &mut Context) {}
+
+    /// See `StateMachine::get_relay_delay`.
+    fn get_relay_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What the replica has asked of its driver. A clone of the replica expects answers to the same.
@@ -128,7 +134,7 @@ impl<'node> Context<'node> {
 pub(super) fn reveals_chain(message: &Message) -> bool {
     matches!(
         message,
-        Message::Proposal(_)
+        Message::Proposal { .. }
             | Message::Votes(_)
             | Message::Heartbeat { .. }
             | Message::Certificate(_)

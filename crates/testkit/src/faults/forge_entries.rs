@@ -88,7 +88,10 @@ impl ForgeEntries {
         let justification = honest.justification.clone();
         let block = Block { header, batch_digests, proposal_signature, justification };
         context.emit_output(Output::SendBatch(Recipients::All, batch));
-        context.send_message(Recipients::All, Message::Proposal(Arc::new(block)));
+        context.send_message(
+            Recipients::All,
+            Message::Proposal { block: Arc::new(block), origins: Vec::new() },
+        );
         context.send_message(Recipients::All, Message::Votes(vec![vote]));
         Some(())
     }
@@ -97,7 +100,7 @@ impl ForgeEntries {
     fn intercept_message(&mut self, context: &mut Context, message: &Message) -> bool {
         let status = context.replica.get_status();
         let current_view = Some((status.epoch, status.view));
-        if let Message::Proposal(block) = message
+        if let Message::Proposal { block, .. } = message
             && self.forged_view != current_view
             && context.is_leading()
             && self.send_forged_proposal(context, block).is_some()

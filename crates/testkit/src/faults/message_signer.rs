@@ -20,7 +20,9 @@ impl MessageSigner {
     /// Makes every signature of this node in `message` valid.
     pub fn sign_message(&self, message: &mut Message) {
         match message {
-            Message::Proposal(block) | Message::CommittedBlock(block) => self.sign_block(block),
+            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
+                self.sign_block(block)
+            }
             Message::Blocks(blocks) => blocks.iter_mut().for_each(|block| self.sign_block(block)),
             Message::Votes(votes) => {
                 for vote in votes {

@@ -8,6 +8,7 @@ mod abuse_rejoins;
 mod behavior;
 mod censor;
 mod delay_certificates;
+mod delay_relays;
 mod equivocate;
 mod flood_messages;
 mod forge_entries;
@@ -22,6 +23,7 @@ mod withhold_batches;
 mod withhold_votes;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use nuvale_consensus::{Input, Output, Replica, StateMachine, Status, TestSwitch, Timestamp};
 
@@ -135,6 +137,10 @@ impl StateMachine for FaultyReplica {
 
     fn get_status(&self) -> Status {
         self.replica.get_status()
+    }
+
+    fn get_relay_delay(&self) -> Duration {
+        self.behaviors.iter().map(|behavior| behavior.get_relay_delay()).max().unwrap_or_default()
     }
 
     /// Replaces the behaviors with those in `names`, which commas separate.

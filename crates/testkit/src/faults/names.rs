@@ -7,6 +7,7 @@ use super::abuse_rejoins::AbuseRejoins;
 use super::behavior::Behavior;
 use super::censor::Censor;
 use super::delay_certificates::DelayCertificates;
+use super::delay_relays::{SilentRelay, SlowRelay};
 use super::equivocate::Equivocate;
 use super::flood_messages::FloodMessages;
 use super::forge_entries::ForgeEntries;
@@ -25,8 +26,10 @@ type Constructor = fn() -> Box<dyn Behavior>;
 
 /// From the driver's side to the replica's. `equivocate` is last, because its twin must receive
 /// every batch that the replica does.
-const BEHAVIORS: [(&str, Constructor); 13] = [
+const BEHAVIORS: [(&str, Constructor); 15] = [
     (FLOOD_NAME, build_behavior::<FloodMessages>),
+    ("slow-relay", build_behavior::<SlowRelay>),
+    ("silent-relay", build_behavior::<SilentRelay>),
     ("slow-leader", build_behavior::<SlowLeader>),
     ("delay-certificates", build_behavior::<DelayCertificates>),
     ("censor", build_behavior::<Censor>),

@@ -40,7 +40,10 @@ fn send_proposal(
         proposal_signature,
         justification: template.justification.clone(),
     };
-    context.send_message(Recipients::All, Message::Proposal(Arc::new(block)));
+    context.send_message(
+        Recipients::All,
+        Message::Proposal { block: Arc::new(block), origins: Vec::new() },
+    );
     Some(())
 }
 
@@ -74,7 +77,7 @@ impl ReplayBatches {
     fn intercept_message(&mut self, context: &mut Context, message: &Message) -> bool {
         let status = context.replica.get_status();
         let current_view = Some((status.epoch, status.view));
-        if let (Message::Proposal(honest), Some(batch)) = (message, &self.replayed)
+        if let (Message::Proposal { block: honest, .. }, Some(batch)) = (message, &self.replayed)
             && self.padded_view != current_view
             && context.is_leading()
         {

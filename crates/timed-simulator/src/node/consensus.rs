@@ -81,6 +81,7 @@ impl Driver {
             }
             Event::SetBehavior(names) => {
                 self.replica.set_behavior(&names).expect("the schedule's behaviors were checked");
+                self.peers.relay_delay.set(self.replica.get_relay_delay());
             }
         }
     }
@@ -114,7 +115,11 @@ impl Driver {
                 self.log.append_record(record);
             }
             Output::CallEnclave(channel, request) => self.enclave.send_request(channel, request),
-            Output::Commit(commit) => self.ledger.queue_commit(commit).await,
+            Output::Commit(commit) => {
+                let commit_latency = self.replica.get_status().commit_latency;
+                self.peers.record_commit(&commit.certificate, commit_latency);
+                self.ledger.queue_commit(commit).await;
+            }
             Output::DiscardBatch(batch) => self.ledger.queue_discard(batch),
             Output::StoreEvidence(evidence) => {
                 self.resources.host.disk.borrow_mut().evidence.push(evidence);

@@ -19,7 +19,7 @@ use super::resources::Resources;
 use crate::costs::Costs;
 use crate::executor::spawn_task;
 use crate::network::Socket;
-use crate::protocol::Frame;
+use crate::protocol::{Frame, Hop};
 
 #[derive(Default)]
 struct Chunk {
@@ -63,6 +63,11 @@ impl Chunk {
             Frame::Message { envelope, .. } => {
                 Some(Input::Message { sender, envelope: Rc::<Envelope>::unwrap_or_clone(envelope) })
             }
+            Frame::Batch { hop: Hop::Second { origin }, batch } => {
+                let batch =
+                    batch.verified.clone().filter(|batch| batch.header().origin == origin)?;
+                Some(Input::Batch { sender: origin, batch })
+            }
             Frame::Batch { batch, .. } => {
                 Some(Input::Batch { sender, batch: batch.verified.clone()? })
             }
@@ -74,7 +79,7 @@ impl Chunk {
 /// Returns at the end of the connection.
 pub async fn read_frames(
     resources: &Rc<Resources>,
-    peers: &Peers,
+    peers: &Rc<Peers>,
     sender: NodeId,
     channel: Channel,
     connection: &Socket<Frame, Frame>,
@@ -96,7 +101,7 @@ pub async fn read_frames(
                 }
             }
             () = connection.wait_for_input(), if may_read => {
-                let Some(chunk) = receive_chunk(resources, peers, channel, connection).await else { return };
+                let Some(chunk) = receive_chunk(resources, peers, sender, channel, connection).await else { return };
                 peers.get_link(sender, channel).idle_interval_count.set(0);
                 chunks.push_back(chunk);
             }
@@ -114,7 +119,8 @@ async fn wait_for_verification(chunk: Option<&mut Chunk>) -> Option<()> {
 /// Catch-up and a full chunk are verified on a blocking thread, and any other on the worker that has read it.
 async fn receive_chunk(
     resources: &Rc<Resources>,
-    peers: &Peers,
+    peers: &Rc<Peers>,
+    sender: NodeId,
     channel: Channel,
     connection: &Socket<Frame, Frame>,
 ) -> Option<Chunk> {
@@ -124,7 +130,7 @@ async fn receive_chunk(
     chunk.frames.first()?;
     let bytes = chunk.encoded_bytes;
     thread.spend_time(costs.get_read_ns(bytes) + costs.copy_byte_ns * bytes as f64).await;
-    chunk.frames.iter().for_each(|frame| peers.forward_frame(channel, frame));
+    chunk.frames.iter().for_each(|frame| peers.handle_frame(sender, frame));
     let verification_ns = chunk.get_verification_ns(costs);
     if chunk.cost_bytes < CHUNK_BYTES && (channel != Channel::CatchUp || verification_ns == 0.0) {
         thread.spend_time(verification_ns).await;

@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{
-    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT, PING_INTERVAL,
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
 };
-use nuvale_flow::peer::{Channel, Outbox};
+use nuvale_flow::peer::{Channel, Outbox, get_ping_interval};
 use nuvale_types::NodeId;
 
 use super::inbound::read_frames;
@@ -76,10 +76,9 @@ impl Links {
     }
 
     fn set_connected(&self, peer: NodeId, channel: Channel, is_connected: bool) {
-        let (link, batch_interval) =
-            (self.peers.get_link(peer, channel), self.resources.settings.batch_interval);
+        let link = self.peers.get_link(peer, channel);
         let was_connected = self.peers.is_connected(&peer);
-        link.outbox.replace(is_connected.then(|| Outbox::new(batch_interval)));
+        link.outbox.replace(is_connected.then(Outbox::default));
         link.writer_signal.take();
         link.idle_interval_count.set(0);
         if self.peers.is_connected(&peer) != was_connected {
@@ -113,7 +112,7 @@ impl Links {
         let idle_count = &self.peers.get_link(peer, channel).idle_interval_count;
         while idle_count.replace(idle_count.get() + 1) < MAX_IDLE_INTERVALS {
             self.peers.send_ping(peer, channel);
-            sleep_for(PING_INTERVAL).await;
+            sleep_for(get_ping_interval(channel, self.resources.cluster.hosts.len())).await;
         }
     }
 

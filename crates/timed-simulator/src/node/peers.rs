@@ -3,16 +3,17 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Recipients};
+use nuvale_consensus::{Envelope, Message, Recipients};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
-use nuvale_flow::peer::{Channel, Hop, Outbox, OutboxFull, Route, Routes, Urgency};
-use nuvale_types::{Batch, NodeId};
+use nuvale_flow::peer::{Channel, Outbox, OutboxFull, Route, Routes, Urgency};
+use nuvale_types::{Batch, Certificate, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::resources::Resources;
-use crate::executor::Signal;
-use crate::protocol::{Frame, get_encoded_length};
+use crate::executor::{Signal, call_at, read_time};
+use crate::protocol::{Frame, Hop, get_encoded_length};
 
 /// One channel to one peer.
 #[derive(Default)]
@@ -29,11 +30,9 @@ pub struct Peers {
     /// By node ID.
     links: Vec<[Link; Channel::ALL.len()]>,
     read_permits: Vec<Arc<Semaphore>>,
-    routes: Routes,
-}
-
-fn route_directly(node_id: NodeId) -> Vec<Route> {
-    vec![Route { node_id, hop: Hop::Last, urgency: Urgency::Immediate }]
+    routes: RefCell<Routes>,
+    /// See `StateMachine::get_relay_delay`.
+    pub relay_delay: Cell<Duration>,
 }
 
 impl Peers {
@@ -45,7 +44,8 @@ impl Peers {
                 .iter()
                 .map(|_| Arc::new(Semaphore::new(MAX_READS_PER_PEER)))
                 .collect(),
-            routes: Routes::new(&node_ids, resources.host.node_id, None),
+            routes: Routes::new(&node_ids, resources.host.node_id, None).into(),
+            relay_delay: Cell::default(),
             resources,
         }
     }
@@ -63,58 +63,79 @@ impl Peers {
     }
 
     pub fn send_ping(&self, peer: NodeId, channel: Channel) {
-        self.push_frames(route_directly(peer), channel, &Frame::Ping);
+        self.push_frame(peer, channel, Frame::Ping, Urgency::Immediate);
     }
 
     pub fn send_message(&self, recipients: Recipients, envelope: Envelope) {
-        let (encoded_bytes, is_relayable) =
-            (get_encoded_length(&envelope), envelope.message.is_relayable());
-        let routes = match recipients {
-            Recipients::One(node_id) => route_directly(node_id),
-            Recipients::All => {
-                self.routes.route_message(encoded_bytes, is_relayable, |id| self.is_connected(id))
-            }
+        let (channel, encoded_bytes) =
+            (envelope.message.get_channel(), get_encoded_length(&envelope));
+        let frame = Frame::Message { envelope: Rc::new(envelope), encoded_bytes };
+        let node_ids = match recipients {
+            Recipients::One(NodeId(id)) => id..id + 1,
+            Recipients::All => 0..self.links.len() as u16,
         };
-        let channel = envelope.message.get_channel();
-        let frame = Frame::Message { hop: Hop::Last, envelope: Rc::new(envelope), encoded_bytes };
-        self.push_frames(routes, channel, &frame);
+        for node_id in node_ids.map(NodeId) {
+            self.push_frame(node_id, channel, frame.clone(), Urgency::Immediate);
+        }
     }
 
     pub fn send_batch(&self, recipients: Recipients, channel: Channel, batch: &Arc<Batch>) {
+        let mut routes = self.routes.borrow_mut();
         let routes = match recipients {
-            Recipients::One(node_id) => route_directly(node_id),
-            Recipients::All => self.routes.route_batch(batch, |id| self.is_connected(id)),
+            Recipients::One(node_id) => {
+                if channel == Channel::Payload {
+                    routes.record_fetch(node_id, batch.digest());
+                }
+                vec![Route { node_id, forward_to: Vec::new() }]
+            }
+            Recipients::All => {
+                routes.route_batch(batch.digest(), batch.encoded().len(), |node_id| {
+                    self.is_connected(&node_id)
+                })
+            }
         };
         let (cluster, costs) = (&self.resources.cluster, self.resources.get_costs());
         let batch = cluster.history.borrow_mut().check_batch(batch, &cluster.committee, costs);
-        self.push_frames(routes, channel, &Frame::Batch { hop: Hop::Last, batch });
+        for Route { node_id, forward_to } in routes {
+            let frame = Frame::Batch { hop: Hop::First { forward_to }, batch: batch.clone() };
+            self.push_frame(node_id, channel, frame, Urgency::Immediate);
+        }
     }
 
-    /// Passes on a received frame, if it asks for that.
-    pub fn forward_frame(&self, channel: Channel, frame: &Frame) {
-        let routes = match frame {
-            Frame::Message { hop: Hop::Relay, .. } => self.routes.forward_message(),
-            Frame::Batch { hop, .. } => self.routes.forward_batch(*hop, |id| self.is_connected(id)),
-            Frame::Message { .. } | Frame::Ping => return,
-        };
-        self.push_frames(routes, channel, frame);
+    pub fn record_commit(&self, certificate: &Certificate, commit_latency: Duration) {
+        let leader_id = self.resources.cluster.committee.get_leader(certificate.header.view);
+        let has_voted = |node_id| certificate.has_vote_of(node_id);
+        self.routes.borrow_mut().record_commit(leader_id, has_voted, commit_latency);
     }
 
-    fn push_frames(&self, routes: Vec<Route>, channel: Channel, frame: &Frame) {
-        for route in routes {
-            let link = self.get_link(route.node_id, channel);
-            let Some(outbox) = &mut *link.outbox.borrow_mut() else { continue };
-            let mut copy = frame.clone();
-            if let Frame::Message { hop, .. } | Frame::Batch { hop, .. } = &mut copy {
-                *hop = route.hop;
+    /// Shows a frame of `sender` to the routes, and passes it on if it asks for that.
+    pub fn handle_frame(self: &Rc<Self>, sender: NodeId, frame: &Frame) {
+        if let Frame::Message { envelope, .. } = frame
+            && let Message::BatchReceived(acknowledgement) = envelope.message
+        {
+            self.routes.borrow_mut().record_vote_latency(sender, acknowledgement.vote_latency_us);
+        }
+        let Frame::Batch { hop: Hop::First { forward_to }, batch } = frame else { return };
+        let urgency = self.routes.borrow().get_forward_urgency();
+        for &node_id in forward_to {
+            let frame = Frame::Batch { hop: Hop::Second { origin: sender }, batch: batch.clone() };
+            let peers = self.clone();
+            let send = move || peers.push_frame(node_id, Channel::Payload, frame, urgency);
+            match self.relay_delay.get() {
+                Duration::ZERO => send(),
+                Duration::MAX => {}
+                delay => call_at(read_time() + delay, send),
             }
-            match outbox.push_frame(copy, frame.get_encoded_bytes(), route.urgency) {
-                Ok(true) => link.writer_signal.borrow().notify(),
-                Ok(false) => {}
-                Err(OutboxFull) => {
-                    self.resources.host.dropped_frame_count.update(|count| count + 1)
-                }
-            }
+        }
+    }
+
+    fn push_frame(&self, peer: NodeId, channel: Channel, frame: Frame, urgency: Urgency) {
+        let (link, encoded_bytes) = (self.get_link(peer, channel), frame.get_encoded_bytes());
+        let Some(outbox) = &mut *link.outbox.borrow_mut() else { return };
+        match outbox.push_frame(frame, encoded_bytes, urgency) {
+            Ok(true) => link.writer_signal.borrow().notify(),
+            Ok(false) => {}
+            Err(OutboxFull) => self.resources.host.dropped_frame_count.update(|count| count + 1),
         }
     }
 }

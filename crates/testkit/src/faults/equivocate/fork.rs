@@ -25,7 +25,7 @@ impl Branch {
     }
 
     fn send_message(&mut self, context: &mut Context, recipients: Recipients, message: Message) {
-        if let Message::Proposal(block) = &message {
+        if let Message::Proposal { block, .. } = &message {
             self.proposals.insert(block.header.compute_id());
             if self.proposals.len() > MAX_REMEMBERED_PROPOSALS {
                 self.proposals.pop_first();

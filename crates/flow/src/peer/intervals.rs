@@ -1,0 +1,49 @@
+//! How often the nodes of a large cluster send. There each packet and wake-up costs every node CPU time,
+//! so the intervals grow with the latency: see `journal/large-clusters.md`.
+
+use std::time::Duration;
+
+use super::Channel;
+use crate::limits::PING_INTERVAL;
+
+/// From this size on, packets cost more than an extra hop or wait does.
+const MIN_LARGE_CLUSTER_NODES: usize = 20;
+const MAX_INTERVAL: Duration = Duration::from_millis(20);
+/// Each channel but [`Channel::Control`] pings at most this many peers per `PING_INTERVAL`.
+const MAX_PINGS_PER_INTERVAL: usize = 25;
+
+pub fn is_large_cluster(node_count: usize) -> bool {
+    node_count >= MIN_LARGE_CLUSTER_NODES
+}
+
+/// The least time between two sends of one kind.
+#[derive(Clone, Copy, Debug)]
+pub enum SendInterval {
+    /// An origin's batches.
+    Batch,
+    /// A relay's writes to one node.
+    Forward,
+    /// The leader's proposals.
+    Block,
+}
+
+impl SendInterval {
+    /// Zero in a small cluster.
+    pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
+        let sends_per_latency = match self {
+            _ if !is_large_cluster(node_count) => return Duration::ZERO,
+            Self::Batch => 6,
+            Self::Forward => 8,
+            Self::Block => 5,
+        };
+        (commit_latency / sends_per_latency).min(MAX_INTERVAL)
+    }
+}
+
+/// The pings of [`Channel::Control`] alone detect a failed peer.
+pub fn get_ping_interval(channel: Channel, node_count: usize) -> Duration {
+    match channel {
+        Channel::Control => PING_INTERVAL,
+        _ => PING_INTERVAL * node_count.div_ceil(MAX_PINGS_PER_INTERVAL) as u32,
+    }
+}
