@@ -81,12 +81,13 @@ impl HistoryFetcher {
         now: Timestamp,
         peers: &[NodeId],
     ) -> Option<(NodeId, JoinRequest)> {
-        if self.is_complete() || now < self.deadline {
+        let is_connected = self.turn.is_some_and(|turn| peers.contains(&turn.peer));
+        if self.is_complete() || is_connected && now < self.deadline {
             return None;
         }
         let has_timed_out = std::mem::take(&mut self.is_page_requested);
-        let may_continue = |turn: &Turn| now < turn.ends_at && peers.contains(&turn.peer);
-        let turn = self.turn.filter(|turn| !has_timed_out && may_continue(turn)).or_else(|| {
+        let may_continue = |turn: &Turn| is_connected && !has_timed_out && now < turn.ends_at;
+        let turn = self.turn.filter(may_continue).or_else(|| {
             let next = peers.iter().find(|peer| Some(**peer) > self.turn.map(|turn| turn.peer));
             let (peer, has_inherited_blocks) =
                 (*next.or(peers.first())?, self.pending_header.is_some());

@@ -17,6 +17,9 @@ pub(super) const MAX_EPOCH_PROOFS: usize = 4;
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
 /// Bounds the copying and hashing that requests cause, however many there are.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// After a longer pause the earlier snapshots are withdrawn. A quorum would agree on one of those
+/// first, and the joining node would have to catch up from there.
+const MAX_REFRESH_GAP: Duration = Duration::from_secs(2);
 /// The snapshots are dropped this long after the last request.
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -57,6 +60,10 @@ impl SnapshotProvider {
         }
         let proofs = recorder.state().epochs().proofs().iter().skip(known_epoch.0 as usize);
         let epoch_proofs = proofs.take(MAX_EPOCH_PROOFS).cloned().collect();
+        if now >= self.refresh_at + MAX_REFRESH_GAP {
+            self.attested.clear();
+            recorder.stop_capturing();
+        }
         if now >= self.refresh_at {
             self.refresh_at = now + REFRESH_INTERVAL;
             let snapshots = recorder.take_snapshots();

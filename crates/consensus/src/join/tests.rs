@@ -328,3 +328,32 @@ fn a_provider_ignores_a_small_lag_and_drops_its_snapshots_when_nobody_asks() {
         assert!(matches!(reply, SnapshotReply::Chunk { bytes, .. } if bytes.is_empty() != is_kept));
     }
 }
+
+#[test]
+fn requests_of_a_faulty_peer_do_not_keep_an_old_snapshot_attested() {
+    let ledger = TestLedger::new(50);
+    let (mut provider, mut recorder) = (SnapshotProvider::default(), ledger.build_recorder(11));
+    let mut list_heights = |recorder: &mut SnapshotRecorder, now, min_size| {
+        let request = SnapshotRequest::Attestation { known_epoch: Epoch(1), min_size };
+        match provider.handle_request(now, STANDBY_ID, request, || recorder) {
+            SnapshotReply::Attestation { ids, .. } => ids.iter().map(|id| id.height.0).collect(),
+            SnapshotReply::Chunk { .. } => Vec::new(),
+        }
+    };
+    assert_eq!(list_heights(&mut recorder, Timestamp::ZERO, 0), [0]);
+    for (index, commit) in (0..).zip(&ledger.commits[11..]) {
+        recorder.apply_commit(commit);
+        list_heights(&mut recorder, STEP * index, u64::MAX);
+    }
+    assert_eq!(list_heights(&mut recorder, STEP * 50, 0), [50]);
+}
+
+#[test]
+fn a_page_is_requested_again_as_soon_as_its_peer_disconnects() {
+    let target = TestLedger::new(0).builder.state.compute_snapshot_id();
+    let mut fetcher = HistoryFetcher::new(&recover_empty(), target);
+    let peers = [NodeId(0), NodeId(1)];
+    let recipients = [&peers[..], &peers[..], &peers[1..]]
+        .map(|connected| fetcher.poll_request(STEP, connected).map(|(peer, _)| peer));
+    assert_eq!(recipients, [Some(peers[0]), None, Some(peers[1])]);
+}
