@@ -30,6 +30,9 @@ impl Backfill {
     fn fetch_history(self, writer: &mut HistoryWriter) -> anyhow::Result<()> {
         let (client, mut fetcher) =
             (&self.client, HistoryFetcher::new(writer.recovered(), writer.target()));
+        if !fetcher.is_complete() {
+            tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
+        }
         let mut page_started_at = Instant::now();
         while !fetcher.is_complete() {
             while !writer.has_space() {

@@ -208,5 +208,24 @@ fn the_history_is_archived_while_it_is_fetched() {
     let records = read_records(directory.path());
     assert_eq!(records.iter().filter(|record| record.kind == RecordKind::Padding).count(), 1);
     assert_eq!(LogReader::open_all(directory.path()).unwrap().len(), 2);
-    assert!(node.storage.ledger.find_archive_id().unwrap().is_some());
+}
+
+#[test]
+fn nodes_have_one_archive_id_exactly_if_they_archive_to_one_directory() {
+    let (history, archives) = (History::with_blocks(300), [(); 2].map(|()| tempdir().unwrap()));
+    let nodes = [("node-0", 0), ("node-1", 0), ("node-1", 1)].map(|(name, archive_index)| {
+        let url = format!("file://{}", archives[archive_index].path().display());
+        let (archive, directory) =
+            (Some(ArchiveOptions::new(url, name.into())), tempdir().unwrap());
+        let mut node =
+            TestNode::open(directory.path(), StorageOptions { archive, ..build_options() });
+        assert_eq!(node.storage.ledger.find_archive_id().unwrap(), None);
+        history.commits.chunks(10).for_each(|commits| node.commit(commits));
+        wait_until("a segment is archived", || {
+            node.storage.ledger.find_archive_id().unwrap().is_some()
+        });
+        (node, directory)
+    });
+    let ids = nodes.each_ref().map(|(node, _)| node.storage.ledger.find_archive_id().unwrap());
+    assert!(ids[0] == ids[1] && ids[1] != ids[2], "{ids:?}");
 }

@@ -26,7 +26,7 @@ pub struct RecordedLoad {
     report_file: PathBuf,
 }
 
-fn format_workload(member_count: usize, shape: LoadShape) -> String {
+pub fn format_workload(member_count: usize, shape: LoadShape) -> String {
     let LoadShape { rate, duration_s, .. } = shape;
     format!(
         r#"name = "faults"
@@ -39,7 +39,7 @@ fn format_workload(member_count: usize, shape: LoadShape) -> String {
     )
 }
 
-async fn get_committed_size(cluster: &TestCluster) -> u64 {
+pub async fn get_committed_size(cluster: &TestCluster) -> u64 {
     let reports = cluster.get_operator_client().get_status().await;
     find_newest_status(&reports).map_or(0, |status| status.committed_size)
 }

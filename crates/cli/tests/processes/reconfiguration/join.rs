@@ -1,13 +1,16 @@
 //! New and wiped nodes join from a snapshot, and fetch the history afterward (J1 to J5).
 
 use std::fs;
+use std::time::Instant;
 
 use nuvale_client::ClientOptions;
-use nuvale_testkit::local_cluster::StatePart;
+use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
 use nuvale_types::{MemberId, NodeId, StreamId, StreamKey};
 use serde_json::Value;
+use tokio::task::JoinHandle;
 
 use super::disaster::{destroy_site, generate_replacements, install_plan};
+use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
 use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
 /// `Load` leaves this member idle.
@@ -39,6 +42,13 @@ async fn start_filled_cluster(node_count: u16) -> (TestCluster, Vec<Value>) {
 async fn find_missing_count(cluster: &TestCluster, node_id: NodeId) -> Option<u64> {
     let status = cluster.invoke_as_operator(&format!("status --json --node {node_id}"));
     status.read_json().await[0]["nodes"][0]["missing_entry_count"].as_u64()
+}
+
+fn count_child_processes(cluster: &TestCluster, node_id: NodeId) -> usize {
+    let threads =
+        fs::read_dir(format!("/proc/{}/task", cluster.get_pid(node_id).unwrap())).unwrap();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("children")).ok());
+    lists.map(|pids| pids.split_whitespace().count()).sum()
 }
 
 /// Kills the node, and waits until its next run has fetched the rest of the history.
@@ -116,6 +126,7 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
         cluster.wipe_state(node_id, parts).unwrap();
         write_settings(&cluster, node_id, Backfill::Suspended);
         cluster.start_and_wait().await;
+        assert_eq!(count_child_processes(&cluster, node_id), 1, "the first enclave must be reaped");
         assert_eq!(cluster.read_metric(node_id, "nuvale_history_complete").await, 0.0);
     }
 
@@ -136,6 +147,31 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
 }
 
 #[tokio::test]
+async fn a_node_is_killed_at_each_step_of_its_join() {
+    let (mut cluster, old_receipts) = start_filled_cluster(4).await;
+    let (load, node_id) = (Load::start_after(&cluster, old_receipts).await, NodeId(3));
+    cluster.kill_nodes(&[node_id]).unwrap();
+    cluster.wipe_state(node_id, &StatePart::ALL).unwrap();
+    let steps = [
+        ("restarting from an attested snapshot", Backfill::Suspended),
+        ("fetching the history", Backfill::Suspended),
+        (": ready", Backfill::Suspended),
+        ("startup: starting", Backfill::Running),
+        ("the history is complete", Backfill::Running),
+    ];
+    for (message, backfill) in steps {
+        fs::write(cluster.get_log_file(node_id), "").unwrap();
+        write_settings(&cluster, node_id, backfill);
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_for_log(node_id, message).await;
+        cluster.kill_nodes(&[node_id]).unwrap();
+    }
+    cluster.start_and_wait().await;
+    load.finish_and_check(&cluster).await;
+    cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
+}
+
+#[tokio::test]
 async fn after_a_disaster_new_nodes_join_from_the_snapshot_of_the_signed_plan() {
     let (mut cluster, old_receipts) = start_filled_cluster(7).await;
     let load = Load::start_after(&cluster, old_receipts).await;
@@ -152,4 +188,76 @@ async fn after_a_disaster_new_nodes_join_from_the_snapshot_of_the_signed_plan() 
         complete_history(&mut cluster, node_id).await;
     }
     cluster.finish_and_audit(load, 1).await;
+}
+
+/// Runs `nuvale bench`, and returns the totals of its report.
+fn spawn_bench(cluster: &TestCluster, rate: u32, duration_s: u32) -> JoinHandle<Value> {
+    let [workload_file, report_file] =
+        ["load.toml", "load.json"].map(|name| cluster.resolve_path(name));
+    let shape = LoadShape { rate, duration_s, timeout_s: 60 };
+    fs::write(&workload_file, format_workload(cluster.get_genesis().members.len(), shape)).unwrap();
+    let bench = cluster.invoke_in_directory("bench --timeout 60s");
+    let bench = bench.with_path("--workload", workload_file).with_path("--json", &report_file);
+    tokio::spawn(async move {
+        bench.run().await.expect_exit_code(0);
+        serde_json::from_slice::<Value>(&fs::read(report_file).unwrap()).unwrap()["total"].take()
+    })
+}
+
+/// Starts the node, and prints how long it takes to vote. `proposal` promotes it.
+async fn measure_join(cluster: &mut TestCluster, node_id: NodeId, proposal: Option<&str>) {
+    let start = Instant::now();
+    cluster.start_node(node_id).unwrap();
+    if let Some(proposal) = proposal {
+        cluster.run_as_operator(&format!("configuration submit --timeout 60s {proposal}")).await;
+        cluster.reload_epochs().unwrap();
+    }
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    let vote_duration = start.elapsed();
+    let size = get_committed_size(cluster).await;
+    wait_until("the history is complete", async || {
+        find_missing_count(cluster, node_id).await.is_none()
+    })
+    .await;
+    let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+    let snapshot = log.lines().find_map(|line| line.split_once("attested snapshot ")).unzip().1;
+    eprintln!(
+        "node {node_id}: votes after {vote_duration:.1?} at size {size}, \
+         complete after {:.1?}, snapshot {snapshot:?}",
+        start.elapsed()
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs a release build, about 16 cores and 20 GB; prints its figures with --nocapture"]
+async fn joining_takes_equally_long_at_ledger_sizes_a_factor_of_10_apart() {
+    for (fill_s, load_s) in [(3, 6), (34, 25)] {
+        let specification =
+            ClusterSpecification { member_count: 400, test_ledger: true, ..Default::default() };
+        let mut cluster = TestCluster::create_from(specification).await;
+        cluster.start_and_wait().await;
+        let edits = cluster.generate_nodes(&[7]).await;
+        cluster.change_configuration(&edits).await;
+        let filled = spawn_bench(&cluster, 85_000, fill_s).await.unwrap();
+        eprintln!("a ledger of {} entries:", filled["acknowledged_count"]);
+
+        let load = spawn_bench(&cluster, 10_000, load_s);
+        for (node_id, is_enabled) in [(NodeId(1), true), (NodeId(2), false)] {
+            cluster.kill_nodes(&[node_id]).unwrap();
+            cluster.wipe_state(node_id, &StatePart::ALL).unwrap();
+            let settings_file = cluster.get_directory().get_settings_file(node_id);
+            fs::write(settings_file, format!("[join]\nenabled = {is_enabled}")).unwrap();
+            measure_join(&mut cluster, node_id, None).await;
+        }
+        eprintln!("appends: {}", load.await.unwrap());
+
+        cluster.prepare_change("--replace 0=7").await;
+        cluster.kill_nodes(&[NodeId(0)]).unwrap();
+        cluster.wipe_state(NodeId(0), &StatePart::ALL).unwrap();
+        let size = get_committed_size(&cluster).await;
+        let load = spawn_bench(&cluster, 100_000, 5);
+        wait_until("the load has begun", async || get_committed_size(&cluster).await > size).await;
+        measure_join(&mut cluster, NodeId(7), Some("change.json")).await;
+        eprintln!("appends: {}", load.await.unwrap());
+    }
 }
