@@ -19,7 +19,7 @@ pub(crate) const MAX_LIST_LENGTH: f64 = 1000.0;
 const MAX_RANDOM_READ_RATE: f64 = 1_000_000.0;
 const MAX_RANGE_LENGTH: f64 = 1_000_000.0;
 const MAX_TAIL_SUBSCRIBERS: f64 = 1000.0;
-const MAX_HOSTILE_MEMBERS: f64 = 100.0;
+const MAX_HOSTILE_MEMBERS: f64 = 1000.0;
 const MAX_HOSTILE_CONNECTIONS: f64 = 4096.0;
 
 /// Why a workload file or a fault schedule is invalid.
@@ -149,6 +149,9 @@ pub struct Retries {
 #[serde(deny_unknown_fields)]
 pub struct HostileMember {
     pub behavior: HostileBehavior,
+    /// Parsing replaces the item by this many, each with a count of 1.
+    #[serde(default = "get_one")]
+    pub member_count: u32,
     #[serde(default = "get_one")]
     pub connection_count: u32,
     /// Between two requests of one connection.
@@ -169,6 +172,8 @@ pub enum HostileBehavior {
     PartialRequests,
     /// Reads of whole pages, whose responses it does not take.
     UnreadResponses,
+    /// Reads that wait for a size which the ledger never reaches.
+    LongPolls,
 }
 
 fn get_default_interval_ms() -> u64 {
@@ -210,6 +215,13 @@ impl Workload {
         workload.validate_phases()?;
         workload.validate_reads_and_retries()?;
         workload.validate_hostile_members()?;
+        let expand = |item: &HostileMember| {
+            std::iter::repeat_n(
+                HostileMember { member_count: 1, ..*item },
+                item.member_count as usize,
+            )
+        };
+        workload.hostile_members = workload.hostile_members.iter().flat_map(expand).collect();
         Ok(workload)
     }
 
@@ -304,7 +316,8 @@ impl Workload {
     }
 
     fn validate_hostile_members(&self) -> Result<(), WorkloadError> {
-        let member_count = self.hostile_members.len() as f64;
+        let member_count =
+            self.hostile_members.iter().map(|item| f64::from(item.member_count)).sum();
         check_range("the number of hostile_members", member_count, 0.0..=MAX_HOSTILE_MEMBERS)?;
         for (index, member) in self.hostile_members.iter().enumerate() {
             let name = |key| format!("hostile_members[{index}].{key}");

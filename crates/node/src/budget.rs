@@ -1,7 +1,8 @@
 //! Divides one resource of the node, memory or descriptors, among the accounts of its clients.
 //!
 //! An account may hold a fixed fraction of what is still free. One busy account therefore gets a large
-//! share, many share evenly, and a remainder is always left for those that hold little.
+//! share, and many share evenly. Those that filled their shares early keep them, so a part of the
+//! resource is reserved for accounts that hold little.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +23,9 @@ pub struct Budget {
     pub capacity: usize,
     /// An account may hold the free amount divided by this.
     pub share_divisor: usize,
+    /// An account may hold this much while anything is free. Larger shares leave `reserved` free.
+    pub min_share: usize,
+    pub reserved: usize,
     /// The total of all charges.
     pub used: Gauge,
     pub refusals: Counter,
@@ -67,10 +71,12 @@ impl Account {
 
     /// Threads that charge at the same instant may each exceed the share by their own amount.
     fn check_share(&self, amount: usize, divisor: usize) -> Result<(), BudgetExceeded> {
-        let Budget { unit, capacity, share_divisor, ref used, .. } = *self.budget;
+        let Budget { unit, capacity, share_divisor, min_share, reserved, ref used, .. } =
+            *self.budget;
         let free = capacity.saturating_sub(used.get() as usize + amount);
         let requested = self.used.load(Ordering::Relaxed) + amount;
-        let share = free / share_divisor / divisor;
+        let share =
+            (free.saturating_sub(reserved) / share_divisor / divisor).max(min_share.min(free));
         (requested <= share).then_some(()).ok_or(BudgetExceeded { unit, requested, share })
     }
 
@@ -169,8 +175,20 @@ mod tests {
     use super::*;
 
     fn build_budget() -> Arc<Budget> {
+        build_budget_with_reserve(0, 0)
+    }
+
+    fn build_budget_with_reserve(min_share: usize, reserved: usize) -> Arc<Budget> {
         let (used, refusals) = Default::default();
-        Arc::new(Budget { unit: "bytes", capacity: 90_000, share_divisor: 8, used, refusals })
+        Arc::new(Budget {
+            unit: "bytes",
+            capacity: 90_000,
+            share_divisor: 8,
+            min_share,
+            reserved,
+            used,
+            refusals,
+        })
     }
 
     fn fill_account(account: &Arc<Account>) -> Vec<Charge> {
@@ -187,6 +205,13 @@ mod tests {
         assert!(Account::open(&budget).try_charge(10).is_ok());
         drop(charges);
         assert_eq!((budget.used.get(), budget.refusals.get()), (0, 401));
+    }
+
+    #[test]
+    fn an_account_gets_its_minimum_after_a_hundred_have_filled_their_shares() {
+        let budget = build_budget_with_reserve(300, 30_000);
+        let _charges: Vec<_> = (0..100).map(|_| fill_account(&Account::open(&budget))).collect();
+        assert!(Account::open(&budget).wait_for_charge(300).now_or_never().is_some());
     }
 
     #[tokio::test]

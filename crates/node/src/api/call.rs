@@ -12,10 +12,13 @@ use tonic::{Request, Status};
 
 use super::connection::Caller;
 use super::read_pool::{ReadPermit, ReadPool};
+use crate::budget::Charge;
 use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// What the futures and the timer of a call in progress are charged.
+const CALL_COST_BYTES: usize = 2 << 10;
 
 /// The ledger that calls read, and what decides whether a call may read it.
 pub struct ServedLedger {
@@ -52,6 +55,7 @@ pub struct Call {
     pub role: ClientRole,
     caller: Arc<Caller>,
     _permit: OwnedSemaphorePermit,
+    _charge: Charge,
 }
 
 impl Call {
@@ -68,7 +72,8 @@ impl Call {
         let permit = caller.calls.clone().try_acquire_owned();
         let _permit = permit
             .map_err(|_| Status::resource_exhausted("this key has too many calls in progress"))?;
-        Ok(Self { served: served.clone(), role, caller, _permit })
+        let _charge = caller.sessions.try_charge(CALL_COST_BYTES)?;
+        Ok(Self { served: served.clone(), role, caller, _permit, _charge })
     }
 
     pub fn start<T>(served: &Arc<ServedLedger>, request: &Request<T>) -> Result<Self, Status> {
@@ -110,11 +115,10 @@ impl Call {
     /// P3: waits until the ledger has at least the size that the client asks for.
     pub async fn wait_for_size(&self, freshness: Freshness) -> Result<(), Status> {
         let size = freshness.known_size.max(freshness.min_size);
-        let mut committed_size = self.served.committed_size.subscribe();
+        let committed_size = &self.served.committed_size;
         let wait = Duration::from_millis(freshness.wait_ms.into()).min(MAX_WAIT);
-        if tokio::time::timeout(wait, committed_size.wait_for(|committed| *committed >= size))
-            .await
-            .is_err()
+        if committed_size.get_size() < size
+            && tokio::time::timeout(wait, committed_size.wait_for_size(size)).await.is_err()
         {
             return Err(Status::unavailable(format!("the node has fewer than {size} entries")));
         }

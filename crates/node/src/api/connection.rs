@@ -21,9 +21,12 @@ use crate::listener::{BufferedSocket, move_to_current_runtime};
 use crate::metrics::Metrics;
 
 /// For the connections, requests and responses of all clients. The rest of 1 GiB is the node's own.
-const CLIENT_MEMORY_BYTES: usize = 640 << 20;
-/// One account may hold up to 71 MiB, and the three accounts of one key 190 MiB.
-const MEMORY_SHARE_DIVISOR: usize = 8;
+const CLIENT_MEMORY_BYTES: usize = 448 << 20;
+/// A longest submission of the SDK, a read of four entries, or a few connections.
+const MIN_SHARE_BYTES: usize = 384 << 10;
+const RESERVED_BYTES: usize = 96 << 20;
+/// One account may hold up to 70 MiB, and the three accounts of one key 172 MiB.
+const MEMORY_SHARE_DIVISOR: usize = 4;
 /// What a connection's socket and TLS buffers are charged.
 const CONNECTION_COST_BYTES: usize = 32 << 10;
 const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;
@@ -55,15 +58,21 @@ pub struct ConnectionTable {
 
 impl ConnectionTable {
     pub fn new(max_connections: usize, metrics: &Metrics) -> Self {
-        let build_budget = |unit, capacity, share_divisor, used| {
+        let build_budget = |unit, capacity, share_divisor, (min_share, reserved), used| {
             let refusals = metrics.budget_refusals.clone();
-            Arc::new(Budget { unit, capacity, share_divisor, used, refusals })
+            Arc::new(Budget { unit, capacity, share_divisor, min_share, reserved, used, refusals })
         };
         let (connections, bytes) =
             (metrics.client_connections.clone(), metrics.client_memory_bytes.clone());
         Self {
-            descriptors: build_budget("connections", max_connections, 1, connections),
-            memory: build_budget("bytes", CLIENT_MEMORY_BYTES, MEMORY_SHARE_DIVISOR, bytes),
+            descriptors: build_budget("connections", max_connections, 1, (0, 0), connections),
+            memory: build_budget(
+                "bytes",
+                CLIENT_MEMORY_BYTES,
+                MEMORY_SHARE_DIVISOR,
+                (MIN_SHARE_BYTES, RESERVED_BYTES),
+                bytes,
+            ),
             callers: HashMap::default(),
         }
     }

@@ -111,9 +111,16 @@ mod tests {
 
     #[test]
     fn a_request_is_charged_with_its_leaf_hashes_until_its_last_submission_is_dropped() {
-        let (used, refusals) = Default::default();
-        let budget =
-            Arc::new(Budget { unit: "bytes", capacity: 1 << 30, share_divisor: 1, used, refusals });
+        let (min_share, reserved, used, refusals) = Default::default();
+        let budget = Arc::new(Budget {
+            unit: "bytes",
+            capacity: 1 << 30,
+            share_divisor: 1,
+            min_share,
+            reserved,
+            used,
+            refusals,
+        });
         let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(0) };
         let header = SubmissionHeader { stream, previous: StreamHead::EMPTY, salt: Salt([0; 16]) };
         let submission =

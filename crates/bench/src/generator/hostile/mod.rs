@@ -78,8 +78,11 @@ impl HostileLoad {
         let uses_grpc = index.is_multiple_of(2);
         match self.settings.behavior {
             InvalidThenValid | SequenceGaps => self.send_bad_submissions(node, index).await,
-            PartialRequests | UnreadResponses if uses_grpc => self.hold_grpc_calls(node).await,
+            PartialRequests | UnreadResponses | LongPolls if uses_grpc => {
+                self.hold_grpc_calls(node).await
+            }
             PartialRequests => self.send_partial_frame(node).await,
+            LongPolls => self.hold_framed_reads(node).await,
             UnreadResponses => self.ignore_framed_responses(node).await,
         }
     }

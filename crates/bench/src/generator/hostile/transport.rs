@@ -7,10 +7,12 @@ use futures::stream::FuturesUnordered;
 use futures::{SinkExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
+use nuvale_api::MAX_MESSAGE_BYTES;
 use nuvale_api::framing::{
-    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MessageCodec, Query,
+    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MAX_PIPELINED_READS, MessageCodec,
+    Query,
 };
-use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, ReadRequest};
+use nuvale_api::proto::{FramedReadRequest, FramedReadResponse, Freshness, ReadRequest};
 use nuvale_types::NodeIdentity;
 use prost::Message;
 use tokio::io::AsyncWriteExt;
@@ -26,6 +28,10 @@ const ANNOUNCED_LENGTH: [u8; 4] = (PARTIAL_CONTENT.len() as u32 + 1).to_be_bytes
 const MAX_OPEN_CALLS: usize = 4096;
 const LONGEST_READ: ReadRequest =
     ReadRequest { freshness: None, from_position: 0, max_count: u64::MAX, use_known_size: false };
+const LONG_POLL: ReadRequest = ReadRequest {
+    freshness: Some(Freshness { known_size: 0, min_size: u64::MAX, wait_ms: u32::MAX }),
+    ..LONGEST_READ
+};
 
 impl HostileLoad {
     pub(super) async fn send_partial_frame(&self, node: &NodeIdentity) -> io::Result<()> {
@@ -49,6 +55,28 @@ impl HostileLoad {
             self.figures.borrow_mut().sent_count += 1;
         }
         Ok(())
+    }
+
+    /// Sends as many reads as a connection may have open, and again once all are answered.
+    pub(super) async fn hold_framed_reads(&self, node: &NodeIdentity) -> io::Result<()> {
+        let stream = self.connect(node, FRAMED_READ_PROTOCOL).await?;
+        let mut frames =
+            Framed::new(stream, MessageCodec::<FramedReadResponse>::new(MAX_MESSAGE_BYTES));
+        // The first response is empty.
+        let (mut interval, mut expected_count) = (self.create_interval(), 1);
+        loop {
+            for _ in 0..std::mem::replace(&mut expected_count, MAX_PIPELINED_READS) {
+                frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+            }
+            interval.tick().await;
+            for request_id in 0..MAX_PIPELINED_READS as u32 {
+                frames
+                    .feed(FramedReadRequest { request_id, query: Some(Query::Read(LONG_POLL)) })
+                    .await?;
+                self.figures.borrow_mut().sent_count += 1;
+            }
+            SinkExt::<FramedReadRequest>::flush(&mut frames).await?;
+        }
     }
 
     pub(super) async fn hold_grpc_calls(&self, node: &NodeIdentity) -> io::Result<()> {
@@ -83,7 +111,8 @@ impl HostileLoad {
         let (method, length, content) = if is_partial {
             ("Append", ANNOUNCED_LENGTH, Bytes::from_static(&PARTIAL_CONTENT))
         } else {
-            let content = LONGEST_READ.encode_to_vec();
+            let is_long_poll = self.settings.behavior == HostileBehavior::LongPolls;
+            let content = if is_long_poll { LONG_POLL } else { LONGEST_READ }.encode_to_vec();
             ("Read", (content.len() as u32).to_be_bytes(), content.into())
         };
         let request = http::Request::post(format!("https://nuvale/nuvale.v1.Ledger/{method}"))

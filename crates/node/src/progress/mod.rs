@@ -1,6 +1,8 @@
 //! How far the replica and the readable ledger have come. The consensus thread publishes the status,
 //! its activity and the evidence, and the committer the size.
 
+mod committed_size;
+
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
@@ -9,7 +11,8 @@ use nuvale_consensus::{NodeState, Status, Timestamp};
 use nuvale_types::{Epoch, EpochChain, EvidenceKind, NodeId, VerifiedEvidence};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::watch;
+
+pub use self::committed_size::CommittedSize;
 
 /// The replica's status after its last step.
 #[derive(Clone)]
@@ -31,28 +34,6 @@ impl SharedStatus {
     /// R1.
     pub fn is_serving(&self) -> bool {
         self.get_status().state != NodeState::CatchingUp
-    }
-}
-
-/// The size of the readable ledger.
-#[derive(Clone)]
-pub struct CommittedSize(watch::Sender<u64>);
-
-impl CommittedSize {
-    pub fn new(size: u64) -> Self {
-        Self(watch::Sender::new(size))
-    }
-
-    pub fn get_size(&self) -> u64 {
-        *self.0.borrow()
-    }
-
-    pub fn publish_size(&self, size: u64) {
-        self.0.send_replace(size);
-    }
-
-    pub fn subscribe(&self) -> watch::Receiver<u64> {
-        self.0.subscribe()
     }
 }
 
