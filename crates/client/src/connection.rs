@@ -35,6 +35,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// A client's further `Append` calls share its gRPC connections.
 const MAX_FRAMED_CALLS: usize = 8;
+/// A caller that keeps asking a quorum keeps its read channels.
+const MIN_IDLE_DURATION: Duration = Duration::from_millis(250);
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
@@ -45,7 +47,20 @@ pub(crate) type Connection = TlsStream<BufReader<TcpStream>>;
 pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
-    read_channels: Mutex<HashMap<NodeId, (NodeIdentity, Arc<ReadChannel>)>>,
+    read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
+}
+
+struct PooledChannel {
+    node: NodeIdentity,
+    /// Each request in progress holds a clone.
+    channel: Arc<ReadChannel>,
+    used_at: Instant,
+}
+
+impl PooledChannel {
+    fn is_idle(&self, now: Instant) -> bool {
+        Arc::strong_count(&self.channel) == 1 && now >= self.used_at + MIN_IDLE_DURATION
+    }
 }
 
 impl Default for ConnectionPool {
@@ -73,11 +88,20 @@ impl ConnectionPool {
     }
 
     /// Like [`ConnectionPool::get_connection`], and also replaces a channel that has failed.
-    pub fn get_read_channel(&self, node: &NodeIdentity, key: &SigningKey) -> Arc<ReadChannel> {
-        let mut channels = self.read_channels.lock();
-        match channels.get(&node.id) {
-            Some((identity, channel)) if identity == node && !channel.has_failed() => {
-                channel.clone()
+    ///
+    /// Above `kept_count` channels, it closes the one that has been idle longest. Otherwise probes and
+    /// failovers would leave each client of a process connected to every node.
+    pub fn get_read_channel(
+        &self,
+        node: &NodeIdentity,
+        key: &SigningKey,
+        kept_count: usize,
+    ) -> Arc<ReadChannel> {
+        let (mut channels, now) = (self.read_channels.lock(), Instant::now());
+        let channel = match channels.get_mut(&node.id) {
+            Some(pooled) if pooled.node == *node && !pooled.channel.has_failed() => {
+                pooled.used_at = now;
+                pooled.channel.clone()
             }
             _ => {
                 let connect = connect_framed(node, key, FRAMED_READ_PROTOCOL);
@@ -85,10 +109,20 @@ impl ConnectionPool {
                 let channel = Arc::new(ReadChannel::open(async {
                     connect.await.unwrap_or(Err(NodeError::Timeout))
                 }));
-                channels.insert(node.id, (node.clone(), channel.clone()));
+                channels.insert(
+                    node.id,
+                    PooledChannel { node: node.clone(), channel: channel.clone(), used_at: now },
+                );
                 channel
             }
+        };
+        if channels.len() > kept_count {
+            let idle = channels.values().filter(|pooled| pooled.is_idle(now));
+            if let Some(node_id) = idle.min_by_key(|pooled| pooled.used_at).map(|it| it.node.id) {
+                channels.remove(&node_id);
+            }
         }
+        channel
     }
 
     /// Makes the next request connect again. Calls in progress continue.
@@ -187,5 +221,31 @@ fn describe_connect_error(address: &str, error: &io::Error) -> NodeError {
             "{address} does not have the configured host_key: is cluster.toml of another ledger?"
         )),
         _ => NodeError::Connection(format!("{address}: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::MemberId;
+    use nuvale_types::fixtures::{build_configuration, derive_member_key};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_idle_read_channels_above_the_kept_count_are_closed() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut nodes = build_configuration(4, 1).nodes;
+        nodes
+            .iter_mut()
+            .for_each(|node| node.client_address = listener.local_addr().unwrap().to_string());
+        let (pool, key) = (ConnectionPool::default(), derive_member_key(MemberId(0)));
+        let get_channel = |index: usize| pool.get_read_channel(&nodes[index], &key, 3);
+        let _busy = get_channel(0);
+        for index in [1, 2, 3, 3] {
+            tokio::time::sleep(MIN_IDLE_DURATION).await;
+            get_channel(index);
+        }
+        let is_open = [0, 1, 2, 3].map(|id| pool.read_channels.lock().contains_key(&NodeId(id)));
+        assert_eq!(is_open, [true, false, true, true]);
     }
 }

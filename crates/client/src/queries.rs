@@ -42,7 +42,9 @@ impl Node {
     async fn send_query(&mut self, query: Query) -> Result<Answer, NodeError> {
         let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
         if let Some(node) = committee.find_node(self.id) {
-            let channel = state.connections.get_read_channel(node, &state.key);
+            // A read and its confirmations.
+            let kept_count = 1 + committee.quorums().max_faulty;
+            let channel = state.connections.get_read_channel(node, &state.key, kept_count);
             if let Some(answer) = channel.send_query(query).await? {
                 return Ok(answer);
             }

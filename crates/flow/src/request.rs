@@ -78,6 +78,7 @@ impl Request {
         let (mut router, mut seed) = (router.clone(), u64::from(options.client_id));
         match target {
             Target::Default => {
+                seed += u64::from(router.get_newest_stream().0);
                 router.preferred_node = router.find_fallback_node(now).or(router.preferred_node)
             }
             Target::Stream(stream_id) => seed += u64::from(stream_id.0),

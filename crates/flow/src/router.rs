@@ -1,9 +1,10 @@
 //! The order in which a client tries the nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::{Committee, NodeId, StreamId};
 use parking_lot::Mutex;
 
 use crate::health::RETRY_INTERVAL;
@@ -21,6 +22,9 @@ pub struct Router {
     pub(crate) preferred_node: Option<NodeId>,
     /// The node that last answered a request after another had failed, and when.
     fallback_node: Arc<Mutex<Option<(NodeId, Timestamp)>>>,
+    /// Requests prefer the node of this stream's writer. The client is connected to that node,
+    /// which has every acknowledged entry already.
+    newest_stream_id: Arc<AtomicU32>,
 }
 
 impl Router {
@@ -30,7 +34,16 @@ impl Router {
         pinned_node: Option<NodeId>,
         preferred_node: Option<NodeId>,
     ) -> Self {
-        Self { health, pinned_node, preferred_node, fallback_node: Arc::default() }
+        let (fallback_node, newest_stream_id) = Default::default();
+        Self { health, pinned_node, preferred_node, fallback_node, newest_stream_id }
+    }
+
+    pub(crate) fn get_newest_stream(&self) -> StreamId {
+        StreamId(self.newest_stream_id.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_newest_stream(&self, stream_id: StreamId) {
+        self.newest_stream_id.store(stream_id.0, Ordering::Relaxed);
     }
 
     pub(crate) fn find_fallback_node(&self, now: Timestamp) -> Option<NodeId> {

@@ -85,16 +85,8 @@ pub struct Freshness {
 
 #[derive(Clone)]
 pub enum Method {
-    Read {
-        from_position: u64,
-        max_count: u64,
-    },
-    ReadStream {
-        stream: StreamKey,
-        query: StreamQuery,
-    },
-    /// An `Append` call with one submission.
-    Append(Arc<Submission>),
+    Read { from_position: u64, max_count: u64 },
+    ReadStream { stream: StreamKey, query: StreamQuery },
 }
 
 #[derive(Default)]

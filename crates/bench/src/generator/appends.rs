@@ -66,9 +66,11 @@ impl AppendLoad {
         plans: &[ConnectionPlan],
     ) -> Result<[ScheduledReads; 2], BenchError> {
         let (workload, reads) = (context.workload, context.workload.reads);
-        let plan = |range_length, rate, purpose| {
+        let plan = |range_length: Option<u64>, rate, purpose| {
+            let fraction = range_length.map_or(1.0, |_| context.reader_fraction);
+            let readers = &self.connections[..((plans.len() as f64 * fraction) as usize).max(1)];
             Ok::<_, BenchError>(ScheduledReads {
-                sessions: self.connections.iter().map(|it| it.session.clone()).collect(),
+                sessions: readers.iter().map(|it| it.session.clone()).collect(),
                 range_length,
                 rate,
                 duration_s: workload.get_duration_s(),

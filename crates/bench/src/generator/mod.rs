@@ -3,6 +3,7 @@
 mod appends;
 mod clock;
 mod collector;
+mod descriptors;
 mod hostile;
 mod reads;
 mod recorder;
@@ -20,6 +21,7 @@ use nuvale_client::Cluster;
 
 use self::clock::{Clock, get_process_cpu_time};
 use self::collector::Collector;
+use self::descriptors::compute_reader_fraction;
 use self::worker::{Job, RunContext, StartBarrier, run_job};
 use crate::BenchError;
 use crate::history::HistoryWriter;
@@ -36,8 +38,6 @@ const MAX_START_DELAY: Duration = Duration::from_secs(24 * 3600);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Threads wait once the collector is this many batches behind, which shows as schedule lag.
 const MAX_QUEUED_BATCHES: usize = 1024;
-/// Descriptors besides the clients' sockets: runtimes, timers, files and failover.
-const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -84,10 +84,19 @@ pub fn run_workload(
     mut show_progress: impl FnMut(&str),
 ) -> Result<RunResult, BenchError> {
     let cluster = Cluster::open(options.directory.get_cluster_file())?;
-    let context = RunContext { workload, options, cluster };
+    let mut context = RunContext { workload, options, cluster, reader_fraction: 1.0 };
     validate_run(&context)?;
     let connections = select_connections(workload, options);
-    reserve_descriptors(count_descriptors(&context, connections.len()))?;
+    let (limit, max_faulty) =
+        (raise_descriptor_limit(), context.cluster.get_committee().quorums().max_faulty);
+    context.reader_fraction =
+        compute_reader_fraction(workload, connections.len(), max_faulty, limit)?;
+    if context.reader_fraction < 1.0 {
+        show_progress(&format!(
+            "RLIMIT_NOFILE is {limit}, so {:.0}% of the connections send all random reads",
+            100.0 * context.reader_fraction
+        ));
+    }
     let create_history = |path: &PathBuf| HistoryWriter::create(path, context.cluster.ledger_id());
     let (timeout_ns, instance_count) = (options.get_timeout_ns(), options.instance_count.get());
     let mut collector = Collector {
@@ -105,7 +114,7 @@ pub fn run_workload(
 }
 
 fn validate_run(context: &RunContext<'_>) -> Result<(), BenchError> {
-    let RunContext { workload, options, cluster } = context;
+    let RunContext { workload, options, cluster, .. } = context;
     let committee = cluster.get_committee();
     let (limits, member_count) =
         (committee.configuration().limits, committee.configuration().members.len());
@@ -155,20 +164,6 @@ fn validate_run(context: &RunContext<'_>) -> Result<(), BenchError> {
     Ok(())
 }
 
-/// A client has a connection for appends and one for reads. It also reads other members' leaves
-/// from `max_faulty` more nodes.
-fn count_descriptors(context: &RunContext<'_>, connection_count: usize) -> u64 {
-    let (workload, quorums) = (context.workload, context.cluster.get_committee().quorums());
-    let confirming_count =
-        if workload.reads.random_read_rate > 0.0 { quorums.max_faulty } else { 0 };
-    let read_count = workload.reads.random_read_rate * workload.get_duration_s();
-    let reader_count = connection_count.min(read_count as usize);
-    let hostile_count: u32 = workload.hostile_members.iter().map(|it| it.connection_count).sum();
-    (2 * connection_count + confirming_count * reader_count) as u64
-        + u64::from(hostile_count)
-        + SPARE_DESCRIPTOR_COUNT
-}
-
 fn select_connections(workload: &Workload, options: &RunOptions) -> Vec<ConnectionPlan> {
     let (all, instance_count) = (plan_connections(workload), options.instance_count.get() as usize);
     split_connections(&all, instance_count, |connection| estimate_cost(workload, connection))
@@ -196,16 +191,6 @@ fn plan_jobs(
     let has_hostile_members = options.instance == 0 && !workload.hostile_members.is_empty();
     let hostile_job = has_hostile_members.then_some(Job::HostileMembers);
     groups.into_iter().map(Job::Append).chain(subscriber_jobs).chain(hostile_job).collect()
-}
-
-fn reserve_descriptors(required_count: u64) -> Result<(), BenchError> {
-    match raise_descriptor_limit() as u64 {
-        limit if limit < required_count => Err(BenchError::Usage(format!(
-            "the workload needs {required_count} file descriptors, and RLIMIT_NOFILE is {limit}: \
-             raise the hard limit, or use more instances"
-        ))),
-        _ => Ok(()),
-    }
 }
 
 /// Runs each job on its own thread, and the collector on this one.

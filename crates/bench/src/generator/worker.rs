@@ -39,6 +39,8 @@ pub struct RunContext<'run> {
     pub workload: &'run Workload,
     pub options: &'run RunOptions,
     pub cluster: Cluster,
+    /// The fraction of each thread's connections that send its random reads.
+    pub reader_fraction: f64,
 }
 
 impl RunContext<'_> {

@@ -34,24 +34,10 @@ pub(super) struct Call {
 
 impl Call {
     /// Returns when the node has shown that it has the client's highest checkpoint.
-    pub async fn open(node: Node, stream: StreamKey) -> Result<Self, NodeError> {
-        Self::open_with(node, stream, true).await
-    }
-
-    async fn open_with(
-        mut node: Node,
-        stream: StreamKey,
-        is_framed: bool,
-    ) -> Result<Self, NodeError> {
+    pub async fn open(mut node: Node, stream: StreamKey) -> Result<Self, NodeError> {
         let checkpoint = node.client.get_highest_checkpoint();
-        let ledger_id = node.client.cluster().ledger_id().0.to_vec().into();
-        let start = Some(proto::AppendStart { ledger_id, known_size: checkpoint.size });
-        let first_request = proto::AppendRequest { start, submissions: Vec::new() };
-        let mut transport = match is_framed {
-            true => Transport::open_framed(&mut node, first_request).await?,
-            false => Transport::open_grpc(&mut node, first_request).await?,
-        };
-
+        let first_request = build_first_request(&node, checkpoint);
+        let mut transport = Transport::open_framed(&mut node, first_request).await?;
         let hashes = decode_hashes(&transport.receive().await?.hashes)?;
         let frontier = Frontier::from_hashes(checkpoint.size, hashes)?;
         if frontier.compute_checkpoint() != checkpoint {
@@ -95,7 +81,7 @@ impl Call {
         &mut self,
         response: proto::AppendResponse,
     ) -> Result<Response<Arc<StreamProof>>, NodeError> {
-        let mut answers = Response { appended: Vec::new(), refused: Vec::new() };
+        let mut answers = Response::new(Duration::from_micros(response.group_interval_us.into()));
         for refusal in response.refusals {
             answers
                 .refused
@@ -158,14 +144,8 @@ fn convert_refusal(refusal: proto::Refusal) -> Refusal {
     Refusal { reason, retry_after, detail: refusal.detail }
 }
 
-/// Sends one submission on a call of its own, and verifies the answer.
-pub(super) async fn send_duplicate(
-    node: Node,
-    transmission: Transmission,
-) -> Result<(), NodeError> {
-    // One submission does not justify a TLS handshake.
-    let mut call = Call::open_with(node, transmission.submission.stream(), false).await?;
-    call.send(transmission)?;
-    let response = call.transport.receive().await?;
-    call.verify(response).await.map(drop)
+pub(super) fn build_first_request(node: &Node, known: Checkpoint) -> proto::AppendRequest {
+    let ledger_id = node.client.cluster().ledger_id().0.to_vec().into();
+    let start = Some(proto::AppendStart { ledger_id, known_size: known.size });
+    proto::AppendRequest { start, submissions: Vec::new() }
 }

@@ -12,8 +12,8 @@ use nuvale_types::{NodeId, Position, StreamHead, StreamKey};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use super::call::send_duplicate;
 use super::calls::{CallEvent, Calls};
+use super::duplicates::DuplicateCall;
 use super::inbox::{Inbox, Recipient};
 use super::sealer::Signer;
 use crate::client::Node;
@@ -33,6 +33,7 @@ pub(super) struct Driver {
     writer: Writer<Recipient, Arc<StreamProof>>,
     signer: Signer,
     calls: Calls,
+    duplicate_call: Option<DuplicateCall>,
     refresh_time: Timestamp,
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
@@ -63,6 +64,7 @@ impl Driver {
             options,
             inbox,
             calls: Calls::default(),
+            duplicate_call: None,
             refresh_time: Timestamp::ZERO,
             last_failure: None,
             background: JoinSet::new(),
@@ -146,7 +148,13 @@ impl Driver {
                 self.client.0.connections.discard_connection(node_id)
             }
             WriterAction::Duplicate { node_id, transmission } => {
-                self.spawn_request(node_id, |node| send_duplicate(node, transmission))
+                if !self.duplicate_call.as_ref().is_some_and(|call| call.is_usable_for(node_id)) {
+                    self.duplicate_call =
+                        self.client.get_node(node_id).ok().map(DuplicateCall::open);
+                }
+                if let Some(call) = &self.duplicate_call {
+                    call.send_submission(&transmission.submission);
+                }
             }
         }
     }

@@ -6,6 +6,7 @@
 mod call;
 mod calls;
 mod driver;
+mod duplicates;
 mod inbox;
 mod sealer;
 mod transport;

@@ -48,10 +48,7 @@ impl Transport {
         Ok(transport)
     }
 
-    pub async fn open_grpc(
-        node: &mut Node,
-        first_request: AppendRequest,
-    ) -> Result<Self, NodeError> {
+    async fn open_grpc(node: &mut Node, first_request: AppendRequest) -> Result<Self, NodeError> {
         let (requests, receiver) = mpsc::unbounded_channel();
         requests.send(first_request).expect("the channel is open");
         let responses = node.rpc.append(UnboundedReceiverStream::new(receiver)).await?;

@@ -171,7 +171,12 @@ async fn callback_receives_each_tag_once_despite_duplicates() {
         let completion = receiver.recv().await.unwrap().remove(0);
         assert_eq!((completion.tag, completion.result.unwrap().position.0), (tag, tag));
     }
-    assert!((1..4).any(|node_index| mock.get_submission_count(node_index) > 0));
+    let wait_for_duplicates = async {
+        while (1..4).map(|index| mock.get_submission_count(index)).sum::<usize>() < payloads.len() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_duplicates).await.unwrap();
     assert_eq!(mock.lock_ledger().get_payloads(), payloads);
 }
 

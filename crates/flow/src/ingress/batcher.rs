@@ -77,10 +77,13 @@ impl Ingress {
         batcher.get_wake_time().filter(|time| *time <= now)?;
         let (.., arrived_at) = *batcher.queued.front()?;
         let (mut submissions, mut bytes) = (Vec::with_capacity(batcher.queued.len()), 0);
-        while let Some((submission, admission, _)) = (batcher.queued).pop_front_if(|(next, ..)| {
-            bytes + next.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
-        }) {
+        while let Some((submission, admission, queued_at)) =
+            (batcher.queued).pop_front_if(|(next, ..)| {
+                bytes + next.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
+            })
+        {
             bytes += submission.encoded().len();
+            self.grouping.record_batch_wait(now.saturating_sub(queued_at));
             batcher.unverified.push((admission, get_cost(&submission)));
             submissions.push(submission);
         }

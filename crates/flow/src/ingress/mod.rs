@@ -5,6 +5,7 @@
 
 mod batcher;
 mod credit;
+mod grouping;
 mod pending;
 mod queue;
 mod skips;
@@ -24,6 +25,8 @@ use self::batcher::Batcher;
 pub use self::batcher::get_batch_time;
 pub use self::credit::MAX_ORIGIN_CREDIT_BYTES;
 use self::credit::{Credit, get_cost};
+use self::grouping::GroupInterval;
+pub(crate) use self::grouping::MAX_SUGGESTED_INTERVAL;
 use self::pending::{PendingSubmissions, Waiter};
 use self::queue::{FairQueue, QueueKey, Queued};
 use self::skips::SkipBalances;
@@ -54,6 +57,8 @@ pub struct Answers {
     pub by_submission: Vec<(u64, Outcome)>,
     /// Ends the wait after [`Ingress::handle_request`] has returned false.
     pub may_read: bool,
+    /// For how long a busy writer should collect entries for one submission.
+    pub group_interval: Duration,
 }
 
 #[derive(Clone)]
@@ -77,6 +82,7 @@ pub struct Ingress {
     queue: FairQueue,
     expiry_time: Option<Timestamp>,
     credit: Credit,
+    grouping: GroupInterval,
     skips: SkipBalances,
     pending: PendingSubmissions,
     batcher: Batcher,
@@ -95,6 +101,7 @@ impl Ingress {
             call_count: 0,
             queue: FairQueue::default(),
             expiry_time: None,
+            grouping: GroupInterval::default(),
             skips: SkipBalances::default(),
             pending: PendingSubmissions::new(committed),
             batcher: Batcher::default(),
@@ -226,6 +233,10 @@ impl Ingress {
         for block in &commit.blocks {
             self.pending.apply_block(block);
             self.commit_batches(block, now);
+            for batch in &block.full_block.batches {
+                self.grouping
+                    .record_batch(batch.submissions().len(), batch.header().origin == self.node_id);
+            }
             for (_, submission) in block.iter_appended() {
                 self.skips.record_appended(
                     submission.stream().member_id,
@@ -239,6 +250,8 @@ impl Ingress {
         }
         self.discard_batches(commit.ends_epoch(), now);
         self.credit.expire_commits(now);
+        let queueing_delay = self.credit.latency.get_queueing_delay();
+        self.grouping.update_interval(queueing_delay, self.credit.node_count, now);
         self.admit_submissions(now);
     }
 
@@ -257,7 +270,8 @@ impl Ingress {
     }
 
     pub fn poll_answers(&mut self) -> Option<(CallId, Answers)> {
-        self.answers.pop_first()
+        let (call_id, answers) = self.answers.pop_first()?;
+        Some((call_id, Answers { group_interval: self.grouping.get_interval(), ..answers }))
     }
 
     fn collect_answers(&mut self) {

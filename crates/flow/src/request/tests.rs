@@ -45,6 +45,14 @@ fn pause_of_all_nodes_keeps_the_first_attempt_and_every_connection() {
 }
 
 #[test]
+fn request_starts_at_the_node_of_the_newest_writer() {
+    let router = build_router(None);
+    router.set_newest_stream(StreamId(3));
+    let action = start_request(&router, Timestamp::ZERO).poll_action(Timestamp::ZERO);
+    assert_eq!(action, Some(RequestAction::Start(NodeId(3))));
+}
+
+#[test]
 fn probes_of_many_requests_share_one_budget() {
     let router = build_router(None);
     let mut requests: Vec<_> = (0..1000).map(|_| start_request(&router, Timestamp::ZERO)).collect();

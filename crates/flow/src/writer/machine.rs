@@ -121,6 +121,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     pub fn handle_new_call(&mut self, now: Timestamp) {
         self.sent_count = 0;
         self.pacing.clear_refusals(now);
+        self.pacing.suggested_interval = Duration::ZERO;
     }
 
     /// `proof` shows that `submission` is committed from `first_position`.

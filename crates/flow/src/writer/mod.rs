@@ -28,6 +28,7 @@ use self::machine::Machine;
 use self::overload::OverloadDetector;
 use self::pacing::Pacing;
 use self::routing::Routing;
+use crate::ingress::MAX_SUGGESTED_INTERVAL;
 use crate::router::Rotation;
 use crate::{CallId, Failure, Random, Refusal, RefusalReason, Router, Timestamp};
 
@@ -64,6 +65,14 @@ pub struct Response<Proof> {
     /// Each with its first position.
     pub appended: Vec<(Transmission, Position, Proof)>,
     pub refused: Vec<(Transmission, Refusal)>,
+    /// What the node suggests. See [`crate::Answers::group_interval`].
+    pub group_interval: Duration,
+}
+
+impl<Proof> Response<Proof> {
+    pub fn new(group_interval: Duration) -> Self {
+        Self { appended: Vec::new(), refused: Vec::new(), group_interval }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +90,7 @@ pub enum WriterAction {
     MeasureRoundTrip { node_id: NodeId },
     /// Make the client's next request to the node connect again.
     DropConnection { node_id: NodeId },
-    /// Send the submission on a call of its own. The writer needs no answer.
+    /// Send the submission on a call that carries only such copies. The writer needs no answer.
     Duplicate { node_id: NodeId, transmission: Transmission },
 }
 
@@ -112,6 +121,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     ) -> Self {
         let node_count = router.health.get_committee().quorums().node_count;
         let seed = u64::from(stream.member_id.0) + u64::from(stream.stream_id.0);
+        router.set_newest_stream(stream.stream_id);
         let rotation = Rotation::new(router, seed);
         let pacing = Pacing::new(options.min_group_interval, now);
         let mut writer = Self {
@@ -155,7 +165,10 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if !is_current && self.routing.find_standby_call(call_id).is_none() {
             return;
         }
-        let Response { appended, refused } = response;
+        let Response { appended, refused, group_interval } = response;
+        if is_current {
+            self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
+        }
         let has_receipt = !appended.is_empty();
         // The longest wait among the submissions that no other call has carried.
         let own_transmission =

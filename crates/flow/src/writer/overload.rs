@@ -1,7 +1,7 @@
 //! Recognizes lasting overload, under which a writer rejects the entries that would only time out.
 //!
 //! Nodes serve members in equal shares, so only a member above its share keeps a backlog. The
-//! backlog of an outage is no overload: it gets half of the timeout to drain once commits resume.
+//! backlog of an outage is no overload, as long as its wait falls once commits resume.
 
 use std::time::Duration;
 
@@ -13,13 +13,22 @@ const BACKLOG_DIVISOR: u32 = 10;
 /// A backlog is overload once it has lasted for this part of the timeout.
 const PERIOD_DIVISOR: u32 = 2;
 
+/// A backlog is draining once its wait has fallen by this part of the timeout within a period.
+const DRAINING_DIVISOR: u32 = 20;
+
+struct BacklogPeriod {
+    start: Timestamp,
+    /// The cost of the entries committed in it.
+    committed_bytes: usize,
+    longest_wait: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct OverloadDetector {
     /// The timeout of the newest entry.
     pub timeout: Duration,
     committed_at: Timestamp,
-    /// The start of a period of backlog, and the cost of the entries committed in it.
-    period: Option<(Timestamp, usize)>,
+    period: Option<BacklogPeriod>,
     /// The cost of the entries committed in the last complete period.
     limit_bytes: Option<usize>,
 }
@@ -34,11 +43,20 @@ impl OverloadDetector {
             (self.period, self.limit_bytes) = (None, None);
             return;
         }
-        let (start, bytes) = self.period.get_or_insert((now, 0));
-        *bytes += cost_bytes;
-        if now.saturating_sub(*start) >= self.timeout / PERIOD_DIVISOR {
-            self.limit_bytes = Some(*bytes);
-            self.period = Some((now, 0));
+        let period = self.period.get_or_insert(BacklogPeriod {
+            start: now,
+            committed_bytes: 0,
+            longest_wait: wait,
+        });
+        period.committed_bytes += cost_bytes;
+        period.longest_wait = period.longest_wait.max(wait);
+        if let Some(period) =
+            self.period.take_if(|it| now >= it.start + self.timeout / PERIOD_DIVISOR)
+        {
+            // Under a limit, the wait falls because of the limit.
+            let is_draining = self.limit_bytes.is_none()
+                && wait + self.timeout / DRAINING_DIVISOR <= period.longest_wait;
+            self.limit_bytes = (!is_draining).then_some(period.committed_bytes);
         }
     }
 

@@ -25,6 +25,8 @@ const REFUSAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), MAX_REFU
 
 pub(super) struct Pacing {
     min_group_interval: Duration,
+    /// From the last response of the writer's node.
+    pub suggested_interval: Duration,
     /// From sending a submission to its receipt.
     latency: LatencyEstimator,
     next_group_time: Timestamp,
@@ -41,6 +43,7 @@ impl Pacing {
     pub fn new(min_group_interval: Duration, now: Timestamp) -> Self {
         Self {
             min_group_interval,
+            suggested_interval: Duration::ZERO,
             latency: LatencyEstimator::default(),
             next_group_time: now,
             refill_time: now,
@@ -82,7 +85,8 @@ impl Pacing {
             self.next_group_time = now;
         }
         if now < self.busy_end {
-            let wait = self.get_group_interval().saturating_sub(TIMER_TICK);
+            let wait =
+                self.get_group_interval().max(self.suggested_interval).saturating_sub(TIMER_TICK);
             self.next_group_time = self.next_group_time.max(now + wait);
         }
     }

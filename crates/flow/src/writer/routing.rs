@@ -169,7 +169,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 Some((_, timeout)) => timeout,
                 None => draw_probe_timeout(self.node_count, latency, probe_count, &mut self.random),
             };
-            self.routing.stall_deadline = Some(now + timeout);
+            self.routing.stall_deadline =
+                Some(now + self.machine.pacing.suggested_interval + timeout);
         }
     }
 
@@ -312,6 +313,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         // A writer's own backlog says nothing about its node.
         let sample =
             latency.saturating_sub(TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32);
+        // The wait that the node asks for does, or a faulty one could delay its writers unnoticed.
+        let sample = sample + self.machine.pacing.suggested_interval;
         if self.get_health().record_receipt(self.node_id, sample, now) && !self.rotation.is_pinned()
         {
             self.leave_node(now);

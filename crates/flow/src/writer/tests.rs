@@ -24,6 +24,8 @@ enum Behavior {
     Lying,
     /// Commits one submission per interval.
     Throttled(Duration),
+    /// Like `Throttled` at 2 ms, and suggests the longest group interval.
+    Grouping,
 }
 
 struct TestSealer(Arc<Committee>, StreamKey);
@@ -89,8 +91,12 @@ impl Client {
     ) -> Option<Response<()>> {
         let (submission, length) = (sent.submission.clone(), self.committed.len() as u64);
         let (first_sequence, mut response) =
-            (submission.first_sequence(), Response { appended: Vec::new(), refused: Vec::new() });
+            (submission.first_sequence(), Response::new(Duration::ZERO));
+        if behavior == Behavior::Grouping {
+            response.group_interval = Duration::MAX;
+        }
         match behavior {
+            Behavior::Grouping if now < self.committed_at + 2 * STEP => return None,
             Behavior::Censoring if first_sequence >= length => return None,
             Behavior::Throttled(interval) if now < self.committed_at + interval => return None,
             Behavior::Lying => response.refused.push((sent, RefusalReason::SequenceUsed.into())),
@@ -281,6 +287,24 @@ fn return_resends_nothing() {
 }
 
 #[test]
+fn writer_follows_a_suggested_interval_within_the_limit() {
+    let mut world = World::new(7);
+    world.behaviors = [Behavior::Grouping; 7];
+    world.run_load(100, 1, 1);
+    world.send_count = 0;
+    world.run_load(750, 1, 1);
+    assert_eq!((world.send_count, world.open_count), (7 * 3, 0));
+}
+
+#[test]
+fn writer_leaves_the_only_node_that_suggests_a_long_interval() {
+    let mut world = World::new(7);
+    world.behaviors[0] = Behavior::Grouping;
+    world.run_load(1500, 1, 1);
+    assert_eq!(world.count_writers_on(0), 0);
+}
+
+#[test]
 fn lying_nodes_attract_no_writer() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Lying; 7];
@@ -356,6 +380,17 @@ fn backlog_of_an_outage_is_no_overload() {
     world.behaviors = [Behavior::Throttled(Duration::from_millis(200)); 7];
     world.run_load(10_000, 200, LARGE_ENTRY_BYTES);
     assert!(world.wait_for_receipts() < Duration::from_secs(1));
+}
+
+#[test]
+fn backlog_that_drains_slowly_is_no_overload() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(9000, 120, LARGE_ENTRY_BYTES);
+    // 1.2 times the offered load.
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(200)); 7];
+    world.run_load(12_000, 120, LARGE_ENTRY_BYTES);
+    assert_eq!((world.rejected_count, world.failed_count), (0, 0));
 }
 
 #[test]

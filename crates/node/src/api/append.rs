@@ -52,6 +52,7 @@ struct Content {
     certificate: Option<VerifiedCertificate>,
     appended: Vec<(u64, Range<u64>)>,
     refusals: Vec<proto::Refusal>,
+    group_interval_us: u32,
 }
 
 fn convert_refusal(submission_index: u64, refusal: Refusal) -> proto::Refusal {
@@ -148,6 +149,7 @@ impl AppendCall {
     }
 
     fn collect_answers(&mut self, answers: Answers, content: &mut Content) {
+        content.group_interval_us = answers.group_interval.as_micros() as u32;
         self.may_read |= answers.may_read;
         self.unanswered_count -= answers.by_submission.len();
         for (submission_index, outcome) in answers.by_submission {
@@ -171,8 +173,8 @@ impl AppendCall {
     }
 
     async fn build_response(&mut self, content: Content) -> Result<AppendResponse, Status> {
-        let Content { certificate, appended, refusals } = content;
-        let mut response = AppendResponse { refusals, ..Default::default() };
+        let Content { certificate, appended, refusals, group_interval_us } = content;
+        let mut response = AppendResponse { refusals, group_interval_us, ..Default::default() };
         if let Some(certificate) = certificate {
             let sizes = self.proven_size..certificate.checkpoint().size;
             self.proven_size = sizes.end;

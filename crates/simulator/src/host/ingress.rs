@@ -82,7 +82,7 @@ impl Server {
     fn send_answers(&mut self, call_id: CallId, answers: Answers, environment: &mut Environment) {
         let call = self.calls.get_mut(&call_id).expect("the call is open");
         call.may_read |= answers.may_read;
-        let mut response = Response { appended: Vec::new(), refused: Vec::new() };
+        let mut response = Response::new(answers.group_interval);
         for (index, outcome) in answers.by_submission {
             let transmission = call.received[index as usize].clone();
             match outcome {

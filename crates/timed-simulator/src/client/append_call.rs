@@ -59,6 +59,18 @@ impl AppendCall {
         self.get_connection().push_message(ClientRequest::Submit(submission), bytes);
     }
 
+    pub fn get_unanswered_count(&self) -> usize {
+        self.unanswered.borrow().len()
+    }
+
+    /// Reads the next response without verifying it.
+    pub async fn discard_answers(&self, session: &Session) -> Result<(), Failure> {
+        if let (NodeResponse::Answers { answers, .. }, _) = self.read_response(session).await? {
+            self.match_answers(answers);
+        }
+        Ok(())
+    }
+
     async fn read_response<'session>(
         &self,
         session: &'session Session,
@@ -93,7 +105,7 @@ impl AppendCall {
     }
 
     fn match_answers(&self, answers: Answers) -> Response<Proof> {
-        let mut response = Response { appended: Vec::new(), refused: Vec::new() };
+        let mut response = Response::new(answers.group_interval);
         for (index, outcome) in answers.by_submission {
             let sent = self.unanswered.borrow_mut().remove(&index).expect("each is answered once");
             match outcome {

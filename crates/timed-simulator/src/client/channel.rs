@@ -117,11 +117,7 @@ impl Client {
         method: Method,
     ) -> Result<Reply, Failure> {
         let connection = state.connection.wait().await.as_ref().ok_or(Failure::Connection)?;
-        let bytes = match &method {
-            Method::Append(submission) => MESSAGE_OVERHEAD_BYTES + submission.encoded().len(),
-            Method::Read { .. } | Method::ReadStream { .. } => MESSAGE_OVERHEAD_BYTES,
-        };
-        let costs = self.session.get_costs();
+        let (costs, bytes) = (self.session.get_costs(), MESSAGE_OVERHEAD_BYTES);
         self.session.thread.spend_time(costs.rpc_ns + costs.get_write_ns(bytes)).await;
         if state.is_closed.get() {
             return Err(Failure::Connection);

@@ -2,6 +2,7 @@
 
 mod append_call;
 mod channel;
+mod duplicates;
 mod generator;
 mod hostile;
 mod reads;

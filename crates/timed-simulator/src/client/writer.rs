@@ -9,10 +9,9 @@ use bytes::Bytes;
 use nuvale_bench::history::Outcome;
 use nuvale_bench::statistics::Sample;
 use nuvale_bench::workload::Workload;
-use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
-    Backlog, CallId, EntryError, Failure, ProvedEntry, QueuedEntry, Sealer, StreamQuery, Timestamp,
-    Transmission, Writer, WriterAction, WriterOptions, get_queue_cost,
+    Backlog, CallId, EntryError, ProvedEntry, QueuedEntry, Sealer, StreamQuery, Timestamp, Writer,
+    WriterAction, WriterOptions, get_queue_cost,
 };
 use nuvale_types::fixtures::derive_member_key;
 use nuvale_types::meter::measure_work;
@@ -22,10 +21,9 @@ use nuvale_types::{
 
 use super::append_call::{AppendCall, Proof};
 use super::channel::Client;
+use super::duplicates::DuplicateCall;
 use super::reads::{ReadKind, spawn_read};
-use crate::executor::{
-    Signal, Task, draw_random, read_time, round_to_tick, run_with_timeout, spawn_task,
-};
+use crate::executor::{Signal, Task, draw_random, read_time, round_to_tick, spawn_task};
 use crate::machine::Thread;
 use crate::protocol::Method;
 use crate::steps::{Milestone, build_salt};
@@ -80,7 +78,7 @@ pub struct StreamWriter {
     read_fraction: f64,
     wake_time: Cell<Option<Timestamp>>,
     signal: Signal,
-    duplicate_count: Cell<usize>,
+    duplicate_call: RefCell<Option<DuplicateCall>>,
 }
 
 impl StreamWriter {
@@ -110,7 +108,7 @@ impl StreamWriter {
             read_fraction: workload.reads.read_after_append_fraction,
             wake_time: Cell::new(Some(now)),
             signal: Signal::default(),
-            duplicate_count: Cell::new(0),
+            duplicate_call: RefCell::default(),
         });
         spawn_task(writer.clone().run_timer()).detach();
         writer
@@ -214,10 +212,10 @@ impl StreamWriter {
             }
             WriterAction::DropConnection { node_id } => self.client.discard_connection(node_id),
             WriterAction::Duplicate { node_id, transmission } => {
-                if self.duplicate_count.get() < MAX_BACKGROUND_REQUESTS {
-                    self.duplicate_count.update(|count| count + 1);
-                    spawn_task(self.clone().send_duplicate(node_id, transmission)).detach();
-                }
+                let mut call = self.duplicate_call.borrow_mut();
+                call.take_if(|call| !call.is_usable_for(node_id));
+                call.get_or_insert_with(|| DuplicateCall::open(&self.client.session, node_id))
+                    .send_transmission(transmission);
             }
         }
     }
@@ -261,18 +259,6 @@ impl StreamWriter {
             Err(failure) => flow.handle_failure(call_id, failure, read_time()),
         };
         self.update_flow(thread, handle_result).await;
-    }
-
-    async fn send_duplicate(self: Rc<Self>, node_id: NodeId, transmission: Transmission) {
-        let call = self.client.call_node(node_id, 0, Method::Append(transmission.submission));
-        let result = run_with_timeout(BACKGROUND_TIMEOUT, call).await;
-        if let Err(failure) = result.unwrap_or(Err(Failure::Timeout)) {
-            self.client.session.health.record_failure(node_id, failure, read_time());
-            if failure.drops_connection() {
-                self.client.discard_connection(node_id);
-            }
-        }
-        self.duplicate_count.update(|count| count - 1);
     }
 
     fn record_outcome(&self, scheduled_ns: u64, result: Result<ProvedEntry<Proof>, EntryError>) {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use nuvale_consensus::NodeState;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_flow::{Answers, Failure, Outcome};
-use nuvale_types::Submission;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ingress::{Ingress, IngressCall};
@@ -203,7 +202,6 @@ impl Api {
         let (size, certificate) = (self.ledger.get_size(), self.ledger.get_certificate());
         let history = &self.resources.cluster.history;
         let (entries, page) = match method {
-            Method::Append(submission) => return self.append_duplicate(caller, &submission).await,
             Method::Read { from_position, max_count } => {
                 let positions =
                     from_position..size.min(from_position + max_count.min(MAX_PAGE_LEAVES));
@@ -215,21 +213,6 @@ impl Api {
         };
         self.read_ledger(caller, page, &self.resources.read_network).await;
         Ok(Reply { certificate, page, entries, proof_hash_count: estimate_proof_length(size, 1) })
-    }
-
-    async fn append_duplicate(
-        &self,
-        caller: Caller,
-        submission: &Submission,
-    ) -> Result<Reply, Failure> {
-        let call = self.open_append(caller).await?;
-        call.submit(submission, &mut self.resources.workers.acquire_thread().await).await;
-        loop {
-            let Answers { certificate, by_submission, .. } = call.answers.receive_item().await;
-            if !by_submission.is_empty() {
-                return Ok(Reply { certificate, ..Reply::default() });
-            }
-        }
     }
 
     async fn send_reply(
@@ -259,6 +242,7 @@ fn merge_answers(call: &IngressCall) -> Answers {
     while let Some(answers) = call.answers.pop_item() {
         merged.certificate = answers.certificate.or(merged.certificate);
         merged.by_submission.extend(answers.by_submission);
+        merged.group_interval = answers.group_interval;
         merged.may_read |= answers.may_read;
     }
     merged
