@@ -13,6 +13,8 @@ def convert_time(value: date | None) -> datetime | None:
     """A date stands for its start in UTC."""
     if value is None:
         return None
+    if not isinstance(value, date):
+        raise TypeError(f"the time is {value!r}, expected a datetime or a date")
     if not isinstance(value, datetime):
         value = datetime.combine(value, time(), timezone.utc)
     if value.utcoffset() is None:

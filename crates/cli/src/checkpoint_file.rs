@@ -4,10 +4,13 @@
 //! file by a rename, so readers need no lock and a crash leaves the old or the new content.
 //!
 //! A second file has the epoch proofs, with which the client finds the cluster even if no node of the
-//! genesis remains. They are too large to be written with each checkpoint.
+//! genesis remains. They are too large to be written with each checkpoint. A third, which is never
+//! synced and may be torn, has the newest certificate of a process that cannot wait for the disk.
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,7 +19,9 @@ use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
 use nuvale_api::files::json::parse_json;
 use nuvale_api::files::{read_json_file, replace_json_file};
 use nuvale_client::TrustedCheckpoint;
-use nuvale_types::{Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId};
+use nuvale_types::{
+    Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId, VerifiedCertificate,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -53,6 +58,7 @@ impl LedgerRecord {
     }
 }
 
+#[derive(Clone)]
 pub struct CheckpointFile {
     path: PathBuf,
     ledger_id: LedgerId,
@@ -77,19 +83,48 @@ impl CheckpointFile {
         &self.path
     }
 
-    fn get_epoch_file(&self) -> PathBuf {
-        self.path.with_added_extension(format!("{:.16}.epochs.json", self.ledger_id.to_string()))
+    fn get_ledger_file(&self, name: &str) -> PathBuf {
+        self.path.with_added_extension(format!("{:.16}.{name}.json", self.ledger_id.to_string()))
     }
 
     /// Verifies this ledger's record, and adds its epoch proofs to `epochs`.
     pub fn load(&self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
         match self.read_records()?.remove(&self.ledger_id) {
             Some(record) => {
-                extend_from_file(epochs, &self.get_epoch_file())?;
-                record.verify(epochs).with_context(|| self.describe_damage())
+                extend_from_file(epochs, &self.get_ledger_file("epochs"))?;
+                let durable = record.verify(epochs).with_context(|| self.describe_damage())?;
+                let unsynced = self
+                    .read_unsynced_certificate(epochs)
+                    .filter(|it| it.checkpoint().size > durable.checkpoint.size);
+                Ok(unsynced.map_or(durable, TrustedCheckpoint::from))
             }
             None => Ok(TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }),
         }
+    }
+
+    fn read_unsynced_certificate(&self, epochs: &EpochChain) -> Option<VerifiedCertificate> {
+        let file = File::open(self.get_ledger_file("recent")).ok()?;
+        file.lock_shared().ok()?;
+        epochs.verify_certificate(parse_unsynced_file(&file)?.1).ok()
+    }
+
+    /// Like [`CheckpointFile::advance`], which must have created the record. It survives the death of
+    /// the process, and not a power loss.
+    pub fn advance_without_sync(&self, certificate: &VerifiedCertificate) -> anyhow::Result<()> {
+        let (path, size) = (self.get_ledger_file("recent"), certificate.checkpoint().size);
+        let overwrite_file = || {
+            let file =
+                File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+            file.lock()?;
+            if parse_unsynced_file(&file).is_some_and(|(stored_size, _)| stored_size >= size) {
+                return Ok(());
+            }
+            // Padding covers a longer predecessor, because truncation can wait for the disk.
+            let mut text = serde_json::to_vec(&(size, certificate.as_shared()))?;
+            text.resize(text.len().max(file.metadata()?.len() as usize), b' ');
+            file.write_all_at(&text, 0)
+        };
+        overwrite_file().with_context(|| format!("cannot save the checkpoint in {path:?}"))
     }
 
     /// The stored checkpoint, without verification.
@@ -106,7 +141,7 @@ impl CheckpointFile {
         let lock_file = self.open_lock_file()?;
         lock_file.lock()?;
         if epochs.current().epoch() > self.stored_epoch {
-            extend_epoch_file(&self.get_epoch_file(), epochs)?;
+            extend_epoch_file(&self.get_ledger_file("epochs"), epochs)?;
             self.stored_epoch = epochs.current().epoch();
         }
         let result = self.advance_locked(highest);
@@ -156,6 +191,11 @@ impl CheckpointFile {
              earlier checkpoints"
         )
     }
+}
+
+/// Returns the committed size and its certificate.
+fn parse_unsynced_file(file: &File) -> Option<(u64, Certificate)> {
+    serde_json::from_str(&io::read_to_string(file).ok()?).ok()
 }
 
 #[cfg(test)]

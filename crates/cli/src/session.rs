@@ -17,7 +17,7 @@ const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Session {
     pub client: Client,
-    checkpoint_file: CheckpointFile,
+    pub checkpoint_file: CheckpointFile,
     /// What this process last loaded from or gave to the file.
     saved_state: (Checkpoint, Epoch),
 }

@@ -269,11 +269,11 @@ impl Simulation {
         self.hosts[index].counter_channel_delay = delay;
     }
 
-    /// Requires [`Fault::Behaviors`] in the scenario.
     pub fn set_clock_error(&mut self, index: HostIndex, error_ms: i64) {
         self.hosts[index].set_clock_error(error_ms, self.environment.now);
     }
 
+    /// Requires [`Fault::Behaviors`] in the scenario.
     pub fn set_behaviors(&mut self, index: HostIndex, names: &str) {
         self.hosts[index].set_behaviors(names.into());
     }

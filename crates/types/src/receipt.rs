@@ -79,9 +79,9 @@ impl Serialize for Receipt {
 impl Certificate {
     /// Checks a receipt's `recorded_at`, which those of version 0.1.0 lack.
     pub fn check_time(&self, recorded_at: Option<BlockTime>) -> Result<(), VerifyError> {
-        (recorded_at.is_none() || recorded_at == self.get_time())
-            .then_some(())
-            .ok_or(VerifyError::InvalidProof("`recorded_at` is not the certificate's time"))
+        (recorded_at.is_none() || recorded_at == self.get_time()).then_some(()).ok_or_else(|| {
+            VerifyError::Malformed("`recorded_at` is not the certificate's time".into())
+        })
     }
 }
 

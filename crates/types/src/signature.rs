@@ -4,6 +4,8 @@
 //! keys are known in advance, so each is decompressed once, and a batch needs one multiplication per
 //! distinct key.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::{fmt, io};
 
@@ -82,6 +84,21 @@ impl PublicKey {
         Ok(Self { bytes, point })
     }
 
+    /// Each epoch's configuration repeats nearly all keys, and checking one takes 9 µs.
+    fn from_configured_bytes(bytes: [u8; 32]) -> Result<Self, VerifyError> {
+        const MAX_CACHED_KEYS: usize = 4096;
+        thread_local!(static KEYS: RefCell<BTreeMap<[u8; 32], PublicKey>> = RefCell::default());
+        KEYS.with_borrow_mut(|keys| {
+            if let Some(key) = keys.get(&bytes) {
+                return Ok(*key);
+            }
+            if keys.len() == MAX_CACHED_KEYS {
+                keys.clear();
+            }
+            Ok(*keys.entry(bytes).or_insert(Self::from_bytes(&bytes)?))
+        })
+    }
+
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.bytes
     }
@@ -117,7 +134,7 @@ impl TryFrom<Digest> for PublicKey {
     type Error = VerifyError;
 
     fn try_from(bytes: Digest) -> Result<Self, VerifyError> {
-        Self::from_bytes(&bytes.0)
+        Self::from_configured_bytes(bytes.0)
     }
 }
 
@@ -135,7 +152,8 @@ impl BorshSerialize for PublicKey {
 
 impl BorshDeserialize for PublicKey {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::from_bytes(&<[u8; 32]>::deserialize_reader(reader)?).map_err(io::Error::other)
+        Self::from_configured_bytes(<[u8; 32]>::deserialize_reader(reader)?)
+            .map_err(io::Error::other)
     }
 }
 

@@ -1,9 +1,11 @@
 import json
+import shutil
 
 from jsonschema import validate
 from openapi_spec_validator import validate as validate_description
 
 from gateway_support import Gateway
+from support import run_command, wait_until
 
 
 def test_responses_match_the_description(gateway, stream_id):
@@ -70,12 +72,38 @@ def test_verification_names_the_invalid_line(gateway, stream_id):
     assert gateway.send_request("POST", "/verify", b"").status == 422
 
 
-def test_an_acknowledged_append_is_in_the_checkpoint_file(cluster):
-    gateway = Gateway(cluster).start_process()
-    assert gateway.put_entries(0, 0, b"a\nb").status == 200
+def test_a_restarted_gateway_refuses_a_ledger_without_its_acknowledged_append(cluster, tmp_path):
+    def restart_nodes(change_files):
+        for node_id in cluster.node_ids:
+            cluster.stop_process(node_id)
+        change_files()
+        cluster.start_all_nodes()
+
+    nodes, backup = cluster.directory / "nodes", tmp_path / "backup"
+    restart_nodes(lambda: run_command("cp", "-a", nodes, backup))
+    gateway = Gateway(cluster, timeout_s=2).start_process()
+    wait_until(lambda: gateway.put_entry(0, 0, b"entry").status == 200, "it commits")
     cluster.stop_process(gateway.name)
-    (record,) = json.loads((cluster.directory / "members/0.key.checkpoint").read_text()).values()
-    assert record["checkpoint"]["size"] == 2
+    restart_nodes(lambda: (shutil.rmtree(nodes), backup.rename(nodes)))
+    assert gateway.start_process().send_request("GET", "/streams/0/entries/0").status == 503
+
+
+def test_a_time_range_selects_entries_and_receipts(gateway, stream_id):
+    gateway.put_entry(stream_id, 0, b"entry")
+    assert len(gateway.fetch_lines(f"/streams/{stream_id}/entries?since=2020-01-01")) == 1
+    assert gateway.fetch_lines(f"/streams/{stream_id}/entries?until=2020-01-01") == []
+    assert "checkpoint" in gateway.fetch_lines("/entries?until=2020-01-01T00:00:00Z")[0]
+    assert gateway.send_request("GET", "/entries?since=yesterday").status == 400
+
+
+def test_a_running_gateway_follows_a_raised_limit_of_streams(cluster):
+    cluster.change_configuration("--max-streams-per-member", 1)
+    gateway = Gateway(cluster).start_process()
+    assert gateway.put_entry(0, 0, b"entry").status == 200
+    assert gateway.put_entry(1, 0, b"entry").parse_error() == (409, "too_many_streams", "rejected")
+    (cluster.directory / "change.json").unlink()
+    cluster.change_configuration("--max-streams-per-member", 2)
+    assert gateway.put_entry(1, 0, b"entry").status == 200
 
 
 def test_an_idle_gateway_verifies_a_receipt_of_a_newer_epoch(cluster):

@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures::{TryStreamExt, stream};
 use nuvale_client::Client;
-use nuvale_types::{BlockTime, ClientRole, Entry, MemberId, Position};
+use nuvale_types::{BlockTime, ClientRole, Entry, Epoch, MemberId, Position};
 
 use crate::options::ClientOptions;
 use crate::output::{is_stdout_closed, print_in_parallel, print_line, start_progress_bar};
@@ -98,6 +98,15 @@ async fn check_access(client: &Client, member: Option<MemberId>) -> anyhow::Resu
         ClientRole::Operator(_) => false,
     };
     ensure!(may_read, "only a member and the auditors may export that member's entries");
+    if let Some(member_id) = member {
+        client.refresh_epochs().await?;
+        let epochs = client.cluster().get_epochs();
+        let mut committees = (0..).map_while(|epoch| epochs.get_committee(Epoch(epoch)).ok());
+        ensure!(
+            committees.any(|it| it.get_member_key(member_id).is_ok()),
+            "the ledger has never had a member {member_id}"
+        );
+    }
     Ok(())
 }
 

@@ -113,9 +113,12 @@ impl Client {
     async fn check_stream_limit(&self, stream: StreamKey) -> Result<(), Error> {
         let StreamKey { member_id, stream_id } = stream;
         let claimed = self.retry_for_stream(stream_id, |node| node.list_streams(member_id)).await?;
-        let limit = self.cluster().get_committee().configuration().limits.max_streams_per_member;
-        if claimed.len() >= limit as usize && !claimed.contains(&stream_id) {
-            let confirmed = self.list_streams(member_id).await?;
+        let get_limit =
+            || self.cluster().get_committee().configuration().limits.max_streams_per_member;
+        if claimed.len() >= get_limit() as usize && !claimed.contains(&stream_id) {
+            // The operators may have raised the limit in an epoch that has no entry yet.
+            self.refresh_epochs().await?;
+            let (confirmed, limit) = (self.list_streams(member_id).await?, get_limit());
             if confirmed.len() >= limit as usize && !confirmed.contains(&stream_id) {
                 return Err(Error::TooManyStreams { limit });
             }

@@ -155,10 +155,8 @@ async fn commit_append(
     // The task outlives a caller that disconnects.
     let task = tokio::spawn(async move {
         let entries = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await?;
-        let sizes = entries.iter().map(|entry| entry.certificate().checkpoint().size);
         // The entries are committed, so their receipts are returned even if saving fails.
-        if let Err(error) = gateway.checkpoint_saver.save_checkpoint(sizes.max().unwrap_or(0)).await
-        {
+        if let Err(error) = gateway.checkpoint_saver.save_checkpoint() {
             tracing::error!("{error:#}");
         }
         Ok((entries, reservation))

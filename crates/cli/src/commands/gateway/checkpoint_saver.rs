@@ -1,28 +1,47 @@
-//! Saves the highest checkpoint before a response depends on it, so that reads include every
-//! acknowledged append also after a restart of the gateway (P3).
+//! Saves the highest checkpoint, so that reads include every acknowledged append also after a restart
+//! of the gateway (P3). A response waits for a write, but not for the disk.
 
-use tokio::sync::{mpsc, oneshot};
+use std::convert::Infallible;
+use std::time::Duration;
 
+use nuvale_client::Client;
+use parking_lot::Mutex;
+
+use crate::checkpoint_file::CheckpointFile;
 use crate::session::Session;
 
-/// Each connection has at most one request here.
-pub struct CheckpointSaver(mpsc::UnboundedSender<(u64, oneshot::Sender<anyhow::Result<()>>)>);
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct CheckpointSaver {
+    client: Client,
+    file: CheckpointFile,
+    saved_size: Mutex<u64>,
+}
 
 impl CheckpointSaver {
-    /// The future performs the writes, and blocks its thread. One write serves all waiting callers.
-    pub fn new(mut session: Session) -> (Self, impl Future<Output = ()>) {
-        let (sender, mut requests) = mpsc::unbounded_channel();
-        (Self(sender), async move {
-            while let Some((size, reply)) = requests.recv().await {
-                reply.send(session.save_checkpoint_covering(size).await).ok();
+    /// The future makes the checkpoint durable once per interval, and blocks its thread meanwhile.
+    pub fn new(mut session: Session) -> anyhow::Result<(Self, impl Future<Output = Infallible>)> {
+        let (client, mut file) = (session.client.clone(), session.checkpoint_file.clone());
+        file.advance(&client.get_trusted_checkpoint(), &client.cluster().get_epochs())?;
+        Ok((Self { client, file, saved_size: Mutex::new(0) }, async move {
+            loop {
+                tokio::time::sleep(SYNC_INTERVAL).await;
+                if let Err(error) = session.save_checkpoint().await {
+                    tracing::error!("{error:#}");
+                }
             }
-        })
+        }))
     }
 
-    /// Returns when the file has a checkpoint of at least `size` entries, which the client has seen.
-    pub async fn save_checkpoint(&self, size: u64) -> anyhow::Result<()> {
-        let (reply, result) = oneshot::channel();
-        self.0.send((size, reply))?;
-        result.await?
+    /// Call it before a response that depends on the client's highest checkpoint.
+    pub fn save_checkpoint(&self) -> anyhow::Result<()> {
+        let mut saved_size = self.saved_size.lock();
+        if let Some(certificate) = self.client.get_trusted_checkpoint().certificate
+            && certificate.checkpoint().size > *saved_size
+        {
+            self.file.advance_without_sync(&certificate)?;
+            *saved_size = certificate.checkpoint().size;
+        }
+        Ok(())
     }
 }

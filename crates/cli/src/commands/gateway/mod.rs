@@ -73,7 +73,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         listener.with_context(|| format!("cannot listen on {listen}")).or_usage_error()?;
 
     let ledger_client = session.client.clone();
-    let (checkpoint_saver, saving) = CheckpointSaver::new(session);
+    let (checkpoint_saver, saving) = CheckpointSaver::new(session)?;
     let gateway = Gateway::new(ledger_client, checkpoint_saver, token, client.timeout.duration);
     let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
     let scheme = if tls.is_some() { "https" } else { "http" };
@@ -83,6 +83,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Saving blocks this thread on the disk. The server runs on the others.
     tokio::select! {
         result = server => Ok(result?),
-        () = saving => Ok(()),
+        never = saving => match never {},
     }
 }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use nuvale_client::{format_line, format_receipts};
+use nuvale_client::{ReceiptReader, TimeRange, format_line, format_receipts};
 use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,6 +15,7 @@ use super::body::stream_lines;
 use super::error::{ApiError, ErrorCode};
 use super::routes::{Gateway, Parsed};
 use crate::read_lines::{CheckpointLine, format_leaves};
+use crate::time_options::{TimeBound, TimeOptions};
 
 /// Each holds up to three pages of about 2 MiB.
 pub const MAX_RANGE_READS: usize = 64;
@@ -32,6 +33,8 @@ pub struct ReceiptsQuery {
     #[serde(default)]
     from_sequence: u64,
     count: Option<u64>,
+    since: Option<TimeBound>,
+    until: Option<TimeBound>,
 }
 
 #[derive(Default, Deserialize)]
@@ -41,6 +44,8 @@ pub struct EntriesQuery {
     count: Option<u64>,
     min_size: u64,
     follow: bool,
+    since: Option<TimeBound>,
+    until: Option<TimeBound>,
 }
 
 impl Gateway {
@@ -50,20 +55,15 @@ impl Gateway {
             None => Ok(self.client.get_member_id().await?),
         }
     }
+}
 
-    async fn save_highest_checkpoint(&self) -> anyhow::Result<()> {
-        self.checkpoint_saver.save_checkpoint(self.client.get_highest_checkpoint().size).await
-    }
-
-    async fn read_receipts(
-        &self,
-        stream: StreamKey,
-        from_sequence: u64,
-        max_count: u64,
-    ) -> anyhow::Result<Vec<Receipt>> {
-        let receipts = self.client.read_stream(stream, from_sequence, max_count).await?;
-        self.save_highest_checkpoint().await.map(|()| receipts)
-    }
+fn build_time_range(
+    since: Option<TimeBound>,
+    until: Option<TimeBound>,
+) -> Result<TimeRange, ApiError> {
+    TimeOptions { since, until }
+        .get_range()
+        .map_err(|error| ErrorCode::InvalidRequest.with_message(error))
 }
 
 pub async fn list_streams(
@@ -96,7 +96,8 @@ pub async fn get_receipt(
     let Path((stream_id, sequence)) = path?;
     let member_id = gateway.resolve_member(query?.member_id).await?;
     let mut receipts =
-        gateway.read_receipts(StreamKey { member_id, stream_id }, sequence, 1).await?;
+        gateway.client.read_stream(StreamKey { member_id, stream_id }, sequence, 1).await?;
+    gateway.checkpoint_saver.save_checkpoint()?;
     receipts.pop().map(Json).ok_or_else(|| {
         ErrorCode::NotFound.with_message(format_args!(
             "stream {stream_id} has no committed entry with sequence number {sequence}"
@@ -109,41 +110,42 @@ pub async fn list_receipts(
     path: Parsed<Path<StreamId>>,
     query: Parsed<Query<ReceiptsQuery>>,
 ) -> Result<Response, ApiError> {
-    let Query(ReceiptsQuery { member_id, from_sequence, count }) = query?;
+    let Query(ReceiptsQuery { member_id, from_sequence, count, since, until }) = query?;
     let stream =
         StreamKey { stream_id: path?.0, member_id: gateway.resolve_member(member_id).await? };
-    let end_sequence = from_sequence.saturating_add(count.unwrap_or(u64::MAX));
-    let read_page = move |(gateway, sequence): (Arc<Gateway>, u64)| async move {
-        if sequence == end_sequence {
-            return Ok(None);
-        }
-        let receipts = gateway.read_receipts(stream, sequence, end_sequence - sequence).await?;
-        let (next_sequence, mut text) = (sequence + receipts.len() as u64, Vec::new());
+    let reader =
+        gateway.client.list_receipts(stream, from_sequence, build_time_range(since, until)?);
+    let read_page = async |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| {
+        let receipts = reader.next_page(count).await?;
+        gateway.checkpoint_saver.save_checkpoint()?;
+        let (remaining_count, mut text) = (count - receipts.len() as u64, Vec::new());
         format_receipts(&mut text, receipts)?;
-        Ok((next_sequence > sequence).then_some((text, (gateway, next_sequence))))
+        Ok((remaining_count < count).then_some((text, (gateway, reader, remaining_count))))
     };
-    stream_pages(&gateway, stream::try_unfold((gateway.clone(), from_sequence), read_page)).await
+    let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
+    stream_pages(&gateway, stream::try_unfold(state, read_page)).await
 }
 
 pub async fn read_entries(
     State(gateway): State<Arc<Gateway>>,
     query: Parsed<Query<EntriesQuery>>,
 ) -> Result<Response, ApiError> {
-    let Query(EntriesQuery { from, count, min_size, follow }) = query?;
+    let Query(EntriesQuery { from, count, min_size, follow, since, until }) = query?;
+    let times = build_time_range(since, until)?;
     let (client, count) = (&gateway.client, count.unwrap_or(u64::MAX));
     let readers = match follow {
         // The empty range lets the response start while the ledger has no new entry.
         true => vec![
             client.read_range(Position(from), 0, min_size),
-            client.follow(Position(from), count, min_size),
+            client.follow(Position(from), count, min_size).restrict_to_times(times),
         ],
-        false => vec![client.read_range(Position(from), count, min_size)],
+        false => vec![client.read_range(Position(from), count, min_size).restrict_to_times(times)],
     };
     let shared = gateway.clone();
     let pages = stream::iter(readers).flat_map(move |reader| {
         stream::try_unfold((shared.clone(), reader), async |(gateway, mut reader)| {
             let Some(page) = reader.next_page().await? else { return Ok(None) };
-            gateway.checkpoint_saver.save_checkpoint(page.certificate.checkpoint().size).await?;
+            gateway.checkpoint_saver.save_checkpoint()?;
             let mut text = Vec::new();
             format_leaves(&page.leaves, &mut text)?;
             format_line(
