@@ -4,14 +4,14 @@ use std::path::Path;
 
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
-use nuvale_timed_simulator::{Profile, Simulation};
+use nuvale_timed_simulator::{Profile, Simulation, SimulationReport};
 
 const CONNECTION_COUNT: u64 = 700;
 /// Three seconds of the retry budget, and for each client a first connection for reads and two retries.
 const MAX_OPEN_COUNT: u64 = 3 * 7 * 100 + 3 * CONNECTION_COUNT;
 
 /// Applies `action` from second 1 to second 4 of 7, at 5,000 appends and 500 reads a second.
-fn check_outage(action: &str, nodes: &str) {
+fn check_outage(action: &str, nodes: &str) -> SimulationReport {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
     let mut workload = Workload::load(&directory.join("many-readers.toml"), 0.5).unwrap();
@@ -29,11 +29,12 @@ fn check_outage(action: &str, nodes: &str) {
     assert!(nodes.iter().all(|node| node.total.max_pool_bytes < 8 << 20), "{report}");
     let open_count: u64 = nodes.iter().map(|node| node.total.opened_connection_count).sum();
     assert!(open_count < MAX_OPEN_COUNT, "{open_count}\n{report}");
+    report
 }
 
 #[test]
 fn a_pause_of_all_nodes_causes_no_reconnect_storm() {
-    check_outage("pause", r#"["all"]"#);
+    assert_eq!(check_outage("pause", r#"["all"]"#).cluster.leader_changes, []);
 }
 
 #[test]

@@ -184,3 +184,32 @@ fn a_page_that_holds_up_all_others_is_requested_from_another_peer() {
     assert_eq!(environment.now(), START_TIME + 4 * page_duration);
     assert!(requests.iter().all(|(peer, _)| *peer != slow_peer));
 }
+
+#[test]
+fn a_node_that_stays_one_block_behind_requests_pages_and_pauses_when_they_fail() {
+    let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
+    let mut builder = ChainBuilder::new(build_committee(7, 1));
+    builder.commit_batches(Vec::new());
+    chain.set_highest_certificate(builder.commit_batches(Vec::new()).certificate);
+    let demand = Demand { commit_latency: Duration::from_millis(40), ..build_demand() };
+    let is_page_requested = |_: &u32| {
+        availability.request_missing_data(&demand, &chain, &mut environment);
+        environment.advance_time(Duration::from_millis(1));
+        (1..7).for_each(|peer| availability.end_page(NodeId(peer), environment.now()));
+        environment
+            .take_messages()
+            .iter()
+            .any(|message| matches!(message, Message::FetchCommitted { .. }))
+    };
+    assert_eq!((0..135).filter(is_page_requested).collect::<Vec<_>>(), [80, 81, 82, 83, 134]);
+}
+
+#[test]
+fn the_leader_is_offered_all_waiting_own_batches_together() {
+    let (mut availability, mut environment) = start_node();
+    let batches = [0, 1].map(|index| build_batch(NODE_ID, 0, &sign_stream::<1>(index, 1)));
+    batches.iter().for_each(|batch| availability.handle_batch(NODE_ID, batch, &mut environment));
+    scan_after(2 * TIMEOUT, &mut availability, &build_chain(&[]), &mut environment);
+    let offer = Message::OfferBatches(batches.map(|batch| batch.digest()).into());
+    assert!(environment.take_messages().contains(&offer));
+}

@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use nuvale_types::fixtures::derive_host_key;
-use nuvale_types::{NodeId, View};
+use nuvale_types::{NodeId, Timeout, View};
 
 use super::{BACKOFF_DECAY_INTERVAL, Pacemaker, Participation};
-use crate::Acknowledgement;
 use crate::core::Chain;
 use crate::environment::Environment;
 use crate::fixtures::*;
+use crate::{Acknowledgement, Message};
 
 const NODE_ID: NodeId = NodeId(0);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -218,4 +218,37 @@ fn a_node_does_not_pass_over_itself_after_its_view_has_failed() {
     [7, 13].into_iter().for_each(|view| follower.pacemaker.enter_view(View(view), START_TIME));
     follower.pacemaker.end_view(&mut follower.environment);
     assert_eq!(follower.pacemaker.get_requested_timeout(), Some(View(13)));
+}
+
+#[test]
+fn a_leader_that_cannot_sign_hands_over_once_per_maximum_view_timeout() {
+    let Follower { mut pacemaker, chain, mut environment } = Follower::new();
+    let participation = Participation {
+        has_view_started: false,
+        is_proposing: false,
+        must_hand_over: true,
+        may_report: false,
+    };
+    for (view, delay_ms, should_hand_over) in
+        [(View(7), 0, true), (View(14), 3999, false), (View(21), 1, true)]
+    {
+        environment.advance_time(delay_ms * MILLISECOND);
+        pacemaker.enter_view(view, environment.now());
+        pacemaker.check_leader(participation, None, &chain, &mut environment);
+        assert_eq!(pacemaker.get_requested_timeout() >= Some(view), should_hand_over);
+    }
+}
+
+#[test]
+fn a_peer_that_repeats_a_timeout_for_an_ended_view_gets_the_quorum_of_timeouts() {
+    let Follower { mut pacemaker, mut environment, .. } = Follower::new();
+    let committee = build_config(NODE_ID).committee;
+    let sign_timeout = |id| Timeout::sign(&committee, id, View(1), &derive_host_key(id));
+    let timeouts: Vec<_> = (1..=5).map(NodeId).map(sign_timeout).collect();
+    pacemaker.handle_timeouts(NodeId(2), &timeouts, &mut environment).unwrap();
+    pacemaker.enter_view(View(2), environment.now());
+    for _ in 0..2 {
+        pacemaker.handle_timeouts(NodeId(1), &timeouts[..1], &mut environment).unwrap();
+    }
+    assert_eq!(environment.take_messages(), [Message::Timeouts(timeouts)]);
 }

@@ -70,7 +70,25 @@ fn later_requests_avoid_a_node_that_a_probe_has_outrun() {
     let now = request.get_wake_time();
     let Some(RequestAction::Start(probed)) = request.poll_action(now) else { panic!("no probe") };
     assert_eq!(request.handle_success(probed, now), [NodeId(0)]);
+    let now = now + Duration::from_secs(5);
     assert_eq!(start_request(&router, now).poll_action(now), Some(RequestAction::Start(probed)));
+}
+
+#[test]
+fn later_requests_start_at_the_fallback_node_for_a_limited_time() {
+    let (router, now) = (build_router(None), Timestamp::ZERO);
+    let mut request = start_request(&router, now);
+    request.poll_action(now);
+    request.handle_failure(NodeId(0), Failure::Unavailable, now);
+    let Some(RequestAction::Start(fallback)) = request.poll_action(now) else { panic!("no retry") };
+    request.handle_success(fallback, now);
+    for (time_s, expected) in [(9, fallback), (10, NodeId(0))] {
+        let now = Timestamp::from_secs(time_s);
+        assert_eq!(
+            start_request(&router, now).poll_action(now),
+            Some(RequestAction::Start(expected))
+        );
+    }
 }
 
 #[test]
