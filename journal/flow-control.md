@@ -57,16 +57,26 @@ connections, and 35% did on 4,000 at a machine load of 69, where p99 was in seco
 
 ## Leaving a slow node
 
-The search found three cases in which writers stayed too long. All figures are simulated p99s of the seconds from 2 s after the fault.
+The search found these cases in which writers stayed too long. All figures are simulated p99s of the seconds from 2 s after the fault.
 
 | Case | Cause | Change | Before, after |
 |---|---|---|---|
 | A busy writer on a node that withholds batches | A writer with 128 KiB in flight gave no sample, and a slow node causes that backlog | Each byte in flight excuses 10 ns | 946, 12 ms |
 | A writer with about one receipt a second | A gap of 800 ms restarted the observation, and the average took seven receipts to reach 25 ms | Two slow receipts suffice, if the second was sent after the first arrived | Not measured alone |
+| A bulk file on a node that commits one submission per 120 ms | That rule never held, because the latency grew as fast as time passed | Or four receipts | 8,454, 1,368 ms |
 | A return to the preferred node after an outage | It resent what was in flight, and new submissions shared a batch with the copies | It waits until nothing is in flight | 13.6, 8.7 ms |
 
 What remains is inherent: a process that appends rarely learns of a faulty node only by using it, and a return tests a node with
 real entries. A member that sends 70% of the load as bulk files then had one second at 160 ms.
+
+After a restart of all nodes, each writer connected to whichever node was next in its rotation, and later again to its preferred one.
+It now tries that node next once another client of its process has reached it. Of 4,000 simulated writers, 677 then return, not 2,185.
+
+## Rules that no test needed
+
+Fifteen rules of the routing, the catch-up and the pacemaker were each switched off. One was deleted: a return had to show eight timely
+receipts. Without it no test failed and no simulated p99 rose, and a faulty node can behave for eight as easily as for one. The delay
+between returns now keeps doubling instead. Ten others prevent a loop or a repeated timeout, and each got a test.
 
 ## What failed
 

@@ -15,6 +15,8 @@ use crate::{MovingAverage, Timestamp};
 const SLOW_FACTOR: u32 = 3;
 /// How long the latency must stay high. It exceeds the stall of a leader change.
 const SLOW_DURATION: Duration = Duration::from_millis(400);
+/// Under a growing backlog, no receipt is for a submission of the slow period. This many do instead.
+const SLOW_RECEIPT_COUNT: u32 = 4;
 /// How long a node's latency serves as a reference for other nodes.
 const LATENCY_LIFETIME: Duration = Duration::from_secs(30);
 /// How long after a fault no writer tries to return to the node.
@@ -181,11 +183,13 @@ struct SlowPeriod {
     /// The least of the first sample, the last one and the average. A stall of the whole cluster
     /// raises only one of the two samples.
     latency: Duration,
+    receipt_count: u32,
 }
 
 #[derive(Default)]
 struct NodeHealth {
     fault: Option<(Fault, Timestamp)>,
+    responded_at: Option<Timestamp>,
     /// The time to a receipt, and when it was last sampled.
     latency: Option<(MovingAverage<4>, Timestamp)>,
     slow_period: Option<SlowPeriod>,
@@ -210,14 +214,17 @@ impl NodeHealth {
             self.clear_fault(Fault::Slow);
             return None;
         }
-        let next = SlowPeriod { started_at: now, latency: sample };
-        let SlowPeriod { started_at, latency } = *self.slow_period.get_or_insert(next);
-        (now >= started_at + SLOW_DURATION.max(sample))
-            .then(|| {
-                self.slow_period = Some(next);
-                SlowPeriod { started_at, latency: latency.min(sample).min(average) }
-            })
-            .filter(|period| period.latency > SLOW_LATENCY)
+        let next = SlowPeriod { started_at: now, latency: sample, receipt_count: 0 };
+        let period = self.slow_period.get_or_insert(next);
+        period.receipt_count += 1;
+        let is_confirmed =
+            now >= period.started_at + sample || period.receipt_count >= SLOW_RECEIPT_COUNT;
+        if !is_confirmed || now < period.started_at + SLOW_DURATION {
+            return None;
+        }
+        let period = std::mem::replace(period, next);
+        let latency = period.latency.min(sample).min(average);
+        (latency > SLOW_LATENCY).then_some(SlowPeriod { latency, ..period })
     }
 }
 
@@ -242,8 +249,14 @@ impl Health {
         }
     }
 
-    pub fn record_response(&mut self, node_id: NodeId) {
-        self.nodes.entry(node_id).or_default().clear_fault(Fault::Unresponsive);
+    pub fn record_response(&mut self, node_id: NodeId, now: Timestamp) {
+        let node = self.nodes.entry(node_id).or_default();
+        node.clear_fault(Fault::Unresponsive);
+        node.responded_at = Some(now);
+    }
+
+    pub fn has_responded_after(&self, node_id: NodeId, time: Timestamp) -> bool {
+        self.nodes.get(&node_id).is_some_and(|node| node.responded_at > Some(time))
     }
 
     /// Forgets the latency that the node had when it was slow.
@@ -358,9 +371,28 @@ mod tests {
     }
 
     #[test]
+    fn writer_moves_although_its_latency_grows_as_fast_as_time_passes() {
+        let receipts = [(0, 6), (1150, 150), (1300, 300), (1450, 450), (1600, 600)];
+        assert_eq!(find_move_times_ms(&receipts), [1600]);
+    }
+
+    #[test]
     fn one_stall_moves_no_writer() {
         let receipts = [(0, 6), (5000, 4000), (5500, 4400), (5600, 6), (6100, 6)];
         assert_eq!(find_move_times_ms(&receipts), [0; 0]);
+    }
+
+    #[test]
+    fn latency_of_a_past_overload_excuses_no_slow_node() {
+        for (age, should_move) in [(Duration::ZERO, false), (LATENCY_LIFETIME, true)] {
+            let (health, latency) = (build_health(), Duration::from_millis(200));
+            let start = record_latencies(&health, &[3, 200, 200], Timestamp::ZERO) + latency + age;
+            health.record_receipt(NodeId(0), latency, start);
+            assert_eq!(
+                health.record_receipt(NodeId(0), latency, start + SLOW_DURATION),
+                should_move
+            );
+        }
     }
 
     #[test]
@@ -383,7 +415,7 @@ mod tests {
     fn clients_of_a_lying_node_spread_over_the_others() {
         let (mut health, now) = (Health::default(), Timestamp::ZERO);
         health.record_fault(NodeId(0), Fault::Invalid, now);
-        health.record_response(NodeId(0));
+        health.record_response(NodeId(0), now);
         let choose = |seed: u64| health.choose_node((0..7).map(NodeId), NodeId(0), 7 * seed, now);
         let chosen: BTreeSet<_> = (0..57).filter_map(choose).collect();
         assert_eq!(chosen, (1..7).map(NodeId).collect());

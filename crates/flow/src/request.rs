@@ -179,7 +179,7 @@ impl Request {
 
         let router = &self.rotation.router;
         let mut health = router.health.lock_nodes();
-        health.record_response(node_id);
+        health.record_response(node_id, now);
         unresponsive.iter().for_each(|id| health.record_fault(*id, Fault::Unresponsive, now));
         if self.last_failed_node.is_some() && !self.rotation.is_pinned() {
             router.set_fallback_node(node_id, now);
@@ -196,7 +196,7 @@ impl Request {
         }
         self.attempts.retain(|(id, _)| *id != node_id);
         self.last_failed_node = Some(node_id);
-        self.next_attempt_time = now + self.rotation.record_failure(node_id, &mut self.random);
+        self.next_attempt_time = now + self.rotation.record_failure(node_id, now, &mut self.random);
         if self.refusing_nodes.len() > self.rotation.get_tolerated_count() {
             self.actions.push_back(RequestAction::Fail(RequestError::Refused(node_id)));
         }

@@ -63,12 +63,13 @@ pub(crate) struct Rotation {
     /// The nodes that were tried since every node last had its turn.
     tried_nodes: Vec<NodeId>,
     failure_count: u32,
+    last_failure: Option<(NodeId, Timestamp)>,
 }
 
 impl Rotation {
     /// `seed` is the sum of the client's ID and the stream ID.
     pub fn new(router: Router, seed: u64) -> Self {
-        Self { router, seed, tried_nodes: Vec::new(), failure_count: 0 }
+        Self { router, seed, tried_nodes: Vec::new(), failure_count: 0, last_failure: None }
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -137,6 +138,7 @@ impl Rotation {
         now: Timestamp,
         random: &mut Random,
     ) -> Result<NodeId, Duration> {
+        self.reconsider_preferred_node();
         let node_id = self.choose_node(now);
         let mut health = self.router.health.lock_nodes();
         let is_allowed = self.failure_count == 0
@@ -146,7 +148,19 @@ impl Rotation {
         if is_allowed {
             Ok(node_id)
         } else {
-            Err(self.record_failure(node_id, random).max(RETRY_INTERVAL))
+            Err(self.record_failure(node_id, now, random).max(RETRY_INTERVAL))
+        }
+    }
+
+    /// Gives the preferred node the next turn if it has answered another client in the meantime. After
+    /// an outage, most writers would otherwise connect twice: to any node, and later to that one.
+    fn reconsider_preferred_node(&mut self) {
+        if let Some((failed_node, failed_at)) = self.last_failure
+            && let preferred = self.get_preferred_node()
+            && failed_node != preferred
+            && self.router.health.lock_nodes().has_responded_after(preferred, failed_at)
+        {
+            self.tried_nodes.retain(|node_id| *node_id != preferred);
         }
     }
 
@@ -158,7 +172,13 @@ impl Rotation {
     }
 
     /// Returns the delay before the next attempt.
-    pub fn record_failure(&mut self, node_id: NodeId, random: &mut Random) -> Duration {
+    pub fn record_failure(
+        &mut self,
+        node_id: NodeId,
+        now: Timestamp,
+        random: &mut Random,
+    ) -> Duration {
+        self.last_failure = Some((node_id, now));
         self.record_attempt(node_id);
         self.failure_count += 1;
         draw_retry_delay(self.failure_count, self.is_pinned(), random)

@@ -22,7 +22,7 @@ pub const SLOW_LATENCY: Duration = Duration::from_millis(25);
 /// Failures that take no backoff, because they may be those of single nodes.
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
-/// Doubles with each return to the preferred node that fails.
+/// Doubles with each return to the preferred node.
 pub const RETURN_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(60));
 
 /// How long to wait before the next probe. `latency` is the usual one, or zero if it is unknown.

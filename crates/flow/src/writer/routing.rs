@@ -16,8 +16,6 @@ use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
 /// How often a busy writer looks at what other clients have learned about the nodes.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// After a return, this many receipts must each arrive within the trial timeout.
-const RETURN_RECEIPT_COUNT: u32 = 8;
 /// What a healthy node may take for each byte of a writer's backlog: 100 MB/s.
 const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
 
@@ -30,12 +28,6 @@ pub(super) struct Call {
     pub has_query: bool,
 }
 
-#[derive(Clone, Copy)]
-enum Trial {
-    AfterProbe,
-    AfterReturn { remaining_receipt_count: u32 },
-}
-
 #[derive(Default)]
 pub(super) struct Routing {
     /// Carries the submissions.
@@ -45,15 +37,15 @@ pub(super) struct Routing {
     /// A call to the preferred node that is opening, or waits for the submissions in flight.
     returning_call: Option<Call>,
     call_count: u64,
-    /// With the timeout that replaces the probe timeout.
-    trial: Option<(Trial, Duration)>,
+    /// Replaces the probe timeout while the current node is on trial.
+    trial_timeout: Option<Duration>,
     /// Only the receipts from this sequence number on are the current node's own work.
     pub first_unprobed_sequence: u64,
     /// When the probe or trial timeout expires. `None` while no entry waits.
     stall_deadline: Option<Timestamp>,
     /// The probes since the last commit.
     probe_count: u32,
-    /// The returns since the last one that passed its trial.
+    /// Never reset, because a faulty node can pass each trial and then be slow.
     return_count: u32,
     return_time: Timestamp,
     /// As of the last health check.
@@ -101,7 +93,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Makes `call` carry the submissions, and returns the one that did.
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
-        (routing.trial, routing.stall_deadline, routing.first_unprobed_sequence) = (None, None, 0);
+        (routing.trial_timeout, routing.stall_deadline, routing.first_unprobed_sequence) =
+            (None, None, 0);
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -112,7 +105,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Continues on a standby call, or else on a new one.
     fn leave_node(&mut self, now: Timestamp) {
         self.routing.reconnect_time =
-            now + self.rotation.record_failure(self.node_id, &mut self.random);
+            now + self.rotation.record_failure(self.node_id, now, &mut self.random);
         let next = self.routing.standby_calls.pop();
         let previous = self.switch_call(next, now);
         self.close_calls(previous);
@@ -154,8 +147,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             self.check_health(now);
         }
         if self.routing.stall_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            match self.routing.trial {
-                Some((_, timeout)) => self.fail_trial(timeout, now),
+            match self.routing.trial_timeout {
+                Some(timeout) => self.fail_trial(timeout, now),
                 None => self.start_probe(now),
             }
         }
@@ -165,8 +158,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.routing.call.is_some() && self.routing.stall_deadline.is_none() {
             let (latency, probe_count) =
                 (self.machine.pacing.get_latency(), self.routing.probe_count);
-            let timeout = match self.routing.trial {
-                Some((_, timeout)) => timeout,
+            let timeout = match self.routing.trial_timeout {
+                Some(timeout) => timeout,
                 None => draw_probe_timeout(self.node_count, latency, probe_count, &mut self.random),
             };
             self.routing.stall_deadline =
@@ -216,7 +209,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         } else {
             return;
         };
-        self.get_health().lock_nodes().record_response(node_id);
+        self.get_health().lock_nodes().record_response(node_id, now);
     }
 
     /// `call` is a return, or it has opened before the current one, which carries nothing yet.
@@ -226,9 +219,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             Some(previous) if previous.is_open => {
                 self.routing.return_count += 1;
                 self.routing.standby_calls.push(previous);
-                let trial = Trial::AfterReturn { remaining_receipt_count: RETURN_RECEIPT_COUNT };
-                self.routing.trial =
-                    Some((trial, get_trial_timeout(self.machine.pacing.get_latency())));
+                self.routing.trial_timeout =
+                    Some(get_trial_timeout(self.machine.pacing.get_latency()));
                 self.get_health().lock_nodes().reset_latency(call.node_id);
             }
             Some(previous) => {
@@ -269,14 +261,14 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     /// The standby call's node has proved what the writer was waiting for.
     pub(super) fn record_probe_success(&mut self, call_id: CallId, now: Timestamp) {
-        if self.routing.trial.is_none()
+        if self.routing.trial_timeout.is_none()
             && let Some(call) = self.routing.take_other_call(call_id)
         {
             self.close_standby_calls();
             self.routing.standby_calls.push(call);
             let latency =
                 now.saturating_sub(call.started_at).max(self.machine.pacing.get_latency());
-            self.routing.trial = Some((Trial::AfterProbe, get_trial_timeout(latency)));
+            self.routing.trial_timeout = Some(get_trial_timeout(latency));
             self.routing.stall_deadline = None;
         }
     }
@@ -296,20 +288,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
         let latency = now.saturating_sub(transmission.sent_at);
         self.machine.pacing.record_latency(latency, now);
-        match &mut self.routing.trial {
-            // A node that answers steadily but late never stalls.
-            Some((Trial::AfterReturn { .. }, timeout)) if latency > *timeout => {
-                let timeout = *timeout;
-                return self.fail_trial(timeout, now);
-            }
-            Some((Trial::AfterReturn { remaining_receipt_count: count @ 2.. }, _)) => *count -= 1,
-            _ => {
-                if let Some((Trial::AfterReturn { .. }, _)) = self.routing.trial.take() {
-                    self.routing.return_count = 0;
-                }
-                self.close_standby_calls();
-            }
-        }
+        self.routing.trial_timeout = None;
+        self.close_standby_calls();
         // A writer's own backlog says nothing about its node.
         let sample =
             latency.saturating_sub(TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32);
@@ -329,7 +309,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 node_id
             } else if let Some(call) = self.routing.take_other_call(call_id) {
                 self.close_calls([call]);
-                self.routing.trial.take_if(|_| self.routing.standby_calls.is_empty());
+                self.routing.trial_timeout.take_if(|_| self.routing.standby_calls.is_empty());
                 call.node_id
             } else {
                 return;

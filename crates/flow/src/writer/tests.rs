@@ -358,6 +358,10 @@ fn retries_have_a_budget_and_writers_spread_again_after_all_nodes_were_down() {
     assert!(world.wait_for_receipts() <= Duration::from_millis(1100));
     let counts: Vec<_> = (0..7).map(|node_id| world.count_writers_on(node_id)).collect();
     assert!(counts.iter().all(|count| *count <= 150), "{counts:?}");
+    let node_ids = world.clients.iter().map(|client| client.writer.node_id().0);
+    let preferred_count =
+        node_ids.zip((0..7).cycle()).filter(|(id, preferred)| id == preferred).count();
+    assert!(preferred_count >= 500, "{preferred_count} writers are on their preferred node");
 }
 
 /// A submission holds two such entries.
