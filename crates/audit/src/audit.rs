@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use nuvale_execution::{ExecutedBlock, LogRecord};
+use nuvale_execution::{ExecutedBlock, LogRecord, Replay};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Committee, Epoch, EpochChain, Height};
 
@@ -54,8 +54,8 @@ impl Audit {
         let (pool, source_count) = (build_thread_pool()?, self.sources.len());
         let start_copy = |(source, items): (&Source, Items)| {
             let throttle = Throttle::new(self.max_bytes_per_second, source.build_length_probe()?);
-            let (throttle, epochs) = (Arc::new(throttle.into()), start.state.epochs().clone());
-            let pipeline = Pipeline::start(items, epochs, pool.clone(), source_count, throttle)?;
+            let (throttle, replay) = (Arc::new(throttle.into()), Replay::new(start.state.clone()));
+            let pipeline = Pipeline::start(items, replay, pool.clone(), source_count, throttle)?;
             Ok(LedgerCopy::new(source, pipeline, start.state.clone()))
         };
         let copies = self.sources.iter().zip(all_items).map(start_copy);

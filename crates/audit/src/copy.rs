@@ -9,6 +9,7 @@ use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
+use crate::chunk::{Chunk, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
@@ -32,9 +33,14 @@ pub(crate) enum Interruption {
 pub(crate) struct LedgerCopy {
     pub name: String,
     pub fraction: f64,
+    is_archive: bool,
     pipeline: Pipeline,
     failover: Option<Failover>,
     replay: Replay,
+    /// The rest of a chunk that no worker has replayed.
+    pending_items: std::vec::IntoIter<CheckedItem>,
+    /// The last references to the blocks of the last replayed chunk, which a worker frees.
+    retained_blocks: Vec<Arc<ExecutedBlock>>,
     /// Verified blocks that the audit has not taken yet.
     committed_blocks: VecDeque<Arc<ExecutedBlock>>,
     recent_records: VecDeque<(LogRecord, Option<LogOffset>)>,
@@ -50,8 +56,11 @@ impl LedgerCopy {
             name: source.get_name(),
             failover: source.build_failover(),
             fraction: 0.0,
+            is_archive: matches!(source, Source::Directory(source) if source.is_archive),
             pipeline,
             replay: Replay::new(state),
+            pending_items: Default::default(),
+            retained_blocks: Vec::new(),
             committed_blocks: VecDeque::new(),
             recent_records: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -87,8 +96,12 @@ impl LedgerCopy {
 
     /// Returns false at the end of the copy.
     fn apply_next_item(&mut self) -> Result<bool, Interruption> {
-        match self.pipeline.read_item(self.replay.state().epochs()) {
-            Ok(Some(item)) => self.apply_item(item)?,
+        if let Some(item) = self.pending_items.next() {
+            return Ok(self.apply_item(item).map(|()| true)?);
+        }
+        match self.pipeline.read_chunk() {
+            Ok(Some(Chunk { items, replayed: Some(part) })) => self.apply_part(part, items),
+            Ok(Some(Chunk { items, replayed: None })) => self.pending_items = items.into_iter(),
             Ok(None) => return Ok(self.check_uncertified_blocks().map(|()| false)?),
             Err(AuditError::Storage(error)) if error.is_archive_damage() => {
                 let description = format!("{}: {error}", self.name);
@@ -99,11 +112,24 @@ impl LedgerCopy {
         Ok(true)
     }
 
+    fn apply_part(&mut self, part: ReplayedPart, mut items: Vec<CheckedItem>) {
+        assert_eq!(part.start_tip, self.state().tip(), "a part must continue the replay");
+        self.replay.merge_part(part.replay);
+        self.uncommitted_bytes = part.uncommitted_bytes;
+        self.committed_blocks.extend(part.committed_blocks.iter().cloned());
+        let excess_count = self.recent_records.len().saturating_sub(RECENT_RECORD_COUNT);
+        let old_records: Vec<_> = self.recent_records.drain(..excess_count).collect();
+        items.iter_mut().for_each(|item| self.remember_item(item));
+        let old_blocks = std::mem::replace(&mut self.retained_blocks, part.committed_blocks);
+        self.pipeline.drop_on_worker((items, old_records, old_blocks));
+    }
+
     fn continue_on_another_node(&mut self, interruption: Interruption) -> Result<(), Interruption> {
         let Some(failover) = &mut self.failover else { return Err(interruption) };
         let state = self.replay.state().clone();
         let items = failover.handle_interruption(interruption, &state)?;
-        self.pipeline.restart(items, state.epochs().clone())?;
+        self.pipeline.restart(items, Replay::new(state.clone()))?;
+        self.pending_items = Default::default();
         // A record of the earlier node must not count against the next.
         (self.replay, self.uncommitted_bytes) = (Replay::new(state), 0);
         let tip = (self.state().committee().epoch(), self.state().tip().height);
@@ -189,17 +215,14 @@ impl LedgerCopy {
             entry_count: self.get_size(),
             uncertified_entry_count: self.locate_defect(None) - self.get_size(),
             has_torn_tail: self.has_torn_tail,
+            is_archive: self.is_archive,
         }
     }
 
-    fn apply_item(
-        &mut self,
-        CheckedItem { item, record, votes }: CheckedItem,
-    ) -> Result<(), Finding> {
-        self.fraction = item.fraction;
-        if let Some((failover, sender)) = self.failover.as_mut().zip(item.sender) {
-            failover.record_sender(sender);
-        }
+    fn apply_item(&mut self, mut checked: CheckedItem) -> Result<(), Finding> {
+        self.recent_records.drain(..self.recent_records.len().saturating_sub(RECENT_RECORD_COUNT));
+        self.remember_item(&mut checked);
+        let CheckedItem { item, record, votes, .. } = checked;
         match (record, &item.content) {
             (Some(Ok(record)), _) => self.apply_record(record, votes, &item),
             (Some(Err(error)), content) => {
@@ -236,7 +259,6 @@ impl LedgerCopy {
         votes: VerifiedVotes,
         item: &Item,
     ) -> Result<(), Finding> {
-        self.remember_record(&record, item.offset);
         self.uncommitted_bytes += get_item_bytes(item);
 
         match self.replay.push_record_with(record, votes) {
@@ -254,16 +276,15 @@ impl LedgerCopy {
         }
     }
 
-    fn remember_record(&mut self, record: &LogRecord, offset: Option<LogOffset>) {
-        let mut record = record.clone();
-        if let LogRecord::Block(full_block) = &mut record {
-            let block = full_block.block.clone();
-            *full_block = Arc::new(FullBlock { id: full_block.id, block, batches: Vec::new() });
+    fn remember_item(
+        &mut self,
+        CheckedItem { item, record_without_batches, .. }: &mut CheckedItem,
+    ) {
+        self.fraction = item.fraction;
+        if let Some((failover, sender)) = self.failover.as_mut().zip(item.sender) {
+            failover.record_sender(sender);
         }
-        if self.recent_records.len() == RECENT_RECORD_COUNT {
-            self.recent_records.pop_front();
-        }
-        self.recent_records.push_back((record, offset));
+        self.recent_records.extend(record_without_batches.take().map(|it| (it, item.offset)));
     }
 
     /// The position of the first entry that differs from the original block's, if that is known.

@@ -1,10 +1,11 @@
 //! Verifies every entry of a ledger against the genesis configuration alone, and compares copies of
 //! the ledger with each other, with saved receipts and with an earlier audit.
 //!
-//! Each [`Source`] has a reader thread. A thread pool hashes its records and verifies their
-//! signatures. The calling thread replays them in order, and steps through all copies together.
+//! Each [`Source`] has a reader thread. A thread pool hashes its records, verifies their
+//! signatures and replays them. The calling thread steps through all copies together.
 
 mod audit;
+mod chunk;
 mod copy;
 mod error;
 mod evidence;

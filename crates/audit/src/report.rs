@@ -35,7 +35,8 @@ impl Report {
     pub fn may_be_incomplete(&self) -> bool {
         let size = self.verified.checkpoint.size;
         let mut longest_copies = self.copies.iter().filter(|copy| copy.entry_count >= size);
-        self.count_uncertified_entries() > 0 || longest_copies.all(|copy| copy.has_torn_tail)
+        self.count_uncertified_entries() > 0
+            || longest_copies.all(|copy| copy.has_torn_tail || copy.is_archive)
     }
 }
 
@@ -61,6 +62,8 @@ pub struct CopySummary {
     pub uncertified_entry_count: u64,
     /// Whether the log ends in an incomplete write (R5).
     pub has_torn_tail: bool,
+    /// An archive lacks the newest segments.
+    pub is_archive: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

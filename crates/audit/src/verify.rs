@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::LogRecord;
+use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_storage::StoredBlock;
 use nuvale_types::{
     Batch, BatchHeader, BlockId, Committee, EpochChain, NodeSignature, SignatureBatch,
@@ -13,27 +13,44 @@ use crate::source::{Content, Item};
 
 pub(crate) struct CheckedItem {
     pub item: Item,
-    /// Absent if the item is no record. [`VerifyError::UnknownEpoch`] may be temporary.
+    /// Absent if the item is no record.
     pub record: Option<Result<LogRecord, VerifyError>>,
+    /// Material for evidence. Absent unless the record is valid.
+    pub record_without_batches: Option<LogRecord>,
     /// The votes of the record's certificate or justification.
     pub votes: VerifiedVotes,
 }
 
+pub(crate) fn hash_item(mut item: Item) -> CheckedItem {
+    if let Content::EncodedBlock(body) = item.content {
+        item.content = StoredBlock::decode(body).map_or_else(Content::Malformed, Content::Block);
+    }
+    CheckedItem {
+        record: hash_record(&item.content),
+        item,
+        record_without_batches: None,
+        votes: VerifiedVotes::default(),
+    }
+}
+
 /// Verifies the signatures of all `items` together, or item by item if any is invalid.
-pub(crate) fn check_items(items: Vec<Item>, epochs: &EpochChain) -> Vec<CheckedItem> {
-    let hash_item = |item: Item| {
-        let record = hash_record(&item.content);
-        CheckedItem { item, record, votes: VerifiedVotes::default() }
-    };
-    let mut checked: Vec<_> = items.into_iter().map(hash_item).collect();
-    if verify_items(&mut checked, epochs).is_err() {
-        for item in &mut checked {
+pub(crate) fn verify_signatures(items: &mut [CheckedItem], epochs: &EpochChain) {
+    if verify_items(items, epochs).is_err() {
+        for item in &mut *items {
             if let Err(error) = verify_items(std::slice::from_mut(item), epochs) {
                 item.record = Some(Err(error));
             }
         }
     }
-    checked
+    for item in items {
+        item.record_without_batches = item.record.iter().flatten().next().map(remove_batches);
+    }
+}
+
+fn remove_batches(record: &LogRecord) -> LogRecord {
+    let LogRecord::Block(full_block) = record else { return record.clone() };
+    let (id, block) = (full_block.id, full_block.block.clone());
+    LogRecord::Block(Arc::new(FullBlock { id, block, batches: Vec::new() }))
 }
 
 fn verify_items(items: &mut [CheckedItem], epochs: &EpochChain) -> Result<(), VerifyError> {
@@ -63,6 +80,7 @@ fn hash_record(content: &Content) -> Option<Result<LogRecord, VerifyError>> {
         }
         Content::Certificate(certificate) => Some(Ok(LogRecord::Certificate(certificate.clone()))),
         Content::Malformed(error) => Some(Err(error.clone())),
+        Content::EncodedBlock(_) => unreachable!("a block is decoded before it is hashed"),
         Content::Damage(..) | Content::TornTail => None,
     }
 }

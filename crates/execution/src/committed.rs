@@ -11,7 +11,7 @@ use nuvale_types::{
     StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::ExecutedBlock;
+use crate::{ExecutedBlock, Execution};
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -174,6 +174,43 @@ impl CommittedState {
             self.frontier.clone_from(&last.execution.frontier);
         }
         Self { certificate: None, ..self }
+    }
+
+    /// Applies the combined execution of the blocks that `certificate` newly commits.
+    pub(crate) fn apply_execution(
+        &mut self,
+        execution: Execution,
+        certificate: VerifiedCertificate,
+    ) {
+        for (stream, head) in execution.changed_heads {
+            self.streams.set_head(stream, head);
+        }
+        (self.tip, self.frontier) = (certificate.committed_block(), execution.frontier);
+        self.certificate = Some(certificate);
+    }
+
+    /// A copy with only the heads of `streams`, and the stream counts of their members.
+    pub(crate) fn extract_part(&self, streams: impl Iterator<Item = StreamKey>) -> Self {
+        let mut table = StreamTable::default();
+        for stream @ StreamKey { member_id, .. } in streams {
+            table.heads.extend(self.streams.heads.get_key_value(&stream));
+            table.stream_counts.extend(self.streams.stream_counts.get_key_value(&member_id));
+        }
+        Self {
+            epochs: self.epochs.clone(),
+            certificate: self.certificate.clone(),
+            tip: self.tip,
+            frontier: self.frontier.clone(),
+            streams: table,
+        }
+    }
+
+    /// Becomes `part`, and keeps the streams that it lacks.
+    pub(crate) fn merge_part(&mut self, part: Self) {
+        let mut streams = std::mem::take(&mut self.streams);
+        streams.heads.extend(&part.streams.heads);
+        streams.stream_counts.extend(&part.streams.stream_counts);
+        *self = Self { streams, ..part };
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -154,3 +154,39 @@ fn an_altered_snapshot_cannot_change_the_tip() {
         }
     }
 }
+
+#[test]
+fn parts_of_any_length_give_the_state_of_a_serial_replay() {
+    let mut chain = start_chain();
+    let mut records: Vec<_> = commit_blocks(&mut chain, 4, "a").iter().map(log_block).collect();
+    records.extend(commit_blocks(&mut chain.clone(), 1, "discarded").iter().map(log_block));
+    for index in 0..12 {
+        let commit =
+            chain.commit_entries(StreamKey { stream_id: StreamId(index % 5), ..STREAM }, &["b"]);
+        let repeated = chain.commit_batches(commit.blocks[0].full_block.batches.clone());
+        records.extend([log_block(&commit), log_block(&repeated), log_last_vote(&commit)]);
+    }
+    records.extend(log_commits(&[commit_epoch_change(&mut chain)]));
+    records.extend(log_commits(&commit_blocks(&mut chain, 5, "c")));
+
+    let describe = |replay: &Replay| {
+        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote } =
+            replay.clone().finish();
+        (state.encode(), state.streams().clone(), recent_blocks, uncommitted_blocks, last_vote)
+    };
+    for part_length in 1..=records.len() {
+        let [mut serial, mut skipping, mut merged] =
+            [(); 3].map(|()| Replay::new(start_chain().state));
+        for records in records.chunks(part_length) {
+            let mut part = skipping.extract_part(records);
+            skipping.skip_records(records).unwrap();
+            for record in records {
+                serial.push_record(record.clone()).unwrap();
+                part.push_record(record.clone()).unwrap();
+            }
+            merged.merge_part(part);
+            assert_eq!(describe(&skipping), describe(&serial), "parts of {part_length}");
+            assert_eq!(describe(&merged), describe(&serial), "parts of {part_length}");
+        }
+    }
+}

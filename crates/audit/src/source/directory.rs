@@ -16,6 +16,7 @@ use crate::{AuditCheckpoint, AuditError};
 pub struct DirectorySource {
     path: PathBuf,
     log: LogReader,
+    pub(crate) is_archive: bool,
     /// Continues `log`, if the node has joined from a snapshot.
     joined: Option<Box<Self>>,
 }
@@ -28,7 +29,10 @@ impl DirectorySource {
     /// One source for each node's log in the archive at `url`.
     pub fn open_archive(url: &str, ledger_id: LedgerId) -> Result<Vec<Self>, StorageError> {
         let logs = LogReader::open_archived_copies(url)?.into_iter();
-        logs.map(|(url, logs)| Self::from_logs(url.into(), &logs, ledger_id)).collect()
+        logs.map(|(url, logs)| {
+            Ok(Self { is_archive: true, ..Self::from_logs(url.into(), &logs, ledger_id)? })
+        })
+        .collect()
     }
 
     fn from_logs(
@@ -40,7 +44,7 @@ impl DirectorySource {
         let joined = (!later.is_empty()).then(|| Self::from_logs(path.clone(), later, ledger_id));
         let (log, joined) = (log.clone(), joined.transpose()?.map(Box::new));
         match log.ledger_id() {
-            actual if actual == ledger_id => Ok(Self { path, log, joined }),
+            actual if actual == ledger_id => Ok(Self { path, log, is_archive: false, joined }),
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),
         }
     }
@@ -90,7 +94,8 @@ impl DirectorySource {
     ) -> Result<Option<LogOffset>, StorageError> {
         for item in self.log.scan_existing_segments(start)?.take(item_count) {
             if let LogItem::Record(record) = item?
-                && let Some(Content::Block(stored)) = decode_record(&record)
+                && record.kind == RecordKind::Block
+                && let Ok(stored) = StoredBlock::decode(record.body)
                 && stored.block.header.compute_digest() == digest
             {
                 return Ok(Some(record.extent.offset));
@@ -105,7 +110,7 @@ impl DirectorySource {
         let segment_bytes = log.get_total_bytes()?.max(1) as f64 / segment_count;
         let convert_item = move |item| {
             let (offset, content) = match item {
-                LogItem::Record(record) => (record.extent.offset, decode_record(&record)?),
+                LogItem::Record(record) => (record.extent.offset, decode_record(record)?),
                 LogItem::Damage(damage) => {
                     (damage.start, Content::Damage(damage, log.read_damaged_block(&damage)))
                 }
@@ -124,9 +129,9 @@ impl DirectorySource {
 }
 
 /// Returns `None` for a record that is no part of the ledger.
-fn decode_record(record: &RawRecord) -> Option<Content> {
+fn decode_record(record: RawRecord) -> Option<Content> {
     let content = match record.kind {
-        RecordKind::Block => StoredBlock::decode(record.body.clone()).map(Content::Block),
+        RecordKind::Block => Ok(Content::EncodedBlock(record.body)),
         RecordKind::Certificate => decode(&record.body).map(Content::Certificate),
         RecordKind::LastVote | RecordKind::Padding | RecordKind::Seal => return None,
     };

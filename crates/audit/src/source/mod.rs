@@ -5,6 +5,7 @@ mod node;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 pub use directory::DirectorySource;
 pub use node::NodeSource;
 use nuvale_storage::{Damage, DamagedBlock, LogOffset, StoredBlock};
@@ -31,6 +32,8 @@ pub(crate) struct Item {
 }
 
 pub(crate) enum Content {
+    /// The body of a block record. A worker decodes it, because the reader is one thread.
+    EncodedBlock(Bytes),
     Block(StoredBlock),
     Certificate(Arc<Certificate>),
     Malformed(VerifyError),

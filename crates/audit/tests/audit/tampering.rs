@@ -186,6 +186,30 @@ fn an_uncertified_block_with_a_wrong_checkpoint() {
     expect_finding(DataDirectory::write(&chain.genesis, records).run_audit(), Invalid, BLOCK_START);
 }
 
+/// The workers get their states from a replay that compares only each chunk's last checkpoint.
+#[test]
+fn a_wrong_checkpoint_within_a_later_chunk_that_the_next_block_corrects() {
+    let mut chain = Chain::with_blocks(build_genesis(), 700);
+    let stream = chain.commits[0].blocks[0].full_block.batches[0].submissions()[0].stream();
+    let submission = chain.builder.sign_next_submission(stream, &["late"]);
+    let batches = vec![chain.builder.build_batch(vec![submission], Vec::new())];
+    for (logged, executed) in [(Vec::new(), &batches[..]), (batches.clone(), &[])] {
+        let execution = chain.builder.state.execute(&[], executed);
+        chain.commits.push(chain.builder.commit_execution(logged, execution));
+    }
+    let report = chain.add_blocks("entry", 700).write_directory().run_audit();
+    expect_finding(report, Invalid, 700 * ENTRIES_PER_BLOCK);
+}
+
+#[test]
+fn a_removed_block_within_a_chunk_that_others_follow() {
+    let chain = Chain::with_blocks(build_genesis(), 1700);
+    let mut records = chain.build_records();
+    records.remove(700);
+    let report = DataDirectory::write(&chain.genesis, records).run_audit();
+    expect_finding(report, Invalid, 700 * ENTRIES_PER_BLOCK);
+}
+
 /// Calls `damage` with the directory, and expects the first position of segment 2.
 fn check_segment_damage(damage: impl FnOnce(&DataDirectory)) {
     let directory = build_chain().write_directory();

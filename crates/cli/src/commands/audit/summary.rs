@@ -13,6 +13,8 @@ const PROGRESS_STEPS: u64 = 10_000;
 const INCOMPLETE_COPY_REMEDY: &str = "the copy may be incomplete: a node acknowledges entries before \
     it logs their certificate. To include them, pass each bank's newest receipt with --receipts, \
     or start the nodes and audit again";
+const ARCHIVE_REMEDY: &str = "the copy may be incomplete: an archive lacks the newest segments. \
+    To include them, save a checkpoint with --resume, and continue from it with --key or --data-dir";
 
 /// A bar on stderr, if that is a terminal, until the value is dropped.
 pub struct ProgressDisplay(ProgressBar);
@@ -50,6 +52,12 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
     if is_json { print_json(&build_json(report, duration)) } else { print_text(report, duration) }
 }
 
+fn find_remedy(report: &Report) -> Option<&'static str> {
+    let is_archive = report.copies.iter().all(|copy| copy.is_archive);
+    let remedy = if is_archive { ARCHIVE_REMEDY } else { INCOMPLETE_COPY_REMEDY };
+    report.may_be_incomplete().then_some(remedy)
+}
+
 fn build_json(report: &Report, duration: Duration) -> Value {
     let describe_copy = |copy: &CopySummary| {
         json!({
@@ -77,7 +85,7 @@ fn build_json(report: &Report, duration: Duration) -> Value {
         "skipped_entry_count": report.skipped.checkpoint.size,
         "uncertified_entry_count": report.count_uncertified_entries(),
         "may_be_incomplete": report.may_be_incomplete(),
-        "remedy": report.may_be_incomplete().then_some(INCOMPLETE_COPY_REMEDY),
+        "remedy": find_remedy(report),
         "bad_responses": Vec::from_iter(report.node_defects.iter().map(|defect| &defect.finding.description)),
         "backward_time_positions": report.backward_time_positions,
         "copies": Vec::from_iter(report.copies.iter().map(describe_copy)),
@@ -107,7 +115,7 @@ fn print_text(report: &Report, duration: Duration) -> anyhow::Result<()> {
         return Ok(());
     }
     for copy in &report.copies {
-        let CopySummary { name, entry_count, uncertified_entry_count, has_torn_tail } = copy;
+        let CopySummary { name, entry_count, uncertified_entry_count, has_torn_tail, .. } = copy;
         if *entry_count < verified.checkpoint.size {
             print_line(format_args!("{name} ends at size {entry_count}"))?;
         }
@@ -120,8 +128,5 @@ fn print_text(report: &Report, duration: Duration) -> anyhow::Result<()> {
             print_line(format_args!("{name} ends with an incomplete write"))?;
         }
     }
-    if report.may_be_incomplete() {
-        print_line(INCOMPLETE_COPY_REMEDY)?;
-    }
-    Ok(())
+    find_remedy(report).map_or(Ok(()), print_line)
 }

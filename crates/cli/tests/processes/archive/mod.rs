@@ -81,7 +81,11 @@ async fn check_archived_history(cluster: &mut TestCluster, url: &str) {
 
     cluster.kill_nodes(&node_ids).unwrap();
     let audit = invoke_archive_audit(cluster, url).with_path("--receipts", receipt_file);
-    let archived = audit.read_json().await;
+    let checkpoint_file = cluster.get_directory().path().join("audit.checkpoint");
+    let archived = audit.with_path("--resume", &checkpoint_file).read_json().await;
+    assert!(archived[0]["remedy"].as_str().unwrap().contains("lacks the newest segments"));
+    let rest = cluster.invoke_offline_audit(NODE).with_path("--resume", checkpoint_file);
+    assert_eq!(rest.read_json().await[0]["skipped_entry_count"], archived[0]["entry_count"]);
     // The wiped node has started a second copy.
     assert_eq!(archived[0]["copies"].as_array().unwrap().len(), 5);
     let [archived_count, local_count] = [archived, local].map(|it| it[0]["entry_count"].as_u64());

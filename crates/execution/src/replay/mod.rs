@@ -1,5 +1,7 @@
 //! What a node logs, and how it rebuilds its state from that log.
 
+mod parts;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -110,6 +112,20 @@ impl Replay {
         record: LogRecord,
         mut known_votes: VerifiedVotes,
     ) -> Result<Option<Commit>, VerifyError> {
+        let Some((_, certificate)) = self.insert_record(record)? else { return Ok(None) };
+        let certificate = match certificate.header.is_recovery() {
+            true => certificate.verify(self.state.committee()),
+            false => certificate.verify_with(self.state.committee(), &mut known_votes),
+        };
+        self.commit(certificate?).map(Some)
+    }
+
+    /// Returns the unverified certificate that `record` completes, with the height that it claims,
+    /// unless that is committed already.
+    fn insert_record(
+        &mut self,
+        record: LogRecord,
+    ) -> Result<Option<(Height, Certificate)>, VerifyError> {
         let Some(epoch) = record.find_epoch() else { return Ok(None) };
         // An epoch proof is logged before anything of the epoch that it starts (C3).
         self.state.epochs().get_committee(epoch)?;
@@ -127,14 +143,8 @@ impl Replay {
         let Some(certificate) = certificate else { return Ok(None) };
         let (_, claimed) = certificate.get_claim(self.state.committee())?;
         let is_first = claimed == self.state.tip() && self.state.certificate().is_none();
-        if claimed.height <= self.state.tip().height && !is_first {
-            return Ok(None);
-        }
-        let certificate = match certificate.header.is_recovery() {
-            true => certificate.verify(self.state.committee()),
-            false => certificate.verify_with(self.state.committee(), &mut known_votes),
-        };
-        self.commit(certificate?).map(Some)
+        let is_new = claimed.height > self.state.tip().height || is_first;
+        Ok(is_new.then_some((claimed.height, certificate)))
     }
 
     pub fn discard_uncommitted(&mut self) {
@@ -193,12 +203,12 @@ impl Replay {
         Ok(commit)
     }
 
-    /// Validates the blocks above the tip up to the one with `height` and `digest`.
-    fn execute_chain(
+    /// The blocks above the tip up to the one with `height` and `digest`, lowest first.
+    fn find_chain(
         &self,
         height: Height,
         mut digest: Digest,
-    ) -> Result<Vec<Arc<ExecutedBlock>>, VerifyError> {
+    ) -> Result<Vec<&Arc<FullBlock>>, VerifyError> {
         let tip = self.state.tip();
         let mut path = Vec::new();
         for height in (tip.height.0 + 1..=height.0).rev() {
@@ -206,16 +216,25 @@ impl Replay {
             let block = block
                 .ok_or(VerifyError::InvalidBlock("a committed block is missing from the log"))?;
             digest = block.block.header.parent;
-            path.push(block.clone());
+            path.push(block);
         }
         if digest != tip.digest {
             return Err(VerifyError::InvalidBlock(
                 "a certificate does not extend the committed chain",
             ));
         }
+        path.reverse();
+        Ok(path)
+    }
 
-        let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::with_capacity(path.len());
-        for full_block in path.into_iter().rev() {
+    /// Validates the blocks of [`Replay::find_chain`].
+    fn execute_chain(
+        &self,
+        height: Height,
+        digest: Digest,
+    ) -> Result<Vec<Arc<ExecutedBlock>>, VerifyError> {
+        let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::new();
+        for full_block in self.find_chain(height, digest)? {
             let ancestry = Ancestry {
                 state: &self.state,
                 uncommitted: blocks.iter().rev().map(|block| &**block).collect(),
@@ -224,7 +243,7 @@ impl Replay {
                 },
                 is_certified: true,
             };
-            let executed = validate_block(&ancestry, full_block)?;
+            let executed = validate_block(&ancestry, full_block.clone())?;
             blocks.push(executed);
         }
         Ok(blocks)
