@@ -29,23 +29,29 @@ pub struct Costs {
     /// Opening and closing a connection with mutual TLS.
     pub client_handshake_ns: f64,
     pub server_handshake_ns: f64,
-    /// What one read request costs each side, besides the socket.
-    pub rpc_ns: f64,
-    /// One input or `advance` of a state machine, besides hashes and signatures.
-    pub step_ns: f64,
+    /// Forming a batch, besides its signatures and bytes.
+    pub batch_ns: f64,
+    /// What a block costs the consensus thread, besides hashes, signatures and sockets.
+    pub block_ns: f64,
     /// Starting one direct write or read.
     pub disk_access_ns: f64,
     pub disk_byte_ns: f64,
     /// Adding an entry to the ledger's indexes.
     pub index_entry_ns: f64,
-    /// Building one Merkle proof.
-    pub proof_ns: f64,
+    /// Taking one submission from a client, and building its response with the proof.
+    pub response_ns: f64,
+    /// Serving one read with its proofs, besides the socket and the hashes of its entries.
+    pub page_ns: f64,
     /// Generating an entry, queueing it and recording its outcome.
     pub client_entry_ns: f64,
+    /// What a submission costs its client besides entries, cryptography and the socket.
+    pub client_submission_ns: f64,
+    /// What a read costs its client, besides the same.
+    pub client_read_ns: f64,
 }
 
 impl Costs {
-    pub(crate) fn get_work_ns(&self, work: Work) -> f64 {
+    pub fn get_work_ns(&self, work: Work) -> f64 {
         self.get_hashing_ns(work.hash_count, work.hashed_bytes)
             + self.signing_ns * work.signing_count as f64
             + self.verification_ns * work.verification_count as f64
@@ -53,36 +59,36 @@ impl Costs {
             + self.verified_key_ns * work.verified_key_count as f64
     }
 
-    pub(crate) fn get_hashing_ns(&self, hash_count: u64, hashed_bytes: u64) -> f64 {
+    pub fn get_hashing_ns(&self, hash_count: u64, hashed_bytes: u64) -> f64 {
         self.hash_ns * hash_count as f64 + self.hash_byte_ns * hashed_bytes as f64
     }
 
     /// Computing the salts and leaf hashes of entries.
-    pub(crate) fn get_entries_ns(&self, entry_count: u64, payload_bytes: u64) -> f64 {
+    pub fn get_entries_ns(&self, entry_count: u64, payload_bytes: u64) -> f64 {
         self.get_hashing_ns(2 * entry_count, payload_bytes + HASHED_BYTES_PER_ENTRY * entry_count)
     }
 
     /// Of `Submission::decode`, which the simulation skips.
-    pub(crate) fn get_decoding_ns(&self, submission: &Submission) -> f64 {
+    pub fn get_decoding_ns(&self, submission: &Submission) -> f64 {
         let encoded_bytes = submission.encoded().len() as u64;
         self.hash_ns + self.get_entries_ns(submission.entry_count(), encoded_bytes)
     }
 
     /// Verifying a Merkle proof of `hash_count` hashes for `leaf_count` leaves.
-    pub(crate) fn get_proof_check_ns(&self, leaf_count: u64, hash_count: u64) -> f64 {
+    pub fn get_proof_check_ns(&self, leaf_count: u64, hash_count: u64) -> f64 {
         let node_count = leaf_count + 2 * hash_count;
         self.get_hashing_ns(node_count, 65 * node_count)
     }
 
-    pub(crate) fn get_write_ns(&self, bytes: usize) -> f64 {
+    pub fn get_write_ns(&self, bytes: usize) -> f64 {
         self.socket_write_ns + self.socket_write_byte_ns * bytes as f64
     }
 
-    pub(crate) fn get_read_ns(&self, bytes: usize) -> f64 {
+    pub fn get_read_ns(&self, bytes: usize) -> f64 {
         self.socket_read_ns + self.socket_read_byte_ns * bytes as f64
     }
 
-    pub(crate) fn get_disk_ns(&self, bytes: usize) -> f64 {
+    pub fn get_disk_ns(&self, bytes: usize) -> f64 {
         self.disk_access_ns + self.disk_byte_ns * bytes as f64
     }
 }

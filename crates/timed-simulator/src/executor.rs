@@ -19,6 +19,8 @@ use slab::Slab;
 
 /// What every clock shows when a run starts.
 const START_TIME: Timestamp = Duration::from_secs(1_800_000_000);
+/// Most timers are shorter than this, and most pending ones are longer.
+const SHORT_TIMER_LIMIT: Duration = Duration::from_micros(300);
 
 /// A group of tasks that pause and die together. A task belongs to the process of its parent.
 #[derive(Clone, Default)]
@@ -31,7 +33,7 @@ struct ProcessState {
     deferred: RefCell<Vec<TaskKey>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct TaskKey {
     index: usize,
     /// Tells the task from later ones at the same index.
@@ -49,7 +51,7 @@ struct TaskSlot {
 }
 
 enum Timer {
-    Wake(Waker),
+    Wake(TaskKey),
     Call(Box<dyn FnOnce()>),
 }
 
@@ -57,9 +59,11 @@ struct Executor {
     tasks: Slab<TaskSlot>,
     ready: VecDeque<TaskKey>,
     timers: Slab<Timer>,
-    /// The time in nanoseconds, the serial number, and the index in `timers`.
-    deadlines: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    /// The time in nanoseconds, the serial number, and the index in `timers`. Short timers have
+    /// the first heap, which therefore stays small.
+    deadlines: [BinaryHeap<Reverse<(u64, u64, usize)>>; 2],
     serial_number: u64,
+    current_task: TaskKey,
     current_process: Process,
     random: Xoshiro256PlusPlus,
 }
@@ -70,8 +74,9 @@ impl Executor {
             tasks: Slab::new(),
             ready: VecDeque::new(),
             timers: Slab::new(),
-            deadlines: BinaryHeap::new(),
+            deadlines: Default::default(),
             serial_number: 0,
+            current_task: TaskKey::default(),
             current_process: Process::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
@@ -95,8 +100,12 @@ thread_local! {
 
 impl Wake for TaskKey {
     fn wake(self: Arc<Self>) {
-        EXECUTOR.with_borrow_mut(|executor| executor.wake_task(*self));
+        wake_task(*self);
     }
+}
+
+fn wake_task(key: TaskKey) {
+    EXECUTOR.with_borrow_mut(|executor| executor.wake_task(key));
 }
 
 pub fn read_time() -> Timestamp {
@@ -147,6 +156,7 @@ fn poll_task(key: TaskKey) {
         slot.is_queued = false;
         let future = slot.future.take();
         executor.current_process = slot.process.clone();
+        executor.current_task = key;
         future
     });
     let Some((mut future, waker)) = taken else { return };
@@ -164,13 +174,15 @@ fn poll_task(key: TaskKey) {
 
 fn fire_next_timer() {
     let timer = EXECUTOR.with_borrow_mut(|executor| {
+        let [short, long] = &mut executor.deadlines;
+        let deadlines = if short.peek() > long.peek() { short } else { long };
         let Reverse((time_ns, _, index)) =
-            executor.deadlines.pop().expect("the main task waits, so a timer must exist");
+            deadlines.pop().expect("the main task waits, so a timer must exist");
         NOW.set(NOW.get().max(Duration::from_nanos(time_ns)));
         executor.timers.remove(index)
     });
     match timer {
-        Timer::Wake(waker) => waker.wake(),
+        Timer::Wake(key) => wake_task(key),
         Timer::Call(callback) => callback(),
     }
 }
@@ -179,7 +191,8 @@ fn add_timer(time: Timestamp, timer: Timer) {
     EXECUTOR.with_borrow_mut(|executor| {
         executor.serial_number += 1;
         let index = executor.timers.insert(timer);
-        executor.deadlines.push(Reverse((time.as_nanos() as u64, executor.serial_number, index)));
+        let deadlines = &mut executor.deadlines[usize::from(time > NOW.get() + SHORT_TIMER_LIMIT)];
+        deadlines.push(Reverse((time.as_nanos() as u64, executor.serial_number, index)));
     });
 }
 
@@ -252,6 +265,11 @@ pub async fn sleep_for(duration: Duration) {
     sleep_until(read_time() + duration).await;
 }
 
+/// Lets every task that is ready run first.
+pub async fn yield_now() {
+    sleep_for(Duration::from_nanos(1)).await;
+}
+
 /// When a Tokio timer for `time` fires: such timers tick once per millisecond.
 pub fn round_to_tick(time: Timestamp) -> Timestamp {
     let milliseconds = u64::from(time.subsec_nanos().div_ceil(1_000_000));
@@ -271,7 +289,7 @@ pub async fn run_with_timeout<T>(timeout: Duration, future: impl Future<Output =
 #[derive(Default)]
 pub struct Signal {
     is_notified: Cell<bool>,
-    waker: Cell<Option<Waker>>,
+    waiter: Cell<Option<TaskKey>>,
     /// The time of the earliest pending timer, which a later deadline reuses.
     timer_time: Cell<Timestamp>,
 }
@@ -279,26 +297,27 @@ pub struct Signal {
 impl Signal {
     pub fn notify(&self) {
         self.is_notified.set(true);
-        if let Some(waker) = self.waker.take() {
-            waker.wake();
+        if let Some(key) = self.waiter.take() {
+            wake_task(key);
         }
     }
 
     /// Returns after a notification, or at `deadline`.
     pub async fn wait_until(&self, deadline: Option<Timestamp>) {
-        poll_fn(|task| {
+        poll_fn(|_| {
             let now = read_time();
             if self.is_notified.take() || deadline.is_some_and(|deadline| deadline <= now) {
-                self.waker.take();
+                self.waiter.take();
                 return Poll::Ready(());
             }
+            let key = EXECUTOR.with_borrow(|executor| executor.current_task);
             if let Some(deadline) = deadline
                 && (self.timer_time.get() <= now || deadline < self.timer_time.get())
             {
                 self.timer_time.set(deadline);
-                add_timer(deadline, Timer::Wake(task.waker().clone()));
+                add_timer(deadline, Timer::Wake(key));
             }
-            self.waker.set(Some(task.waker().clone()));
+            self.waiter.set(Some(key));
             Poll::Pending
         })
         .await;

@@ -44,6 +44,11 @@ impl Distribution {
         low.1 + (high.1 - low.1) * (percentile - low.0) / (high.0 - low.0)
     }
 
+    pub(crate) fn compute_mean(&self) -> f64 {
+        let segments = self.0.array_windows();
+        segments.map(|[low, high]| (high.0 - low.0) / 100.0 * low.1.midpoint(high.1)).sum()
+    }
+
     /// The values must be milliseconds.
     pub(crate) fn draw_duration(&self) -> Duration {
         convert_ms(self.get_quantile(draw_random()))
@@ -65,6 +70,7 @@ pub struct Profile {
     pub cpu: CpuProfile,
     pub network: NetworkProfile,
     pub disk: DiskProfile,
+    pub contention: Option<Contention>,
     pub clients: ClientProfile,
     /// Without sites, all machines are in one.
     #[serde(default)]
@@ -75,10 +81,27 @@ pub struct Profile {
 #[serde(deny_unknown_fields)]
 pub struct CpuProfile {
     pub core_count: usize,
+    /// Among how many cores the scheduler chooses the least busy one for a thread. By default, all.
+    pub candidate_core_count: Option<usize>,
     /// Multiplies the costs. Each machine draws one value.
     pub slowdown: Distribution,
     /// From making an idle thread runnable until it runs.
     pub wakeup_ms: Distribution,
+}
+
+/// How other tenants slow a virtual machine down. Each machine draws one percentile for
+/// `steal_ratio` and both factors, because a busy host slows everything.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contention {
+    /// The time for which the host withholds a core, per unit of CPU time.
+    pub steal_ratio: Distribution,
+    /// For how long it does so at once.
+    pub stall_ms: Distribution,
+    /// Multiplies `disk.access_ms`.
+    pub disk_factor: Distribution,
+    /// Multiplies the machine's half of `network.round_trip_ms`.
+    pub delay_factor: Distribution,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -95,6 +118,17 @@ pub struct NetworkProfile {
     /// The CPU time of the network stack, which the sender and the receiver each spend.
     pub packet_ns: f64,
     pub byte_ns: f64,
+    pub tunnel: Option<Tunnel>,
+}
+
+/// One thread in user space carries all packets of both directions.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tunnel {
+    /// Spent once for the packets that the thread finds waiting for, or from, one machine.
+    pub transfer_ns: f64,
+    /// The CPU time of interrupts on other cores, per unit of the thread's own.
+    pub interrupt_ratio: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -137,14 +171,22 @@ impl Profile {
 
     pub(crate) fn validate_ranges(&self) -> anyhow::Result<()> {
         let Self { cpu, network, disk, clients, sites, .. } = self;
+        let tunnel = network.tunnel.unwrap_or_default();
         let mut settings = vec![
             ("cpu.core_count", cpu.core_count as f64, 1.0..=MAX_COUNT),
+            (
+                "cpu.candidate_core_count",
+                cpu.candidate_core_count.unwrap_or(1) as f64,
+                1.0..=MAX_COUNT,
+            ),
             ("network.round_trip_period_ms", network.round_trip_period_ms, 0.001..=1e6),
             ("network.bytes_per_s", network.bytes_per_s, 1e3..=1e12),
             ("network.max_packet_bytes", network.max_packet_bytes as f64, 500.0..=1e6),
             ("network.socket_buffer_bytes", network.socket_buffer_bytes as f64, 4e3..=1e9),
             ("network.packet_ns", network.packet_ns, 0.0..=1e9),
             ("network.byte_ns", network.byte_ns, 0.0..=1e6),
+            ("network.tunnel.transfer_ns", tunnel.transfer_ns, 0.0..=1e9),
+            ("network.tunnel.interrupt_ratio", tunnel.interrupt_ratio, 0.0..=10.0),
             ("disk.bytes_per_s", disk.bytes_per_s, 1e3..=1e12),
             ("clients.machine_count", clients.machine_count as f64, 1.0..=MAX_COUNT),
             ("clients.thread_count", clients.thread_count as f64, 1.0..=MAX_COUNT),

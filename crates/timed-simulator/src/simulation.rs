@@ -11,7 +11,7 @@ use nuvale_bench::workload::{HostileBehavior, Workload};
 use nuvale_consensus::{NodeState, SettingsOverrides};
 use nuvale_testkit::faults::BehaviorSet;
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
-use nuvale_types::meter::enable_signature_cache;
+use nuvale_types::meter::enable_signature_tags;
 use nuvale_types::{Limits, NodeId, View};
 
 use crate::client::{Generator, Recorder};
@@ -64,7 +64,7 @@ impl Simulation {
         self.validate_settings()?;
         let node_ids = (0..self.node_count).map(NodeId).collect();
         let faults = FaultQueue::new(&self.faults, node_ids, self.workload.get_duration_s())?;
-        enable_signature_cache();
+        enable_signature_tags();
         run_to_completion(self.seed, self.clone().run_cluster(faults))
     }
 

@@ -15,5 +15,7 @@ fn many_small_writers_group_until_the_signatures_fit() {
     (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, 2.0);
     let report = Simulation::new(profile, workload, 4).run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
-    assert!(report.clients.seconds[2].latency.p99_ms < 150.0, "{report}");
+    // Without suggested intervals, these are 200 ms and 1.2 s.
+    let latency = &report.clients.seconds[2].latency;
+    assert!(latency.p50_ms < 120.0 && latency.p99_ms < 300.0, "{report}");
 }

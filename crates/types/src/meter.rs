@@ -1,17 +1,15 @@
 //! Counts the cryptographic work of the calling thread, so that a simulation can charge time for it.
 //!
-//! Cargo may enable this module in any binary of the workspace. That changes no verification
-//! result: the cache below exists only on a thread that has enabled it, and holds only signatures
-//! that this thread has produced with the private key, each with its exact key and message.
+//! Cargo may enable this module in any binary of the workspace. That lets nobody forge a signature:
+//! only a thread that has enabled tags accepts one, and computing a tag needs the private key.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::ops::AddAssign;
 
-use crate::Signature;
+use sha2::{Digest as _, Sha256};
 
-/// The cache holds between this many signatures and twice as many.
-const GENERATION_SIZE: usize = 1 << 16;
+use crate::Signature;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
@@ -36,16 +34,13 @@ impl AddAssign for Work {
     }
 }
 
-/// The public key and the message of each signature.
-type Generation = HashMap<[u8; 64], ([u8; 32], Box<[u8]>)>;
-
 #[derive(Default)]
 struct Signatures {
     work: Work,
     /// The keys of the verification in progress.
     keys: Vec<[u8; 32]>,
-    /// The newer generation comes first.
-    cache: Option<[Generation; 2]>,
+    /// By public key: the private keys that have signed on this thread. `None` without tags.
+    seeds: Option<HashMap<[u8; 32], [u8; 32]>>,
 }
 
 thread_local! {
@@ -53,10 +48,10 @@ thread_local! {
     static SIGNATURES: RefCell<Signatures> = RefCell::default();
 }
 
-/// From now on, this thread recognizes the signatures that it produces without curve arithmetic.
-/// [`Work`] counts them as verified all the same.
-pub fn enable_signature_cache() {
-    SIGNATURES.with_borrow_mut(|signatures| signatures.cache = Some(Default::default()));
+/// From now on, this thread signs with a tag: a hash of the private key and the message, which needs
+/// no curve arithmetic and which no other thread accepts. [`Work`] counts tags as signatures.
+pub fn enable_signature_tags() {
+    SIGNATURES.with_borrow_mut(|signatures| signatures.seeds = Some(HashMap::new()));
 }
 
 /// Returns the result of `operation` and its work. Calls must not be nested.
@@ -79,26 +74,27 @@ pub(crate) fn record_hash(parts: &[&[u8]]) {
     HASH_COUNT_AND_BYTES.set((count.wrapping_add(1), bytes.wrapping_add(length as u64)));
 }
 
-pub(crate) fn record_signing(key: &[u8], message: &[u8], signature: &Signature) {
-    SIGNATURES.with_borrow_mut(|signatures| {
-        let Some([newer, older]) = &mut signatures.cache else { return };
-        signatures.work.signing_count += 1;
-        if newer.len() == GENERATION_SIZE {
-            std::mem::swap(newer, older);
-            newer.clear();
-        }
-        let key = key.try_into().expect("a public key has 32 bytes");
-        newer.insert(signature.0, (key, message.into()));
-    });
+fn compute_tag(seed: &[u8; 32], message: &[u8]) -> Signature {
+    let hasher = Sha256::new_with_prefix(seed).chain_update(message.len().to_le_bytes());
+    let mut tag = Signature::ZERO;
+    tag.0[..32].copy_from_slice(&hasher.chain_update(message).finalize());
+    tag
 }
 
-/// Adds a signature to the verification in progress. Returns whether this thread has produced it.
+pub(crate) fn try_sign_with_tag(key: &[u8], seed: &[u8; 32], message: &[u8]) -> Option<Signature> {
+    SIGNATURES.with_borrow_mut(|Signatures { work, seeds, .. }| {
+        seeds.as_mut()?.insert(key.try_into().expect("a public key has 32 bytes"), *seed);
+        work.signing_count += 1;
+        Some(compute_tag(seed, message))
+    })
+}
+
+/// Adds a signature to the verification in progress. Returns whether it is a valid tag.
 pub(crate) fn record_signature(key: &[u8; 32], message: &[u8], signature: &Signature) -> bool {
-    SIGNATURES.with_borrow_mut(|signatures| {
-        let Some(cache) = &signatures.cache else { return false };
-        signatures.keys.push(*key);
-        let signed = cache.iter().find_map(|generation| generation.get(&signature.0));
-        signed.is_some_and(|signed| signed.0 == *key && *signed.1 == *message)
+    SIGNATURES.with_borrow_mut(|Signatures { keys, seeds, .. }| {
+        let Some(seeds) = seeds else { return false };
+        keys.push(*key);
+        seeds.get(key).is_some_and(|seed| compute_tag(seed, message) == *signature)
     })
 }
 
@@ -119,8 +115,8 @@ mod tests {
     use crate::{SignatureBatch, SigningKey, VerifyError};
 
     #[test]
-    fn a_cached_signature_is_refused_for_another_message_or_key() {
-        enable_signature_cache();
+    fn a_tag_is_refused_for_another_message_or_key() {
+        enable_signature_tags();
         let [key, other_key] = [1, 2].map(|seed| SigningKey::from_seed([seed; 32]));
         let signature = key.sign(b"pay 1");
         assert_eq!(key.public_key().verify(b"pay 1", &signature), Ok(()));
@@ -135,19 +131,21 @@ mod tests {
     }
 
     #[test]
-    fn only_a_thread_with_the_cache_recognizes_a_signature() {
+    fn only_a_thread_with_tags_accepts_a_tag() {
         let key = SigningKey::from_seed([1; 32]);
-        let is_recognized =
-            || record_signature(key.public_key().as_bytes(), b"pay 1", &key.sign(b"pay 1"));
-        assert!(!is_recognized());
-        enable_signature_cache();
-        assert!(is_recognized());
-        assert!(!std::thread::scope(|scope| scope.spawn(is_recognized).join().unwrap()));
+        let signature = key.sign(b"pay 1");
+        enable_signature_tags();
+        let tag = key.sign(b"pay 1");
+        let verify_both =
+            || [signature, tag].map(|one| key.public_key().verify(b"pay 1", &one).is_ok());
+        assert_eq!(verify_both(), [true, true]);
+        let on_other_thread = std::thread::scope(|scope| scope.spawn(verify_both).join().unwrap());
+        assert_eq!(on_other_thread, [true, false]);
     }
 
     #[test]
-    fn cached_signatures_count_as_verified() {
-        enable_signature_cache();
+    fn tags_count_as_signatures() {
+        enable_signature_tags();
         let key = SigningKey::from_seed([1; 32]);
         let (result, work) = measure_work(|| {
             let (public_key, mut batch) = (key.public_key(), SignatureBatch::default());

@@ -51,12 +51,16 @@ impl SigningKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        let signature = self.key_pair.sign(message);
-        let signature =
-            Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"));
         #[cfg(feature = "meter")]
-        crate::meter::record_signing(self.key_pair.public_key().as_ref(), message, &signature);
-        signature
+        if let Some(tag) = crate::meter::try_sign_with_tag(
+            self.key_pair.public_key().as_ref(),
+            &self.seed,
+            message,
+        ) {
+            return tag;
+        }
+        let signature = self.key_pair.sign(message);
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The CPU clock and the file that `measure_costs` measures with.
+//! What `measure_costs` and `measure_profile` both measure with.
 
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -15,9 +15,15 @@ pub fn read_thread_cpu_ns() -> f64 {
     time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
 }
 
+pub fn compute_median(samples: impl IntoIterator<Item = f64>) -> f64 {
+    let mut samples = Vec::from_iter(samples);
+    samples.sort_by(f64::total_cmp);
+    samples[samples.len() / 2]
+}
+
 /// A temporary file that is overwritten like a preallocated segment: directly and synchronously.
 pub struct SynchronousFile {
-    file: File,
+    pub file: File,
     buffer: Vec<u8>,
     offset: usize,
 }

@@ -118,7 +118,7 @@ impl Client {
     ) -> Result<Reply, Failure> {
         let connection = state.connection.wait().await.as_ref().ok_or(Failure::Connection)?;
         let (costs, bytes) = (self.session.get_costs(), MESSAGE_OVERHEAD_BYTES);
-        self.session.thread.spend_time(costs.rpc_ns + costs.get_write_ns(bytes)).await;
+        self.session.thread.spend_time(costs.client_read_ns + costs.get_write_ns(bytes)).await;
         if state.is_closed.get() {
             return Err(Failure::Connection);
         }

@@ -183,9 +183,11 @@ impl StreamWriter {
             _ => None,
         });
         let write_ns = (sent_bytes.reduce(usize::saturating_add)).map_or(0.0, |bytes| {
-            costs.get_write_ns(bytes) + 2.0 * costs.copy_byte_ns * bytes as f64
+            costs.client_submission_ns
+                + costs.get_write_ns(bytes)
+                + 2.0 * costs.copy_byte_ns * bytes as f64
         });
-        (actions, costs.step_ns + costs.get_work_ns(work) + write_ns)
+        (actions, costs.get_work_ns(work) + write_ns)
     }
 
     fn perform_action(self: &Rc<Self>, action: WriterAction) {

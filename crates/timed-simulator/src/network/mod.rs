@@ -7,6 +7,8 @@
 mod interface;
 mod listener;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 pub use interface::Interface;
 pub use listener::{Listener, connect_tls};

@@ -118,7 +118,7 @@ impl Api {
     /// Reads a page and its proofs: from memory on one of `threads`, or from the disk in the read pool.
     async fn read_ledger(&self, caller: Caller, page: PageSize, threads: &Threads) {
         let costs = self.resources.get_costs();
-        let cost_ns = costs.proof_ns + costs.get_entries_ns(page.entry_count, page.entry_bytes);
+        let cost_ns = costs.page_ns + costs.get_entries_ns(page.entry_count, page.entry_bytes);
         if !page.needs_disk {
             return threads.spend_time(cost_ns).await;
         }
@@ -184,7 +184,7 @@ impl Api {
             let outcomes = answers.by_submission.iter();
             let run_count = outcomes.filter(|(_, outcome)| matches!(outcome, Outcome::Appended(_)));
             proof_hash_count = estimate_proof_length(leaf_count, run_count.count() as u64);
-            thread.defer_cost(self.resources.get_costs().proof_ns);
+            thread.defer_cost(self.resources.get_costs().response_ns);
         }
         let bytes = get_response_bytes(answers.certificate.as_ref(), proof_hash_count);
         connection
@@ -229,7 +229,7 @@ impl Api {
         });
         let (mut thread, costs) =
             (self.resources.read_network.acquire_thread().await, self.resources.get_costs());
-        thread.defer_cost(costs.rpc_ns + costs.copy_byte_ns * bytes as f64);
+        thread.defer_cost(costs.copy_byte_ns * bytes as f64);
         connection
             .write_message(&mut thread, NodeResponse::Reply { call_index, result }, bytes)
             .await;

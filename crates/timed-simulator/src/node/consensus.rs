@@ -20,7 +20,7 @@ use super::log::Log;
 use super::peers::Peers;
 use super::resources::Resources;
 use super::statements::answer_request;
-use crate::executor::{read_time, spawn_task};
+use crate::executor::{read_time, spawn_task, yield_now};
 use crate::machine::Thread;
 use crate::steps::Milestone;
 
@@ -54,7 +54,8 @@ impl Driver {
             }
             if has_sent_message {
                 // The driver yields to the tasks that write to the control connections.
-                thread.spend_time(resources.get_costs().step_ns).await;
+                thread.spend_time(0.0).await;
+                yield_now().await;
                 drop(thread);
                 thread = resources.consensus.acquire_thread().await;
             }
@@ -69,8 +70,7 @@ impl Driver {
 
     fn call_replica(&mut self, thread: &mut Thread<'_>, call: impl FnOnce(&mut FaultyReplica)) {
         let ((), work) = measure_work(|| call(&mut self.replica));
-        let costs = self.resources.get_costs();
-        thread.defer_cost(costs.step_ns + costs.get_work_ns(work));
+        thread.defer_cost(self.resources.get_costs().get_work_ns(work));
     }
 
     fn handle_event(&mut self, event: Event, thread: &mut Thread<'_>) {
@@ -96,6 +96,9 @@ impl Driver {
         let mut has_sent_message = false;
         while let Some(output) = self.replica.poll_output() {
             thread.spend_time(0.0).await;
+            if matches!(output, Output::Append(LogRecord::Block(_))) {
+                thread.defer_cost(self.resources.get_costs().block_ns);
+            }
             has_sent_message |= matches!(output, Output::Send(..));
             self.perform_output(output).await;
         }

@@ -35,7 +35,7 @@ impl IngressCall {
     /// Returns whether the call may be read further.
     pub async fn submit(&self, submission: &Submission, thread: &mut Thread<'_>) -> bool {
         let (ingress, costs) = (&self.ingress, self.ingress.resources.get_costs());
-        thread.spend_time(costs.get_decoding_ns(submission) + costs.step_ns).await;
+        thread.spend_time(costs.get_decoding_ns(submission)).await;
         ingress.resources.cluster.steps.record_milestone(Milestone::Received, submission);
         let submissions = [Ok(submission.clone())];
         ingress.update_flow(|flow| flow.handle_request(self.call_id, submissions, read_time()))
@@ -101,7 +101,6 @@ impl Ingress {
                 flow.advance(read_time());
                 flow.poll_batch(read_time())
             });
-            thread.defer_cost(self.resources.get_costs().step_ns);
             match batch {
                 Some((submissions, _)) => self.send_batch(submissions, &mut thread).await,
                 None => thread.spend_time(0.0).await,
@@ -114,7 +113,11 @@ impl Ingress {
         let (committee, costs) = (&cluster.committee, self.resources.get_costs());
         let bytes: usize = submissions.iter().map(|submission| submission.encoded().len()).sum();
         let (results, work) = measure_work(|| Submission::verify_each(submissions, committee));
-        thread.spend_time(costs.get_work_ns(work) + costs.copy_byte_ns * bytes as f64).await;
+        thread
+            .spend_time(
+                costs.batch_ns + costs.get_work_ns(work) + costs.copy_byte_ns * bytes as f64,
+            )
+            .await;
         let content = self.update_flow(|flow| {
             flow.set_batch_interval(settings.batch_interval);
             flow.handle_verified(results, read_time())

@@ -88,7 +88,7 @@ impl Ledger {
                 }
             };
             let entry_count = commit.certificate.checkpoint().size - self.get_size();
-            committer.spend_time(costs.step_ns + costs.index_entry_ns * entry_count as f64).await;
+            committer.spend_time(costs.index_entry_ns * entry_count as f64).await;
             self.state.borrow_mut().apply_commit(&commit);
             for block in &commit.blocks {
                 self.resources.record_own_batches(Milestone::Committed, &block.full_block);

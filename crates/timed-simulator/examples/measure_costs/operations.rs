@@ -1,43 +1,25 @@
-//! Measures this machine's CPU time per operation, and prints a cost file. See `docs/simulation.md`.
-
-mod measurement;
+//! Times single operations in a loop.
 
 use std::hint::black_box;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 
-use clap::Parser;
-use measurement::{SynchronousFile, read_thread_cpu_ns};
 use nuvale_api::tls::{build_client_config, build_server_config, get_server_name};
-use nuvale_timed_simulator::{Costs, Profile};
+use nuvale_timed_simulator::Costs;
 use nuvale_types::{Digest, SignatureBatch, SigningKey};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use crate::measurement::{SynchronousFile, compute_median, read_thread_cpu_ns};
 
 /// A measurement is the median of this many samples.
 const SAMPLE_COUNT: usize = 15;
 const BATCH_SIGNATURE_COUNT: usize = 32;
+/// The verified batches take turns, so that the tables of their keys leave the cache as on a node.
+const BATCH_COUNT: usize = 8;
 const SMALL_MESSAGE_BYTES: usize = 200;
 const LARGE_MESSAGE_BYTES: usize = 32 << 10;
-
-#[derive(Parser)]
-struct Arguments {
-    /// Supplies the costs that this program does not measure.
-    #[arg(long, default_value = "workloads/profiles/lan.toml")]
-    profile: PathBuf,
-    /// A directory on the disk that a node would use.
-    #[arg(long)]
-    data_dir: PathBuf,
-}
-
-fn compute_median(mut samples: Vec<f64>) -> f64 {
-    samples.sort_by(f64::total_cmp);
-    samples[samples.len() / 2]
-}
 
 /// Returns the CPU time of one call. Each sample is the mean of `call_count` calls.
 fn measure_cpu_ns<T>(call_count: usize, mut operation: impl FnMut() -> T) -> f64 {
@@ -46,7 +28,7 @@ fn measure_cpu_ns<T>(call_count: usize, mut operation: impl FnMut() -> T) -> f64
         (0..call_count).for_each(|_| drop(black_box(operation())));
         (read_thread_cpu_ns() - start_ns) / call_count as f64
     };
-    compute_median((0..SAMPLE_COUNT).map(take_sample).collect())
+    compute_median((0..SAMPLE_COUNT).map(take_sample))
 }
 
 /// Returns the fixed cost and the cost per unit of the line through the costs of two sizes.
@@ -66,15 +48,16 @@ fn measure_signatures(costs: &mut Costs) {
     let message = [1; 100];
     let signer = SigningKey::from_seed([1; 32]);
     costs.signing_ns = measure_cpu_ns(200, || signer.sign(&message));
-    let measure_verification = |signature_count, key_count| {
+    let measure_verification = |signature_count: usize, key_count: usize| {
         let sign_message = |index: usize| {
-            let key = SigningKey::from_seed([(index % key_count) as u8; 32]);
+            let key = SigningKey::from_seed([(index * key_count / signature_count) as u8; 32]);
             (key.public_key(), key.sign(&message))
         };
-        let signatures: Vec<_> = (0..signature_count).map(sign_message).collect();
+        let signatures: Vec<_> = (0..BATCH_COUNT * signature_count).map(sign_message).collect();
+        let mut batches = signatures.chunks(signature_count).cycle();
         measure_cpu_ns(30, || {
             let mut batch = SignatureBatch::default();
-            for (key, signature) in &signatures {
+            for (key, signature) in batches.next().expect("the cycle does not end") {
                 batch.push(key, &message, signature).expect("the encoding is valid");
             }
             batch.verify().expect("the signatures are valid");
@@ -162,22 +145,10 @@ fn measure_disk(costs: &mut Costs, data_directory: &Path) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn main() -> anyhow::Result<()> {
-    anyhow::ensure!(!cfg!(debug_assertions), "expected a build with --release");
-    let arguments = Arguments::parse();
-    let mut costs = Profile::load(&arguments.profile)?.costs;
-    measure_memory_operations(&mut costs);
-    measure_signatures(&mut costs);
+pub fn measure_operations(costs: &mut Costs, data_directory: &Path) -> anyhow::Result<()> {
+    measure_memory_operations(costs);
+    measure_signatures(costs);
     costs.wakeup_ns = measure_wakeup_ns();
-    measure_connections(&mut costs)?;
-    measure_disk(&mut costs, &arguments.data_dir)?;
-    println!("# Nanoseconds of CPU time, from the example `measure_costs`. It does not measure");
-    println!(
-        "# rpc_ns, step_ns, index_entry_ns, proof_ns and client_entry_ns: they are estimates."
-    );
-    for (name, value) in toml::Table::try_from(costs)? {
-        let value_ns = value.as_float().expect("every cost is an f64");
-        println!("{name} = {value_ns:.*}", if value_ns < 10.0 { 3 } else { 0 });
-    }
-    Ok(())
+    measure_connections(costs)?;
+    measure_disk(costs, data_directory)
 }
