@@ -2,7 +2,8 @@
 
 use nuvale_api::framing::{Answer, Query};
 use nuvale_api::proto::{
-    GetProofResponse, ReadRequest, ReadResponse, ReadStreamRequest, ReadStreamResponse,
+    GetProofResponse, ListStreamsRequest, ListStreamsResponse, ReadRequest, ReadResponse,
+    ReadStreamRequest, ReadStreamResponse,
 };
 
 use crate::NodeError;
@@ -26,6 +27,16 @@ impl Node {
         match self.send_query(Query::ReadStream(request)).await? {
             Answer::ReadStream(response) => Ok(response),
             _ => Err(build_mismatch_error("ReadStreamResponse")),
+        }
+    }
+
+    pub(crate) async fn send_list_streams(
+        &mut self,
+        request: ListStreamsRequest,
+    ) -> Result<ListStreamsResponse, NodeError> {
+        match self.send_query(Query::ListStreams(request)).await? {
+            Answer::ListStreams(response) => Ok(response),
+            _ => Err(build_mismatch_error("ListStreamsResponse")),
         }
     }
 
@@ -58,6 +69,9 @@ impl Node {
             Query::Read(request) => Answer::Read(rpc.read(request).await?.into_inner()),
             Query::ReadStream(request) => {
                 Answer::ReadStream(rpc.read_stream(request).await?.into_inner())
+            }
+            Query::ListStreams(request) => {
+                Answer::ListStreams(rpc.list_streams(request).await?.into_inner())
             }
             Query::GetConsistencyProof(request) => {
                 Answer::Proof(rpc.get_consistency_proof(request).await?.into_inner())

@@ -104,7 +104,7 @@ impl Node {
     ) -> Result<BTreeSet<StreamId>, NodeError> {
         let freshness = Some(build_freshness(&self.client.get_trusted_checkpoint(), 0));
         let request = proto::ListStreamsRequest { freshness, member_id: member_id.0 };
-        let stream_ids = self.rpc.list_streams(request).await?.into_inner().stream_ids;
+        let stream_ids = self.send_list_streams(request).await?.stream_ids;
         Ok(stream_ids.into_iter().map(StreamId).collect())
     }
 

@@ -64,13 +64,15 @@ impl Credit {
         Self { node_count, ..Self::default() }
     }
 
-    pub fn is_available(&self) -> bool {
+    /// A large submission waits until it fits, or until half of the fixed part is free. The small
+    /// ones that arrive meanwhile use the remainder, and need not wait for a commit.
+    pub fn is_available(&self, cost_bytes: usize) -> bool {
+        if self.measurement_start.is_some() {
+            return self.used_bytes < MEASUREMENT_LIMIT_BYTES;
+        }
         let fixed_bytes = (CLUSTER_FIXED_BYTES / self.node_count).max(MIN_FIXED_BYTES);
-        self.used_bytes
-            < match self.measurement_start {
-                Some(_) => MEASUREMENT_LIMIT_BYTES,
-                None => (fixed_bytes + self.recent_bytes).min(MAX_LIMIT_BYTES),
-            }
+        let limit_bytes = (fixed_bytes + self.recent_bytes).min(MAX_LIMIT_BYTES);
+        self.used_bytes + cost_bytes.min(fixed_bytes / 2) <= limit_bytes
     }
 
     pub fn take_bytes(&mut self, bytes: usize) {

@@ -32,8 +32,9 @@ use self::queue::{FairQueue, QueueKey, Queued};
 use self::skips::SkipBalances;
 use crate::{CallId, Refusal, RefusalReason, Timestamp};
 
-/// A call is not read while this much of it waits for credit.
-const MAX_QUEUED_BYTES_PER_CALL: usize = 32 << 10;
+/// A call is not read while this much of it waits for credit. It is the SDK's longest submission,
+/// or a member with shorter ones would have too little queued to take its share of a commit's credit.
+const MAX_QUEUED_BYTES_PER_CALL: usize = 256 << 10;
 /// A client's default timeout. A submission that has waited this long for credit is refused, which
 /// also lets the node notice that a call which it does not read has ended.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -177,9 +178,7 @@ impl Ingress {
     /// Admits submissions while there is credit, and collects all new outcomes.
     fn admit_submissions(&mut self, now: Timestamp) {
         let max_streams = self.get_max_streams();
-        while self.credit.is_available()
-            && let Some(queued) = self.queue.pop_submission()
-        {
+        while let Some(queued) = self.queue.pop_submission(|cost| self.credit.is_available(cost)) {
             if self.skips.is_over_limit(queued.submission.stream().member_id, now) {
                 self.refuse_queued(
                     &queued,

@@ -46,7 +46,9 @@ impl FairQueue {
         key
     }
 
-    pub fn pop_submission(&mut self) -> Option<Queued> {
+    /// Removes the next submission if `is_affordable` accepts its cost.
+    pub fn pop_submission(&mut self, is_affordable: impl Fn(usize) -> bool) -> Option<Queued> {
+        self.queued.first_key_value().filter(|(_, it)| is_affordable(get_cost(&it.submission)))?;
         let queued;
         ((self.served_bytes, _), queued) = self.queued.pop_first()?;
         Some(queued)

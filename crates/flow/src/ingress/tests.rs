@@ -151,8 +151,9 @@ fn outage_of_any_length_leaves_the_same_backlog_and_batches_nothing_twice() {
     assert_eq!(world.take_refusals(), []);
     world.now += Duration::from_secs(3600);
     batches.extend(world.take_batches());
-    assert_eq!(world.take_refusals(), [RefusalReason::Overloaded]);
-    assert!(count_bytes(&batches, 0) < FIXED_CREDIT_BYTES + get_cost(&first));
+    let queued_count = MAX_QUEUED_BYTES_PER_CALL.div_ceil(get_cost(&first));
+    assert_eq!(world.take_refusals(), vec![RefusalReason::Overloaded; queued_count]);
+    assert!(count_bytes(&batches, 0) <= FIXED_CREDIT_BYTES);
 
     world.send_submission(&first);
     assert_eq!(world.take_batches(), []);
@@ -176,6 +177,29 @@ fn small_member_passes_the_backlog_and_large_members_share_equally() {
     let batches = world.take_batches();
     assert_eq!(batches[0].submissions()[0].stream(), get_stream(2));
     assert!(count_bytes(&batches, 0).abs_diff(count_bytes(&batches, 1)) < 2 * LARGE_BYTES);
+}
+
+#[test]
+fn small_submission_uses_the_credit_that_a_large_one_does_not_fit() {
+    let mut world = World::new();
+    world.fill_call(0);
+    world.take_batches();
+    let small = world.send_next(1, 500);
+    world.now += Duration::from_millis(1);
+    assert_eq!(world.take_batches()[0].submissions(), [small]);
+}
+
+#[test]
+fn member_with_shorter_submissions_gets_its_share_of_a_commit() {
+    let mut world = World::new();
+    world.fill_call(0);
+    let first_batches = world.take_batches();
+    while world.calls[1].2 {
+        world.send_next(1, LARGE_BYTES / 8);
+    }
+    world.commit_batches(first_batches);
+    let batches = world.take_batches();
+    assert!(4 * count_bytes(&batches, 1) > 3 * count_bytes(&batches, 0));
 }
 
 #[test]

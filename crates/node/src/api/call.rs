@@ -6,7 +6,6 @@ use std::time::Duration;
 use nuvale_api::proto::Freshness;
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
 use nuvale_types::{ClientRole, MemberId};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Status};
 
@@ -54,7 +53,6 @@ pub struct Call {
     pub served: Arc<ServedLedger>,
     pub role: ClientRole,
     caller: Arc<Caller>,
-    _permit: OwnedSemaphorePermit,
     _charge: Charge,
 }
 
@@ -69,11 +67,8 @@ impl Call {
 
     fn authorize_caller(served: &Arc<ServedLedger>, caller: Arc<Caller>) -> Result<Self, Status> {
         let role = find_role(served, &caller)?;
-        let permit = caller.calls.clone().try_acquire_owned();
-        let _permit = permit
-            .map_err(|_| Status::resource_exhausted("this key has too many calls in progress"))?;
         let _charge = caller.sessions.try_charge(CALL_COST_BYTES)?;
-        Ok(Self { served: served.clone(), role, caller, _permit, _charge })
+        Ok(Self { served: served.clone(), role, caller, _charge })
     }
 
     pub fn start<T>(served: &Arc<ServedLedger>, request: &Request<T>) -> Result<Self, Status> {

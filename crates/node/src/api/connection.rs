@@ -11,7 +11,6 @@ use nuvale_api::framing::enable_keepalive;
 use nuvale_types::PublicKey;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::server::TlsStream;
 
 use super::message::TRANSFER_TIMEOUT;
@@ -30,22 +29,17 @@ const MEMORY_SHARE_DIVISOR: usize = 4;
 /// What a connection's socket and TLS buffers are charged.
 const CONNECTION_COST_BYTES: usize = 32 << 10;
 const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;
-const MAX_CONNECTIONS_PER_KEY: usize = 1024;
-/// Every stream that a member may have, twice, because a failed call can linger.
-const MAX_CALLS_PER_KEY: usize = 2048;
 /// How many of one key's reads use the disk at a time.
 const MAX_READS_PER_KEY: usize = 8;
 
 /// The limits that all connections with one key share.
 pub struct Caller {
     pub key: PublicKey,
-    connections: Arc<Semaphore>,
     descriptors: Arc<Account>,
     /// The memory of connections and calls. The three are apart so that none starves another.
     pub sessions: Arc<Account>,
     pub requests: Arc<Account>,
     pub responses: Arc<Account>,
-    pub calls: Arc<Semaphore>,
     pub reads: ReadShare,
     pub reads_for_appends: ReadShare,
 }
@@ -86,17 +80,14 @@ impl ConnectionTable {
         let caller = self.callers.entry(*key.as_bytes()).or_insert_with(|| {
             Arc::new(Caller {
                 key,
-                connections: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
                 descriptors: Account::open(&self.descriptors),
                 sessions: Account::open(&self.memory),
                 requests: Account::open(&self.memory),
                 responses: Account::open(&self.memory),
-                calls: Arc::new(Semaphore::new(MAX_CALLS_PER_KEY)),
                 reads: ReadShare::new(MAX_READS_PER_KEY),
                 reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
             })
         });
-        let _permit = caller.connections.clone().try_acquire_owned().ok()?;
         let _charges = [
             caller.descriptors.try_charge(1).ok()?,
             caller.sessions.try_charge(CONNECTION_COST_BYTES).ok()?,
@@ -107,7 +98,7 @@ impl ConnectionTable {
         // The kernel closes a connection whose client accepts no data for this long.
         set_tcp_user_timeout(socket.get_ref(), TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
         let (caller, is_write_blocked) = (caller.clone(), Arc::default());
-        Some(ClientConnection { stream, caller, is_write_blocked, _permit, _charges })
+        Some(ClientConnection { stream, caller, is_write_blocked, _charges })
     }
 }
 
@@ -116,7 +107,6 @@ pub struct ClientConnection {
     pub caller: Arc<Caller>,
     /// Whether the last write or flush had to wait.
     pub is_write_blocked: Arc<AtomicBool>,
-    _permit: OwnedSemaphorePermit,
     _charges: [Charge; 2],
 }
 

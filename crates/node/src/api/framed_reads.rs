@@ -84,6 +84,9 @@ async fn answer_query(call: Call, query: Query) -> Result<Answer, Status> {
     Ok(match query {
         Query::Read(request) => Answer::Read(read::read(call, request).await?),
         Query::ReadStream(request) => Answer::ReadStream(read::read_stream(call, request).await?),
+        Query::ListStreams(request) => {
+            Answer::ListStreams(read::list_streams(call, request).await?)
+        }
         Query::GetConsistencyProof(request) => {
             Answer::Proof(read::get_consistency_proof(call, request).await?)
         }

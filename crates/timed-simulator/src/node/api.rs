@@ -21,7 +21,8 @@ use crate::protocol::{
     Reply, estimate_proof_length, get_response_bytes,
 };
 
-const MAX_CALLS_PER_KEY: usize = 2048;
+/// What one key's share of the memory pays for.
+const MAX_CALLS_PER_KEY: usize = 35_000;
 const MAX_READS_PER_KEY: usize = 8;
 const READ_POOL_THREAD_COUNT: usize = 16;
 const MAX_PAGE_LEAVES: u64 = 8192;

@@ -9,9 +9,9 @@ use h2::client::{ResponseFuture, SendRequest};
 use nuvale_api::files::read_key_file;
 use nuvale_api::framing::Query;
 use nuvale_api::framing::{
-    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, encode_frame,
+    FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MAX_PIPELINED_READS, encode_frame,
 };
-use nuvale_api::proto::{FramedReadRequest, ReadRequest};
+use nuvale_api::proto::{FramedReadRequest, Freshness, ReadRequest};
 use nuvale_types::{MemberId, NodeId};
 use prost::Message;
 use tokio::io::AsyncWriteExt;
@@ -142,6 +142,29 @@ async fn unread_responses_delay_only_the_reads_of_their_key() {
         streams.last_mut().unwrap().write_all(&frames).await.unwrap();
     }
     check_node_under_pressure(&cluster).await;
+    drop(streams);
+    wait_for_memory(&cluster, |bytes| bytes < MIB).await;
+}
+
+#[tokio::test]
+async fn waiting_framed_reads_are_charged_and_refused_above_the_share() {
+    let cluster = TestCluster::start(4).await;
+    let freshness = Some(Freshness { known_size: 0, min_size: u64::MAX, wait_ms: u32::MAX });
+    let query = Some(Query::Read(ReadRequest { freshness, ..Default::default() }));
+    let mut frames = BytesMut::new();
+    for request_id in 0..MAX_PIPELINED_READS as u32 {
+        encode_frame(&FramedReadRequest { request_id, query }, &mut frames).unwrap();
+    }
+    let mut streams =
+        join_all((0..50).map(|_| connect_as_member(&cluster, FRAMED_READ_PROTOCOL))).await;
+    for stream in &mut streams {
+        stream.write_all(&frames).await.unwrap();
+    }
+    wait_until("the node refuses a read", async || {
+        cluster.read_metric(NODE_ID, "nuvale_budget_refusals_total").await > 0.0
+    })
+    .await;
+    cluster.invoke_as_member(1, "read --node 0 --timeout 60s").read_json().await;
     drop(streams);
     wait_for_memory(&cluster, |bytes| bytes < MIB).await;
 }
