@@ -104,10 +104,17 @@ impl JoinService {
     fn read_history_page(&self, epoch: Epoch, from_height: Height) -> HistoryPage {
         let BlockPage { blocks, certificate } =
             self.ledger.read_blocks(epoch, from_height, MAX_HISTORY_PAGE_BYTES).unwrap_or_default();
+        // These give the peer's later receipts the time of their entries.
+        let read_logged = |stored: &StoredBlock| {
+            self.ledger
+                .get_reader()
+                .read_certificates_after(&stored.block.header)
+                .unwrap_or_default()
+        };
+        let certificates = blocks.iter().flat_map(read_logged).chain(certificate).collect();
         let blocks = blocks.into_iter().map(|StoredBlock { block, batches }| {
             (block, batches.into_iter().map(Vec::from).collect())
         });
-        let certificates = Vec::from_iter(certificate);
         HistoryPage { epoch, from_height, blocks: blocks.collect(), certificates }
     }
 }

@@ -60,7 +60,7 @@ impl LedgerReader<'_> {
                 return Ok(certificate);
             }
             if let Some(certificate) =
-                self.read_records_after(&header)?.into_iter().find(covers_position)
+                self.read_certificates_after(&header)?.into_iter().find(covers_position)
             {
                 return Ok(certificate);
             }
@@ -88,7 +88,10 @@ impl LedgerReader<'_> {
     }
 
     /// The certificate records between the block and the next committed one.
-    fn read_records_after(self, header: &Header) -> Result<Vec<Arc<Certificate>>, StorageError> {
+    pub fn read_certificates_after(
+        self,
+        header: &Header,
+    ) -> Result<Vec<Arc<Certificate>>, StorageError> {
         let mut certificates = Vec::new();
         let Some((log, offsets)) = self.ledger.locate_gap_after(header.epoch, header.height)?
         else {

@@ -51,7 +51,8 @@ impl Ledger {
         let Some(History { ledger, .. }) = self.find_history_of(epoch, height) else {
             return Ok(self);
         };
-        let is_stored = (epoch, height) <= ledger.index.read().get_epoch_and_height();
+        let rows = ledger.index.read().get_block_rows(epoch).unwrap_or_default();
+        let is_stored = height.0 <= rows.end - rows.start;
         is_stored.then_some(&**ledger).ok_or(StorageError::MissingHistory)
     }
 

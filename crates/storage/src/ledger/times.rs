@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nuvale_types::{Epoch, Header};
+use nuvale_types::{Epoch, Header, Height};
 
 use super::{Ledger, LedgerReader};
 use crate::StorageError;
@@ -23,11 +23,16 @@ impl Ledger {
 
     /// Per epoch, the height of the last committed block that a leader proposed.
     pub(super) fn list_last_heights(&self) -> Vec<u64> {
+        // C3: the history may end an epoch at another block than the snapshot's proof does.
+        let history_epochs = self.history.as_ref().map(|history| history.ledger.get_epochs());
         let index = self.index.read();
         let current_epoch = index.epochs.current().epoch();
         let certificate = index.certificate.as_ref().filter(|it| it.header.epoch == current_epoch);
-        let ended =
-            (0..current_epoch.0).map(|epoch| index.epochs.find_last_proposed_block(Epoch(epoch)));
+        let ended = (0..current_epoch.0).map(Epoch).map(|epoch| {
+            let is_in_history = self.find_history_of(epoch.next(), Height(0)).is_some();
+            let mut chains = history_epochs.iter().filter(|_| is_in_history).chain([&index.epochs]);
+            chains.find_map(|epochs| epochs.find_last_proposed_block(epoch))
+        });
         let last_blocks = ended.chain([certificate.map(|it| it.committed_block())]);
         last_blocks.map(|block| block.map_or(0, |block| block.height.0)).collect()
     }
@@ -84,8 +89,17 @@ impl LedgerReader<'_> {
         };
         let mut index = (0..last_heights.len()).rfind(has_started).expect("epoch 0 starts at 0");
         let covers_position = |header: &Header| header.checkpoint.size > position;
-        let mut height =
-            self.search_heights(Epoch(index as u64), 1..last_heights[index] + 1, covers_position)?;
+        // J4: the search for a later entry must not depend on the history.
+        let skipped_height = (self.ledger.history.as_ref())
+            .filter(|history| history.get_size() <= position)
+            .map(|history| history.state().get_epoch_and_height())
+            .filter(|(epoch, _)| epoch.0 == index as u64)
+            .map_or(0, |(_, height)| height.0);
+        let mut height = self.search_heights(
+            Epoch(index as u64),
+            skipped_height + 1..last_heights[index] + 1,
+            covers_position,
+        )?;
         let mut read_count = 0;
         Ok(std::iter::from_fn(move || {
             while height > *last_heights.get(index)? {

@@ -4,13 +4,15 @@ use std::fmt::Debug;
 use std::fs;
 use std::path::Path;
 
-use nuvale_execution::{CommittedState, JoinSnapshot};
+use nuvale_execution::fixtures::Branch;
+use nuvale_execution::{Commit, CommittedState, JoinSnapshot};
 use nuvale_storage::{
     ArchiveOptions, Ledger, LogReader, RecordKind, StorageError, StorageOptions,
     install_join_snapshot,
 };
+use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
 use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
-use nuvale_types::{Digest, MemberId};
+use nuvale_types::{ControlRecord, Digest, MemberId, Position};
 use tempfile::tempdir;
 
 use crate::harness::*;
@@ -81,8 +83,12 @@ fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
         let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
         assert_answer(leaves, missing.contains(&position));
         let spans = readers.map(|it| it.list_block_spans(position..size));
-        let is_refused = !status.is_complete && spans[0].is_err();
+        let is_refused = !status.is_complete && position < missing.end && spans[0].is_err();
         assert_answer(spans, is_refused);
+        if status.is_complete || position >= missing.end {
+            let groups = readers.map(|it| it.certify_first_entries(&[Position(position)]).unwrap());
+            assert_eq!(groups[0].certificate, groups[1].certificate);
+        }
         let proofs = readers.map(|reader| {
             [
                 prove_inclusion(&reader, position, size),
@@ -228,4 +234,28 @@ fn nodes_have_one_archive_id_exactly_if_they_archive_to_one_directory() {
     });
     let ids = nodes.each_ref().map(|(node, _)| node.storage.ledger.find_archive_id().unwrap());
     assert!(ids[0] == ids[1] && ids[1] != ids[2], "{ids:?}");
+}
+
+#[test]
+fn the_history_may_end_an_epoch_at_another_block_than_the_snapshot() {
+    let genesis = build_genesis();
+    let record = sign_configuration_record(&genesis, genesis.configuration().clone());
+    let branch = (Branch::new(genesis.clone()).add_entries(&["entry"]))
+        .add_control_record(ControlRecord::Configuration(record.into()))
+        .add_entries(&["skipped"]);
+    let commits = [2, 3].map(|block_count| {
+        let header = branch.blocks[block_count - 1].full_block.block.header;
+        let certificate = build_certificate(&genesis, header, 4).verify(&genesis).unwrap();
+        Commit { blocks: branch.blocks[..block_count].to_vec(), certificate }
+    });
+    for (attested, fetched) in [(0, 1), (1, 0)] {
+        let (mut state, directory) = (branch.state.clone(), tempdir().unwrap());
+        state.apply_commit(&commits[attested]);
+        install_join_snapshot(directory.path(), &JoinSnapshot::new(state, &[]).unwrap()).unwrap();
+        let mut node = TestNode::open(directory.path(), build_options());
+        node.storage.history.as_mut().unwrap().append_commits(&commits[fetched..=fetched]).unwrap();
+        let find_positions = || node.storage.ledger.get_reader().find_positions(0..u64::MAX, 2);
+        wait_until("the time index is complete", || find_positions().is_ok());
+        assert!(find_positions().unwrap().into_iter().flatten().eq(0..2));
+    }
 }

@@ -149,6 +149,13 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
 #[tokio::test]
 async fn a_node_is_killed_at_each_step_of_its_join() {
     let (mut cluster, old_receipts) = start_filled_cluster(4).await;
+    for node_id in cluster.list_nodes() {
+        let is_logged = async || {
+            let report = cluster.invoke_offline_audit(node_id).read_json().await;
+            report[0]["entry_count"] == OLD_ENTRY_COUNT
+        };
+        wait_until("the log has the last certificate", is_logged).await;
+    }
     let (load, node_id) = (Load::start_after(&cluster, old_receipts).await, NodeId(3));
     cluster.kill_nodes(&[node_id]).unwrap();
     cluster.wipe_state(node_id, &StatePart::ALL).unwrap();
@@ -168,6 +175,10 @@ async fn a_node_is_killed_at_each_step_of_its_join() {
     }
     cluster.start_and_wait().await;
     load.finish_and_check(&cluster).await;
+    // The history has brought the certificate that precedes the load.
+    let command = format!("receipt --sequence {} --node 3 --timeout 60s", OLD_ENTRY_COUNT - 1);
+    let receipts = cluster.invoke_as_member(OLD_MEMBER, &command).read_json().await;
+    assert_eq!(receipts[0]["certificate"]["header"]["checkpoint"]["size"], OLD_ENTRY_COUNT);
     cluster.invoke_offline_audit(node_id).run().await.expect_exit_code(0);
 }
 
