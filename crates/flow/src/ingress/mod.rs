@@ -233,8 +233,10 @@ impl Ingress {
             self.pending.apply_block(block);
             self.commit_batches(block, now);
             for batch in &block.full_block.batches {
-                self.grouping
-                    .record_batch(batch.submissions().len(), batch.header().origin == self.node_id);
+                let is_own = batch.header().origin == self.node_id;
+                for submission in batch.submissions() {
+                    self.grouping.record_submission(submission.stream().member_id, is_own);
+                }
             }
             for (_, submission) in block.iter_appended() {
                 self.skips.record_appended(
@@ -270,7 +272,8 @@ impl Ingress {
 
     pub fn poll_answers(&mut self) -> Option<(CallId, Answers)> {
         let (call_id, answers) = self.answers.pop_first()?;
-        Some((call_id, Answers { group_interval: self.grouping.get_interval(), ..answers }))
+        let group_interval = self.grouping.get_interval(self.calls[&call_id].member_id);
+        Some((call_id, Answers { group_interval, ..answers }))
     }
 
     fn collect_answers(&mut self) {
