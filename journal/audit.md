@@ -28,8 +28,29 @@ profile, and most of the rest is Ed25519.
   `prepared` header. The replay skips the signatures only if the two are equal.
 - **One worker per segment** was not built. Execution needs the records in order, so each segment in progress would
   have to stay in memory, 256 MiB each, and one reader already outruns the target.
-- **Epochs.** Workers run ahead of the replay, and meet records whose keys are not proven yet. They return those
-  unverified, and the replaying thread checks them again. That costs the jobs in flight, once per epoch.
+
+## Short blocks
+
+At 3,000 appends/s a block has 3.4 entries, so 0.5 GB/s is 300,000 blocks and 2.8 million signatures a second. The replaying
+thread took 10 µs per block, in cache misses on data that other cores had written, in hashing the root and the headers, and in freeing.
+The ledger is `generate_ledger --payload-mb 500 --submissions-per-block 3 --entries-per-submission 1.05`. Runs alternated on a busy machine.
+
+| Design | Short blocks, MB/s | A real ledger of the peak, GB/s |
+|---|---|---|
+| One replaying thread | 179, 213, 198 | 1.90, 1.75, 1.76 |
+| Workers replay. Each first computes the next chunk's state and hands it on | 283, 260, 320 | 1.38, 1.04, 1.34 |
+| Workers replay. One thread computes the states (chosen) | 382, 431, 445 | 1.82, 1.91, 1.87 |
+
+`Replay::skip_records` executes a chunk as one block and verifies only its last certificate. The worker runs the unchanged replay from
+the state before it, so no rule exists twice, and a chunk with a defect is replayed in order to locate it. The states include the epochs,
+which removed the second check of records whose keys were not yet known.
+
+The guess was that the handover would win, because the chunk is still in that core's cache. But each handover wakes a thread of the
+lowest priority, and a chunk took 2.4 ms instead of the 1.1 ms that the separate thread needs.
+
+The serial stages now take 0.8, 0.4 and 0.3 s per 500 MB, and the workers 27 s, two thirds of it for signatures. So the rate is 18 MB/s per
+core, up to about 0.6 GB/s. Tables of the keys' multiples gain nothing here over batches of 4,000 signatures. Verifying only each chunk's last justification would save
+five signatures of nine, and was rejected: the audit would accept a copy from which no node can catch up.
 
 ## Reading from nodes
 

@@ -1,7 +1,7 @@
 //! Splits a replay into parts that can run on different threads.
 //!
 //! Only the stream heads and the Merkle frontier carry over from one block to the next. Computing
-//! those alone takes a tenth of the time of a replay of short blocks: see `journal/audit.md`.
+//! those alone takes a quarter of the time of a replay of short blocks: see `journal/audit.md`.
 
 use nuvale_types::{Certificate, Height, VerifyError};
 

@@ -1,0 +1,45 @@
+# The archive
+
+## Problem
+
+A node stores 580 to 885 bytes per entry, so ten years are 560 to 860 TB. Every node kept all of it on one disk, and exited when that
+filled. The index alone reaches 46 to 78 TB, so moving only segments would not do.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| How do tables leave the disk? | Punch holes into one file per table: no format change, but the leaf hashes pass ext4's 16 TiB per file in the sixth year. Or a series of files | Files. They double from 256 KiB to 16 MiB, so no setting is needed, and a test fills one with 8,128 entries |
+| What authenticates a range read? | The files' CRCs, which a writer can recompute. The leaf hashes, which are themselves archived, and do not cover the member ID in an index row that decides who may read. A hash per chunk kept locally, which is 400 GB after ten years. A hash tree, which adds a round trip. An HMAC per chunk | The HMAC. The local state is a secret and a few ranges |
+| Where are the tags? | Inside the object: one request, and an atomic replacement. Or in a second object: two parallel requests | A second object, so that any S3 tool can copy a log back, and an auditor needs no secret. A file stays local until both verify, so atomicity is not needed |
+| When is a file read back? | After the upload, or before the deletion, days later | Before the deletion, which is when it matters |
+| How is an object restored? | A transfer of objects between nodes cannot work, because offsets differ | The file becomes local with holes, and the existing repair by block runs. A deleted segment of 256 MiB and a table file took 8 s together |
+| How is a table file rebuilt? | The existing replay from genesis would read hundreds of TB | From a snapshot that is archived every 16 segments. Files of the tree's upper levels span much more log, and hashing the level below would be faster: not built |
+| What does a full disk do? | A new consensus state, or a write that waits | It waits. Consensus already handles a slow disk: no vote without a durable block, and catch-up afterward |
+
+A table file is uploaded only once every segment that its rows name is archived. Otherwise a node that loses the end of its log
+fetches those blocks again at other offsets, and the archived rows point elsewhere.
+
+Without credentials the library queries the instance metadata service, so a forgotten variable would look like a slow archive. The node refuses to start instead.
+
+## Measurements
+
+`docs/performance.md` has the latencies. All runs put the nodes, the generator and one MinIO server on one machine, and small limits
+made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more than at the default.
+
+- The archiver's threads take 4 to 5 s of processor time per GB, or 0.35 cores at the peak. MinIO took 6 to 12 s per GB.
+- At 150,000/s, seven nodes and MinIO together saturate 32 cores. p99 rose from 29 to 47 ms, and the archiver moved 62 of the 80 MB/s.
+  Uploading and reading back then ran in series. They now overlap, and that run was not repeated. Four nodes at 75,000/s keep up, and one node uploads a backlog at 167 MB/s.
+- A file under 8 MiB is now one request instead of three, and reading back uses 4 MiB instead of 1 MiB. Their gain was not measured
+  apart from a change of machine.
+- A stream page of 8,192 entries would have taken up to 24,000 requests in series. It now ends after about 16 submissions.
+
+## Mistakes
+
+- A snapshot was skipped while the flusher was busy, and "the next commit tries again". After the last commit of a burst there is none, and
+  segments stayed local. The newest snapshot now replaces a waiting one.
+- The scrubber reported a lost snapshot again after the archiver had dropped it, and the archiver panicked. Nothing showed that the
+  thread was gone, so its end now sets `nuvale_archive_failing`.
+- With one queue for uploads, a table file that awaited its rebuild would have held up every segment.
+- A node with a full disk applies up to 64 MiB of commits that it cannot write, and kept only 32 MiB in memory. It would have refused
+  to read the difference.
