@@ -11,12 +11,12 @@ they collapsed are too noisy to compare two policies. The fault simulator has no
 |---|---|
 | One task per real thread or task, on an executor of its own | Tokio's paused clock ticks in milliseconds, and cannot pause or kill a group of tasks |
 | The policies moved into `flow`, including the relay routes and the outbox | The simulation then has no copy of one |
-| `types` counts hashes and signatures behind the feature `meter` | The simulation charges what the production code really did. Its cache accepts only signatures that the same thread made, so no build can accept an invalid one |
+| `types` counts hashes and signatures behind the feature `meter` | The simulation charges what the production code really did. Its tags need the private key and count only on their own thread, so no build accepts a forgery |
 | A pair of machines keeps its round trip for a period | With one draw per packet and packets in order, a busy connection always waits for the highest of many draws |
 
 ## The collapses, with the old policies
 
-All figures are simulated, at `ad3ee51`, on the profile `measured`. That profile and the CPU costs are estimates.
+All figures are simulated, at `ad3ee51`, on the profile `measured`. That profile and the CPU costs were still estimates: see [calibration.md](calibration.md).
 
 | Scenario | Options | Result |
 |---|---|---|
@@ -32,8 +32,8 @@ not isolated.
 
 ## Speed
 
-On a busy machine, 17 s of the peak at 7 nodes took 46 s on `measured` and 90 s on `lan`, whose groups are smaller.
+At first, a second of the peak cost 5.4 s of one core at 7 nodes on `lan`, and 38 s at 100 nodes. The profile is flat. At 7 nodes,
+signing and the cache of signatures took 18%, the timer heap and wakers 10%, and first touches of memory 6%. Tags replaced the
+first, and short timers got a heap of their own. At 100 nodes no function of the program reaches 5%: it executes every block 100 times.
 
-## Open
-
-A script that measures the CPU costs and a profile, and the comparison with real clusters of 7, 31 and 100 machines.
+The measured costs and the comparison with real clusters are in [calibration.md](calibration.md).
