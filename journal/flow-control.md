@@ -72,6 +72,11 @@ real entries. A member that sends 70% of the load as bulk files then had one sec
 After a restart of all nodes, each writer connected to whichever node was next in its rotation, and later again to its preferred one.
 It now tries that node next once another client of its process has reached it. Of 4,000 simulated writers, 677 then return, not 2,185.
 
+On seven separate machines, a power loss of 3.9 s failed 955 appends, because the last of 4,000 writers reconnected 6 s after the nodes
+served. The likely cause: a stalled writer whose data had been acknowledged gets no reset, and the retry budget admits 700 probes a
+second. The simulation hid that, because its restarted machines close every old connection. One broken connection to a node now
+makes that node's stalled writers connect again.
+
 ## Rules that no test needed
 
 Fifteen rules of the routing, the catch-up and the pacemaker were each switched off. One was deleted: a return had to show eight timely

@@ -190,6 +190,8 @@ struct SlowPeriod {
 struct NodeHealth {
     fault: Option<(Fault, Timestamp)>,
     responded_at: Option<Timestamp>,
+    /// When the connection of an open call last broke.
+    disconnected_at: Option<Timestamp>,
     /// The time to a receipt, and when it was last sampled.
     latency: Option<(MovingAverage<4>, Timestamp)>,
     slow_period: Option<SlowPeriod>,
@@ -257,6 +259,14 @@ impl Health {
 
     pub fn has_responded_after(&self, node_id: NodeId, time: Timestamp) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| node.responded_at > Some(time))
+    }
+
+    pub fn record_disconnection(&mut self, node_id: NodeId, now: Timestamp) {
+        self.nodes.entry(node_id).or_default().disconnected_at = Some(now);
+    }
+
+    pub fn has_disconnected_after(&self, node_id: NodeId, time: Timestamp) -> bool {
+        self.nodes.get(&node_id).is_some_and(|node| node.disconnected_at > Some(time))
     }
 
     /// Forgets the latency that the node had when it was slow.

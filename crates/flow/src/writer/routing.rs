@@ -43,6 +43,10 @@ pub(super) struct Routing {
     pub first_unprobed_sequence: u64,
     /// When the probe or trial timeout expires. `None` while no entry waits.
     stall_deadline: Option<Timestamp>,
+    /// Since when entries have waited on this call without a commit.
+    stalled_at: Option<Timestamp>,
+    /// Once per stall, or a faulty node could hold a writer by breaking other connections.
+    has_reconnected: bool,
     /// The probes since the last commit.
     probe_count: u32,
     /// Never reset, because a faulty node can pass each trial and then be slow.
@@ -61,6 +65,11 @@ impl Routing {
 
     pub fn find_standby_call(&mut self, call_id: CallId) -> Option<&mut Call> {
         self.standby_calls.iter_mut().find(|call| call.id == call_id)
+    }
+
+    fn end_stall(&mut self) {
+        (self.stalled_at, self.stall_deadline, self.probe_count) = (None, None, 0);
+        self.has_reconnected = false;
     }
 
     fn take_other_call(&mut self, call_id: CallId) -> Option<Call> {
@@ -95,6 +104,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let routing = &mut self.routing;
         (routing.trial_timeout, routing.stall_deadline, routing.first_unprobed_sequence) =
             (None, None, 0);
+        routing.stalled_at = None;
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -102,11 +112,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         std::mem::replace(&mut routing.call, call.map(|call| Call { started_at: now, ..call }))
     }
 
-    /// Continues on a standby call, or else on a new one.
+    /// Continues on an open standby call, or else on a new one.
     fn leave_node(&mut self, now: Timestamp) {
         self.routing.reconnect_time =
             now + self.rotation.record_failure(self.node_id, now, &mut self.random);
-        let next = self.routing.standby_calls.pop();
+        let next = self.routing.standby_calls.extract_if(.., |call| call.is_open).next();
+        // One that is still opening may wait seconds for the retransmission of its first packet.
+        self.close_standby_calls();
         let previous = self.switch_call(next, now);
         self.close_calls(previous);
     }
@@ -140,7 +152,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub(super) fn advance_routing(&mut self, now: Timestamp) {
         self.advance_return(now);
         if !self.is_waiting() {
-            (self.routing.stall_deadline, self.routing.probe_count) = (None, 0);
+            self.routing.end_stall();
             return;
         }
         if now >= self.routing.health_check_time {
@@ -149,6 +161,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.routing.stall_deadline.take_if(|deadline| *deadline <= now).is_some() {
             match self.routing.trial_timeout {
                 Some(timeout) => self.fail_trial(timeout, now),
+                None if self.is_connection_lost() => self.close_all_calls(now),
                 None => self.start_probe(now),
             }
         }
@@ -156,6 +169,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             self.open_call(now);
         }
         if self.routing.call.is_some() && self.routing.stall_deadline.is_none() {
+            self.routing.stalled_at.get_or_insert(now);
             let (latency, probe_count) =
                 (self.machine.pacing.get_latency(), self.routing.probe_count);
             let timeout = match self.routing.trial_timeout {
@@ -169,6 +183,27 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
         self.needs_call().then_some(self.routing.reconnect_time).or(self.routing.stall_deadline)
+    }
+
+    /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
+    /// would answer. So it presumes its connection lost once another one to that node has broken.
+    fn is_connection_lost(&self) -> bool {
+        let health = self.get_health().lock_nodes();
+        !self.routing.has_reconnected
+            && self
+                .routing
+                .stalled_at
+                .is_some_and(|time| health.has_disconnected_after(self.node_id, time))
+    }
+
+    /// The next call starts a new rotation.
+    fn close_all_calls(&mut self, now: Timestamp) {
+        self.close_standby_calls();
+        let previous = self.switch_call(None, now);
+        self.close_calls(previous);
+        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
+        self.routing.has_reconnected = true;
+        self.rotation.record_success();
     }
 
     fn start_probe(&mut self, now: Timestamp) {
@@ -280,7 +315,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     pub(super) fn record_commit(&mut self) {
-        (self.routing.stall_deadline, self.routing.probe_count) = (None, 0);
+        self.routing.end_stall();
         self.rotation.record_success();
     }
 
@@ -303,17 +338,21 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     /// The call or its query has failed.
     pub fn handle_failure(&mut self, call_id: CallId, failure: Failure, now: Timestamp) {
-        let node_id =
-            if let Some(&mut Call { node_id, .. }) = self.routing.find_current_call(call_id) {
-                self.leave_node(now);
-                node_id
-            } else if let Some(call) = self.routing.take_other_call(call_id) {
-                self.close_calls([call]);
-                self.routing.trial_timeout.take_if(|_| self.routing.standby_calls.is_empty());
-                call.node_id
-            } else {
-                return;
-            };
+        let node_id = if let Some(&mut Call { node_id, is_open, has_query, .. }) =
+            self.routing.find_current_call(call_id)
+        {
+            if failure == Failure::Connection && is_open && !has_query {
+                self.get_health().lock_nodes().record_disconnection(node_id, now);
+            }
+            self.leave_node(now);
+            node_id
+        } else if let Some(call) = self.routing.take_other_call(call_id) {
+            self.close_calls([call]);
+            self.routing.trial_timeout.take_if(|_| self.routing.standby_calls.is_empty());
+            call.node_id
+        } else {
+            return;
+        };
         // Each attempt on a node that refuses calls costs it a handshake.
         let failure_class =
             if failure == Failure::Unavailable { Failure::Connection } else { failure };

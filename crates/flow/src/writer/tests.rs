@@ -364,6 +364,22 @@ fn retries_have_a_budget_and_writers_spread_again_after_all_nodes_were_down() {
     assert!(preferred_count >= 500, "{preferred_count} writers are on their preferred node");
 }
 
+#[test]
+fn one_reset_per_node_reconnects_all_writers_after_a_power_loss() {
+    let mut world = World::new(2100);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(500, 500, 1);
+    world.behaviors = [Behavior::Honest; 7];
+    for (index, Client { writer, calls, .. }) in world.clients.iter_mut().enumerate() {
+        calls.values_mut().for_each(|(_, requests)| requests.clear());
+        if index < 7 {
+            writer.handle_failure(CallId(1), Failure::Connection, world.now);
+        }
+    }
+    assert!(world.wait_for_receipts() <= Duration::from_millis(650));
+    assert!((0..7).all(|node_id| world.count_writers_on(node_id) <= 450));
+}
+
 /// A submission holds two such entries.
 const LARGE_ENTRY_BYTES: usize = 100 << 10;
 
