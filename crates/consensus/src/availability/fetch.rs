@@ -12,13 +12,15 @@ use crate::core::{BlockKey, Chain, get_key, get_parent_key, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
-use crate::{Message, Settings, Timestamp};
+use crate::{Message, Settings, Timestamp, VoteRouting};
 
 pub(crate) const MAX_BLOCKS_PER_REPLY: usize = PIPELINE_WINDOW as usize;
 /// For how many blocks of one chain batches are fetched at once.
 const MAX_FETCHING_BLOCKS: usize = 32;
 /// Repeated fetches back off, because their answers may only be queued behind other traffic.
 const MAX_BACKOFF_FACTOR: u32 = 4;
+/// A proposal has a connection of its own, and overtakes its batches by up to this many round delays.
+const OVERTAKING_ROUND_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Missing {
@@ -41,6 +43,8 @@ pub(super) struct Fetcher {
     /// The latest block that each leader has announced, and when.
     proposals: BTreeMap<NodeId, (BlockId, Timestamp)>,
     attempts: BTreeMap<Missing, Attempt>,
+    /// When the batches of the lowest incomplete block last arrived without a request.
+    progressed_at: Timestamp,
 }
 
 impl Fetcher {
@@ -67,6 +71,12 @@ impl Fetcher {
                 find_missing_data(goal, holder, chain, pool, &mut missing);
             }
         }
+        if let Some((item @ Missing::BatchesOf(_), Attempt { count: 0, .. })) =
+            self.attempts.first_key_value()
+            && !missing.contains_key(item)
+        {
+            self.progressed_at = now;
+        }
         self.attempts.retain(|item, _| missing.contains_key(item));
         let delay = get_fetch_delay(demand, &config.settings);
         let first_retry = delay.max(config.settings.retry_interval / 2);
@@ -77,6 +87,11 @@ impl Fetcher {
                 count: 0,
                 due_at: now + delay,
             });
+            // No commit waits for a node that lags. While its backlog moves, copies would only add to it.
+            if matches!(item, Missing::BatchesOf((height, _)) if height <= chain.get_certified_height())
+            {
+                attempt.due_at = attempt.due_at.max(self.progressed_at + delay);
+            }
             if !environment.timers.is_due(Timer::Fetch, attempt.due_at) {
                 continue;
             }
@@ -133,7 +148,12 @@ impl Fetcher {
 /// What a proposal names is usually in flight, and fetching it adds to any congestion that delays it.
 /// What a leader change needs is not in flight.
 pub(super) fn get_fetch_delay(demand: &Demand, settings: &Settings) -> Duration {
-    let adapted = (demand.commit_latency / 2).min(2 * settings.min_view_timeout);
+    // In a large cluster the request goes to the origin, and bypasses a slow relay.
+    let round_count =
+        if settings.vote_routing == VoteRouting::All { OVERTAKING_ROUND_COUNT } else { 0 };
+    let adapted = (demand.commit_latency / 2)
+        .max(round_count * demand.round_delay)
+        .min(2 * settings.min_view_timeout);
     if demand.has_view_started { settings.fetch_delay.max(adapted) } else { Duration::ZERO }
 }
 

@@ -43,6 +43,7 @@ pub(crate) struct Demand {
     pub is_log_full: bool,
     pub is_cut_off_from_leader: bool,
     pub commit_latency: Duration,
+    pub round_delay: Duration,
 }
 
 #[derive(Clone, Debug)]

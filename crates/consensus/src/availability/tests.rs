@@ -6,7 +6,7 @@ use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Block, Digest, Height, NodeId, View};
 
 use super::{Availability, Demand, Source};
-use crate::core::Chain;
+use crate::core::{Chain, PendingBlock};
 use crate::environment::Environment;
 use crate::fixtures::*;
 use crate::{Envelope, Message, Output, Recipients};
@@ -29,6 +29,7 @@ fn build_demand() -> Demand {
         is_log_full: false,
         is_cut_off_from_leader: false,
         commit_latency: Duration::ZERO,
+        round_delay: Duration::ZERO,
     }
 }
 
@@ -111,6 +112,54 @@ fn a_reconnected_peer_is_offered_the_own_batches_and_fetches_those_that_it_lacks
         peer_environment.take_messages(),
         [Message::FetchBatches(vec![batches[1].digest()])]
     );
+}
+
+/// Ten proposals arrive at once, and the batches of the first five follow 30 ms apart. The round delay
+/// is 20 ms. Returns the time until the first request.
+fn measure_first_fetch_ms(is_certified: bool) -> usize {
+    let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
+    let mut builder = ChainBuilder::new((**chain.state().committee()).clone());
+    builder.state = chain.state().clone();
+    let mut batches = Vec::new();
+    for submission in sign_stream::<10>(0, 1) {
+        let batch = build_batch(PEER, 0, &[submission]);
+        let commit = builder.commit_batches(vec![batch.clone()]);
+        let (id, block) =
+            (commit.blocks[0].full_block.id, commit.blocks[0].full_block.block.clone());
+        availability.record_proposal(id, START_TIME);
+        chain.insert_pending(PendingBlock {
+            id,
+            block,
+            source: PEER,
+            received_at: START_TIME,
+            logged: None,
+            origins: Vec::new(),
+        });
+        if is_certified {
+            chain.set_highest_certificate(commit.certificate);
+        }
+        batches.push(batch);
+    }
+    let demand = Demand {
+        view: builder.state.certificate().unwrap().header.view,
+        has_view_started: true,
+        round_delay: Duration::from_millis(20),
+        ..build_demand()
+    };
+    let is_fetched = |elapsed_ms: &usize| {
+        if (30..=150).contains(elapsed_ms) && elapsed_ms.is_multiple_of(30) {
+            availability.handle_batch(PEER, &batches[elapsed_ms / 30 - 1], &mut environment);
+        }
+        availability.request_missing_data(&demand, &chain, &mut environment);
+        environment.advance_time(Duration::from_millis(1));
+        environment.take_messages().iter().any(|sent| matches!(sent, Message::FetchBatches(_)))
+    };
+    (0..1000).find(is_fetched).expect("the withheld batches are fetched")
+}
+
+#[test]
+fn batches_in_flight_are_not_fetched() {
+    assert_eq!([false, true].map(measure_first_fetch_ms), [40, 150 + 40]);
 }
 
 #[test]

@@ -220,6 +220,7 @@ impl Replica {
                 .pacemaker
                 .is_cut_off_from_leader(self.availability.find_oldest_offer_time(), now),
             commit_latency: self.pacemaker.get_commit_latency(),
+            round_delay: self.pacemaker.get_round_delay(now),
         };
         self.availability.request_missing_data(&demand, chain, &mut self.environment);
     }
