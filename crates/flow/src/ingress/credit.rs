@@ -7,7 +7,7 @@
 //!
 //! Near its capacity a cluster needs more latency than the target, and limiting the busiest origin
 //! would not lower that. So the target stretches with the latency, unless a backlog persists all the
-//! same, which is overload. See `journal/flow-control.md`.
+//! same. That is overload, and the latency from before the backlog then applies. See `journal/flow-control.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use nuvale_types::Submission;
 use nuvale_types::limits::MAX_SUBMISSION_BYTES;
 
-use crate::{LatencyEstimator, Timestamp};
+use crate::{LatencyEstimator, MovingAverage, Timestamp};
 
 /// No honest origin has more uncommitted bytes, counting up to 1 KiB of overhead for each batch.
 pub const MAX_ORIGIN_CREDIT_BYTES: usize = 8 << 20;
@@ -31,10 +31,13 @@ const MIN_TARGET_LATENCY: Duration = Duration::from_millis(25);
 const TARGET_LATENCY_PER_NODE: Duration = Duration::from_millis(3);
 /// The target is at least this multiple of the latency without load.
 const TARGET_LATENCY_FACTOR: u32 = 4;
-/// The target stretches to this multiple of the average latency, and by at most `MAX_TARGET_STRETCH`.
-const AVERAGE_LATENCY_FACTOR: u32 = 2;
-const MAX_TARGET_STRETCH: f64 = 4.0;
-/// The stretch ends once the time with a backlog exceeds the time without one by this much.
+/// Without overload, the target stretches to this multiple of the average latency. On a noisy network
+/// single commits take that long.
+const AVERAGE_LATENCY_FACTOR: f64 = 4.0;
+/// Under overload, it stretches to this multiple of the latency before the backlog.
+const HEALTHY_LATENCY_FACTOR: u32 = 2;
+const MAX_TARGET_STRETCH: u32 = 4;
+/// A node is overloaded once the time with a backlog exceeds the time without one by this much.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1000);
 /// The limit while the latency without load is measured.
 const MEASUREMENT_LIMIT_BYTES: usize = 32 << 10;
@@ -55,6 +58,8 @@ pub struct Credit {
     /// The time with a backlog less the time without one, from zero to `OVERLOAD_DURATION`.
     backlog_duration: Duration,
     committed_at: Timestamp,
+    /// Of the batches that committed while `backlog_duration` was zero.
+    healthy_latency: MovingAverage<64>,
     /// Since when `MEASUREMENT_LIMIT_BYTES` applies.
     measurement_start: Option<Timestamp>,
 }
@@ -106,6 +111,9 @@ impl Credit {
             false => self.backlog_duration.saturating_sub(gap),
         };
         let latency = now.saturating_sub(formed_at);
+        if self.backlog_duration.is_zero() {
+            self.healthy_latency.record_duration(self.latency.get_average());
+        }
         // A late batch counts in part, or one large commit per round would always raise the credit.
         let share = self.get_target_latency().div_duration_f64(latency).min(1.0);
         let counted_bytes = (bytes as f64 * share) as usize;
@@ -122,10 +130,10 @@ impl Credit {
             .max(TARGET_LATENCY_PER_NODE * self.node_count as u32)
             .max(TARGET_LATENCY_FACTOR * self.latency.get_minimum());
         let overload_share = self.backlog_duration.div_duration_f64(OVERLOAD_DURATION);
-        let max_stretch = MAX_TARGET_STRETCH - (MAX_TARGET_STRETCH - 1.0) * overload_share;
-        (AVERAGE_LATENCY_FACTOR * self.latency.get_average())
-            .min(target.mul_f64(max_stretch))
-            .max(target)
+        let healthy = self.healthy_latency.get_duration();
+        let stretched = (self.latency.get_average().max(healthy))
+            .mul_f64(AVERAGE_LATENCY_FACTOR * (1.0 - overload_share));
+        stretched.max(HEALTHY_LATENCY_FACTOR * healthy).clamp(target, MAX_TARGET_STRETCH * target)
     }
 
     /// Forgets the commits that are older than the target latency.
@@ -136,5 +144,30 @@ impl Credit {
         {
             self.recent_bytes -= bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_lowers_the_target_only_to_twice_the_earlier_latency() {
+        let (mut credit, mut now) = (Credit::new(7), Timestamp::from_secs(1));
+        let mut settle_target_ms = |latency_ms, is_backlogged| {
+            for _ in 0..1000 {
+                now += Duration::from_millis(2);
+                credit.record_commit(
+                    0,
+                    now - Duration::from_millis(latency_ms),
+                    is_backlogged,
+                    now,
+                );
+            }
+            (credit.get_target_latency().as_secs_f64() * 1e3).round()
+        };
+        assert_eq!(settle_target_ms(15, false), 60.0);
+        assert_eq!(settle_target_ms(50, false), 200.0);
+        assert_eq!(settle_target_ms(200, true), 100.0);
     }
 }

@@ -7,7 +7,9 @@ use crate::{Backoff, LatencyEstimator, Timestamp};
 /// A busy writer's group interval is this share of the queueing delay. Nodes that are short of CPU
 /// thereby get fewer signatures: see `journal/latency.md`.
 const GROUP_INTERVAL_PERCENT: u32 = 75;
-const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval is limited to a third of the latency, and that limit lies between these two.
+const MIN_INTERVAL_LIMIT: Duration = Duration::from_millis(10);
+const MAX_INTERVAL_LIMIT: Duration = Duration::from_millis(25);
 /// Spreads the submissions that a writer may have in flight over the latency.
 const MAX_GROUPS_PER_LATENCY: u32 = 48;
 /// The least interval holds on average over this many groups. Entries that arrive at random, at a
@@ -73,7 +75,7 @@ impl Pacing {
 
     fn get_group_interval(&self) -> Duration {
         let interval = self.latency.get_queueing_delay() * GROUP_INTERVAL_PERCENT / 100;
-        interval.min(MAX_GROUP_INTERVAL)
+        interval.min((self.get_latency() / 3).clamp(MIN_INTERVAL_LIMIT, MAX_INTERVAL_LIMIT))
     }
 
     /// Counts the interval from a group's first entry: the longest wait stays, and groups grow. A

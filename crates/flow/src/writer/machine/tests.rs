@@ -317,7 +317,9 @@ fn caller_that_awaits_each_receipt_never_waits() {
 
 #[test]
 fn group_interval_rises_with_queueing_and_not_with_distance() {
-    for (minimum_ms, average_ms, expected_ms) in [(4, 12, 4), (32, 40, 4), (40, 40, 0)] {
+    for (minimum_ms, average_ms, expected_ms) in
+        [(4, 12, 4), (32, 40, 4), (40, 40, 0), (4, 24, 9), (4, 60, 19)]
+    {
         let mut world = World::new(false);
         record_latencies(&mut world, minimum_ms, average_ms);
         world.append_entries(0, 1);
