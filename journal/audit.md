@@ -48,7 +48,7 @@ which removed the second check of records whose keys were not yet known.
 The guess was that the handover would win, because the chunk is still in that core's cache. But each handover wakes a thread of the
 lowest priority, and a chunk took 2.4 ms instead of the 1.1 ms that the separate thread needs.
 
-The serial stages now take 0.8, 0.4 and 0.3 s per 500 MB, and the workers 27 s, two thirds of it for signatures. So the rate is 18 MB/s per
+The serial stages now take 0.8, 0.4 and 0.3 s per 500 MB, and the workers 27 s, two thirds of it for signatures. So the rate is 16 to 18 MB/s per
 core, up to about 0.6 GB/s. Tables of the keys' multiples gain nothing here over batches of 4,000 signatures. Verifying only each chunk's last justification would save
 five signatures of nine, and was rejected: the audit would accept a copy from which no node can catch up.
 
