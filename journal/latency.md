@@ -100,7 +100,73 @@ Votes to the leader add a hop and save CPU, which cancel at the peak. Votes to a
 median at low rates. In two consecutive pairs with the kept changes, `enclave-only` gave 14.6 / 21.6 and 14.8 / 22.2,
 against 17.0 / 25.8 and 15.4 / 22.2. One paused node gave 14.9 / 21.3, and two gave 26.7 / 35.5.
 
-## Open: stalls at 3,000 entries/s
+## Second attempt: wake-ups, signatures and clocks
 
-The p99 of most seconds is 7 to 10 ms, and of a few 15 to 40 ms. Neither huge pages, purging nor zero-fill
-explains them. The one run without reads had none (5.8 / 9.1), so the read path is the next suspect.
+The machine is again of family 25, and each variant ran once for 4 to 8 s. Equal runs gave a p99 of 21.6 to 27.8 ms at the
+peak, so small differences mean nothing. **The target is still missed.** A program with the same messages, verification time and
+synchronous writes, and no clients or TLS, has 6.1 / 9 ms there.
+
+| Step at the peak | Mean, ms | At 3,000/s | The work alone, estimated |
+|---|---|---|---|
+| Grouping, the client's two hops and its verification | about 4.5 | 0.7 | 0.2 |
+| Waiting for the batch (its oldest submission), and verifying it | 2.6 | 0.23 | 0.1 |
+| From the batch to a validated block | 3.9 | 1.75 | 0.4 |
+| Log write | 1.9 | 0.64 | 0.2 |
+| Counter write and vote | 1.1 | 0.67 | 0.2 |
+| Waiting for the sixth vote | 1.4 | 0.7 | 0.2 |
+| Indexing | 0.5 | 0.1 | 0.1 |
+
+The CPU profile is flat, with cache misses all over it. On a busy machine of family 26, the nodes' curve arithmetic took 15%,
+the kernel 32%, SHA-256 7%, the allocator 5% and copies 5%. At 3,000/s the cluster used 12 cores for 200,000 wake-ups a second.
+
+Each row adds one change to the row above. The runs at the peak lost 0.5 to 0.8 cores to the host.
+
+| Change | 150,000/s | 3,000/s | Cores at 3,000/s |
+|---|---|---|---|
+| None | 18.5 / 31.7 | 5.4 / 14.3 | 11.5 |
+| The consensus thread serves the control connections and the enclave | 17.6 / 28.4 | 4.8 / 16.5 | 10.3 |
+| A writer may sign a burst of 8 without waiting | 17.7 / 28.0 | 4.7 / 9.0 | 10.3 |
+| Proposals wait for the leader's disk, not for a share of the commit latency | 16.7 / 26.8 | 4.7 / 7.3 | 10.0 |
+
+The tables of `signatures.md` need IFMA, which this machine lacks. These were not kept:
+
+| Variant | 150,000/s | 3,000/s |
+|---|---|---|
+| Proposals wait for the leader's own vote | 16.6 / 24.9 | 5.2 / 7.7 |
+| A proposal every 1 ms | 18.6 / 30.0 | |
+| Proposals from 0.5 ms, with two blocks at the disk | 16.7 / 25.5 | 5.7 / 10.1 |
+| Fixed group and batch intervals of 2 and 1.5, 3 and 1, 6 and 1 ms | 16.7 / 27.9, 16.7 / 31.2, 15.2 / 23.7 | |
+| One or two network threads | 34 / 470, 14.4 / 35.3 | 4.6 / 7.0, 4.8 / 9.1 |
+| A heap that is touched at the start and never returned | 15.7 / 26.3 | 4.8 / 12.1 |
+
+Shorter waits only move the time into the run queues. In the simulated LAN, which has idle cores, they move it into the
+disks' queues: with every wait at its least, p99 went from 6.8 to 6.1 ms, and `certify` from 2.1 to 2.7 ms.
+
+Not built: reusing the leader's execution for its own vote, which now follows the proposal's broadcast, and fewer copies.
+
+## Three sites
+
+Simulated at the peak, p50 / p99 in ms. Pacing proposals by the disk, with the shared thread and the burst, took 21.5 / 33.1 to
+15.3 / 27.0. Preferring near nodes, with cheaper signatures, took that to 14.0 / 23.5, and the client's two hops from 3.9 to 1.2 ms.
+
+The alternative was for nodes that are remote from a quorum to send their clients away. That needs no measurement in the
+client, and does nothing when all sites are equally far apart.
+
+## A regression on slow machines
+
+On seven 4-core machines whose hosts withheld up to 0.6 cores, the peak had a p99 of 1 to 4 s, where release 0.1.0 had 0.15 to
+0.3 s. Proposals had got a connection of their own and overtook their batches. Slow followers fetched those from the leader,
+whose traffic doubled. The credit then saw the latency and held load back. Runs of 6 s on one cluster:
+
+| Variant | p50 / p99 |
+|---|---|
+| Release 0.1.0 | 77 / 301, 81 / 149, 84 / 232, 92 / 182 |
+| Before | 159 / 2,271 |
+| Fetches wait for 2 round delays, and for a moving backlog | 86 / 642 |
+| Also groups of up to 25 ms | 105 / 319, 106 / 422 |
+| Also a credit target of 200 ms, with groups of up to 10 ms | 71 / 235, 92 / 463, 89 / 199 |
+| All three | 73 / 265, 96 / 233 |
+| All three, with groups of up to 50 ms and two network threads | 70 / 171, 70 / 283 |
+
+The kept credit and group limits reach those values only at such latencies. Four round delays were no better than two. The
+last row is the best lead.
