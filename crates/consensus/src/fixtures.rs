@@ -19,13 +19,17 @@ pub const START_TIME: Timestamp = Duration::from_secs(1000);
 
 /// One of seven nodes, with `f = 2`. Node `v` leads view `v`.
 pub fn build_config(node_id: NodeId) -> EpochConfig {
+    build_sized_config(node_id, 7)
+}
+
+pub fn build_sized_config(node_id: NodeId, node_count: u16) -> EpochConfig {
     let options = ReplicaOptions {
         node_id,
         host_key: derive_host_key(node_id),
         nonce_seed: Digest::ZERO,
         overrides: SettingsOverrides::default(),
     };
-    EpochConfig::new(Arc::new(build_committee(7, 1)), &options)
+    EpochConfig::new(Arc::new(build_committee(node_count, 1)), &options)
 }
 
 /// At [`START_TIME`], connected to every other node.

@@ -58,7 +58,7 @@ impl Settings {
         let is_small = node_count <= MAX_NODES_FOR_BROADCAST_VOTES;
         let batch_interval = overrides.batch_interval.unwrap_or(scale(50, 500));
         let block_interval = overrides.block_interval.unwrap_or(scale(40, 1000));
-        let min_view_timeout = overrides.min_view_timeout.unwrap_or(scale(3000, 100_000));
+        let min_view_timeout = overrides.min_view_timeout.unwrap_or(scale(2500, 100_000));
         Self {
             vote_routing: overrides.vote_routing.unwrap_or(if is_small {
                 VoteRouting::All

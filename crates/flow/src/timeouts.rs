@@ -12,7 +12,10 @@ use crate::{Backoff, Random};
 /// Longer than a leader change, so that one causes no probes.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Leader changes take longer in a large cluster.
-const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(8);
+const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(4);
+/// A cluster of `n` nodes doubles the timeout every `n` / this many probes. More of its nodes may be
+/// silent, and more share the probes.
+const NODES_PER_PROBE: usize = 7;
 const PROBE_TIMEOUT_LATENCY_FACTOR: u32 = 4;
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many probes of one writer or request run at once. A further one replaces the oldest.
@@ -35,7 +38,8 @@ pub fn draw_probe_timeout(
     let first = MIN_PROBE_TIMEOUT
         .max(PROBE_TIMEOUT_PER_NODE * node_count as u32)
         .max(PROBE_TIMEOUT_LATENCY_FACTOR * latency);
-    let timeout = Backoff::new(first, MAX_PROBE_TIMEOUT).get_delay(probe_count);
+    let level = probe_count / (node_count / NODES_PER_PROBE).max(1) as u32;
+    let timeout = Backoff::new(first, MAX_PROBE_TIMEOUT).get_delay(level);
     timeout.mul_f64(random.random_range(1.0..1.25))
 }
 

@@ -40,6 +40,14 @@ fn origins_leave_silent_and_slow_relays() {
 }
 
 #[test]
+fn origins_and_clients_leave_paused_nodes_within_two_seconds() {
+    let nodes: Vec<_> = (1..11).map(|index| format!("leader+{}", 3 * index)).collect();
+    let report = run_cluster(31, 3.0, &[&format!(r#"action = "pause", nodes = {nodes:?}"#)]);
+    assert!(report.clients.total.latency.max_ms < 2000.0, "{report}");
+    assert!(report.clients.seconds[3].latency.p99_ms < 50.0, "{report}");
+}
+
+#[test]
 fn one_leader_change_passes_33_dead_leaders_within_300_ms() {
     let nodes: Vec<_> = (0..33).map(|offset| format!("leader+{offset}")).collect();
     let report = run_cluster(100, 0.5, &[&format!(r#"action = "kill", nodes = {nodes:?}"#)]);

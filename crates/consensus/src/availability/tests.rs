@@ -262,3 +262,20 @@ fn the_leader_is_offered_all_waiting_own_batches_together() {
     let offer = Message::OfferBatches(batches.map(|batch| batch.digest()).into());
     assert!(environment.take_messages().contains(&offer));
 }
+
+#[test]
+fn a_sender_that_names_many_origins_evicts_only_its_own_batches() {
+    let mut availability = Availability::new(build_sized_config(NODE_ID, 31), View(1), START_TIME);
+    let (mut environment, large) = (build_environment(NODE_ID), sign_stream::<1>(0, 1_000_000));
+    for nonce in 0..220 {
+        let (sender, origin) =
+            if nonce < 12 { (PEER, PEER) } else { (NodeId(6), NodeId(nonce % 31)) };
+        availability.handle_batch(
+            sender,
+            &build_batch(origin, nonce.into(), &large),
+            &mut environment,
+        );
+    }
+    assert!(availability.pool().uncommitted_bytes() < 210_000_000);
+    assert_eq!(availability.pool().iter_source(Source::from_origin(PEER)).count(), 12);
+}

@@ -329,17 +329,18 @@ impl Proposer {
         }
     }
 
-    /// S5. While proposals carry the certificates of a large cluster, heartbeats omit them.
+    /// S5. Where proposals carry the certificates, each one stands for a heartbeat.
     fn send_heartbeat(&mut self, inputs: &ProposerInputs, environment: &mut Environment) {
         let interval = self.config.settings.heartbeat_interval;
-        if !environment.timers.is_due(Timer::Heartbeat, self.heartbeat_at + interval) {
+        let sent_at = match self.config.settings.vote_routing {
+            VoteRouting::All => self.heartbeat_at,
+            VoteRouting::Leader => self.heartbeat_at.max(self.proposed_at),
+        };
+        if !environment.timers.is_due(Timer::Heartbeat, sent_at + interval) {
             return;
         }
         self.heartbeat_at = environment.now();
-        let has_certificate = self.config.settings.vote_routing == VoteRouting::All
-            || environment.now() >= self.proposed_at + interval;
-        let certificate = inputs.chain.highest_certificate().filter(|_| has_certificate);
-        let certificate = certificate.map(|known| known.as_shared().clone());
+        let certificate = inputs.chain.highest_certificate().map(|known| known.as_shared().clone());
         let proposal = self.get_proposal_id(self.tip);
         let needs_votes = inputs.votes.count_votes(proposal) < self.config.quorums().quorum;
         environment.outbox.broadcast(Message::Heartbeat { proposal, needs_votes, certificate });

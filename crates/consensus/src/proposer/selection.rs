@@ -59,11 +59,13 @@ struct SourceQueue {
     /// When the first batch stops waiting for its predecessor, its relays or the overhead allowance.
     blocked_until: Timestamp,
     late_until: Timestamp,
+    /// In a large cluster, the batches that a node sends in another's name are always late.
+    is_unauthenticated: bool,
 }
 
 impl SourceQueue {
     fn is_late(&self, now: Timestamp) -> bool {
-        now < self.late_until
+        self.is_unauthenticated || now < self.late_until
     }
 
     /// The first batch, unless a quorum must acknowledge it first.
@@ -178,6 +180,8 @@ impl BatchSelector {
             self.turn_count += 1;
             queue.turn_index = self.turn_count;
             queue.late_until = self.late_times.get_period_end(source);
+            queue.is_unauthenticated = source.sender != source.origin
+                && is_large_cluster(self.config.quorums().node_count);
         }
         if index == 0 {
             queue.blocked_until = Timestamp::ZERO;

@@ -197,3 +197,16 @@ fn a_forged_batch_with_a_gap_does_not_keep_a_true_one_parked() {
     let first = leader.add_batch(1, 1, &[&first]);
     assert_eq!(leader.select_batches().batches, [first, second]);
 }
+
+#[test]
+fn a_large_cluster_proposes_a_batch_in_another_name_only_once_a_quorum_holds_it() {
+    let (mut leader, config) = (TestLeader::new(&[]), build_sized_config(NodeId(0), 31));
+    leader.selector = BatchSelector::new(config, std::iter::empty(), &leader.pool, START_TIME);
+    let batch = build_batch(NodeId(1), 0, &sign_stream::<1>(0, 1));
+    leader.deliver_batch(NodeId(6), &batch);
+    for holder in 1..21 {
+        assert_eq!(leader.select_batches().batches, []);
+        leader.selector.record_holder(NodeId(holder), &[batch.digest()], leader.now);
+    }
+    assert_eq!(leader.select_batches().batches, [batch]);
+}

@@ -144,6 +144,7 @@ impl Ingress {
 
     /// Ends this node's batches in `block`, which `pending` has applied.
     pub(super) fn commit_batches(&mut self, block: &ExecutedBlock, now: Timestamp) {
+        self.credit.record_block(block.full_block.get_batch_bytes(), now);
         for (batch_index, batch) in block.full_block.batches.iter().enumerate() {
             let Some(own) = self.take_own_batch(batch) else { continue };
             self.credit.record_commit(

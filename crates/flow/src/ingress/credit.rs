@@ -15,6 +15,8 @@ use std::time::Duration;
 use nuvale_types::Submission;
 use nuvale_types::limits::MAX_SUBMISSION_BYTES;
 
+use super::commit_window::CommitWindow;
+use crate::peer::is_large_cluster;
 use crate::{LatencyEstimator, MovingAverage, Timestamp};
 
 /// No honest origin has more uncommitted bytes, counting up to 1 KiB of overhead for each batch.
@@ -52,6 +54,8 @@ pub struct Credit {
     /// From forming a batch to its commit.
     pub latency: LatencyEstimator,
     used_bytes: usize,
+    /// Empty in a small cluster.
+    commit_window: CommitWindow,
     /// This node's batches that committed within the target latency before the last commit.
     recent_commits: VecDeque<(Timestamp, usize)>,
     recent_bytes: usize,
@@ -82,6 +86,12 @@ impl Credit {
 
     pub fn take_bytes(&mut self, bytes: usize) {
         self.used_bytes += bytes;
+    }
+
+    pub fn record_block(&mut self, block_bytes: usize, now: Timestamp) {
+        if is_large_cluster(self.node_count) {
+            self.commit_window.record_block(block_bytes, now);
+        }
     }
 
     /// For bytes that will never commit.
@@ -133,7 +143,10 @@ impl Credit {
         let healthy = self.healthy_latency.get_duration();
         let stretched = (self.latency.get_average().max(healthy))
             .mul_f64(AVERAGE_LATENCY_FACTOR * (1.0 - overload_share));
-        stretched.max(HEALTHY_LATENCY_FACTOR * healthy).clamp(target, MAX_TARGET_STRETCH * target)
+        stretched
+            .max(HEALTHY_LATENCY_FACTOR * healthy)
+            .clamp(target, MAX_TARGET_STRETCH * target)
+            .max(self.commit_window.get_duration())
     }
 
     /// Forgets the commits that are older than the target latency.

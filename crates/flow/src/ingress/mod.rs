@@ -4,6 +4,7 @@
 //! [`batcher`] puts it into one batch. A call with a backlog is not read, so its client keeps the rest.
 
 mod batcher;
+mod commit_window;
 mod credit;
 mod grouping;
 mod pending;
