@@ -33,8 +33,7 @@ blocks while views keep failing. A faulty node can use that opening for at most 
 With the rule removed from the leader and the followers, the invariant `WastedBytes` fails in 85 of 200 seeds at 4 nodes. With it removed
 from the followers alone, two `replay-batches` leaders made a node log 519 KB for 144 KB appended in 4 simulated seconds.
 
-Origins remain unauthenticated where relays forward batches, at 20 nodes and more. There a faulty node can make one
-relay's batches of one origin wait for a quorum's acknowledgements.
+Where relays forward batches, tags authenticate the origin: see `large-clusters.md`.
 
 ## Batches that wait
 
