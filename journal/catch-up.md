@@ -28,3 +28,22 @@ At most eight pages are requested or waiting, so the slowest of six peers sets t
 timeout of 800 ms holds that at 15 MB/s, by computation, and the peak adds 80 MB/s. While no further page may be requested, a page
 now gets four times the duration of the `f + 1`-th fastest peer's last page. Faulty peers cannot lower that below an honest
 peer's duration.
+
+## Member signatures
+
+Blocks under a commit certificate need no check of their member signatures. To see what skipping it could gain, the simulation
+charged nothing for them. A node had been down for 6.5 s under `uniform.toml`, which has the most signatures per entry. The costs
+were those of the verifier without per-key tables.
+
+| Profile | The ledger grows by | The node logs | Without the check |
+|---|---|---|---|
+| `lan` | 96 MB/s | 213 MB/s | 621 MB/s |
+| `measured`, before its calibration | 80 MB/s | 124 MB/s | 140 MB/s |
+
+Catch-up outruns the peak either way, so it was not built. A page's blocks are certified only by later blocks, so the serving peer
+would have to add the linking headers and a certificate, and batches would have to reach consensus unverified.
+
+## Open
+
+On one machine, two nodes that catch up raise everyone's p99 from 30 to between 72 and 92 ms for 2 to 3 s, probably because they
+share its cores and its disk. Simulated separate machines show no such rise. Pacing the pages was not tried.

@@ -30,6 +30,26 @@ The stuck node was not planned: it is the fault of the real clusters whose cause
 pool, the new pacemaker and the old client (`0717805`), no node stays behind in that scenario. Which of those changes cures it was
 not isolated.
 
+## The search
+
+A scenario is generated as the text of a workload file and a fault schedule, so `simulate` and `bench` replay it unchanged. The healthy
+latency is that of one second before the fault. Only if that gives a violation does a second run without faults decide.
+
+It found the [writers that stayed on slow nodes](flow-control.md#leaving-a-slow-node). Its first collapses were the simulation's own:
+a read that still hashed its whole submission, and 27,000 reads a second on one generator thread. The simulation also ran no
+statement store, so it never excluded an equivocating leader.
+
+At `4d0ea42`, 15 of 155 scenarios missed a latency limit, and none failed an append or a read. What is known of them:
+
+| Case | p99 | Cause |
+|---|---|---|
+| 70% of the load is one member's bulk files | 53 to 102 ms | A file leaves its origin six times, which takes 7 to 29 ms, and files queue |
+| Half of the submissions are sent twice | 76 ms | Single batches of one origin take over 100 ms. Not confirmed: the leader parks the successor of a useless batch |
+| A faulty node stops serving seconds after its fault began | 251 ms | Its writers wait for their probe timeout |
+
+After a partition of 3 s on the calibrated `measured`, three seeds fail no append at 75,000/s, and p99 is back 3.2, 5.2 and 6.2 s after
+the first commit. At 150,000/s those machines have almost no spare capacity, and 38,762 to 125,623 appends fail.
+
 ## Speed
 
 At first, a second of the peak cost 5.4 s of one core at 7 nodes on `lan`, and 38 s at 100 nodes. The profile is flat. At 7 nodes,
