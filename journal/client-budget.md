@@ -35,7 +35,23 @@ The limit is divided at the start. A connection without a key holds one of a bou
 after 250 ms without a byte if most slots are taken. Evicting the oldest handshake was rejected on paper: in a reconnect
 storm it discards work that is almost done. Someone who sends a first byte can still hold a slot for 5 s.
 
-## Limits
+## Many hostile keys
 
-The charges for a connection and a call are estimates from the libraries' buffer sizes, and not measurements. The tests send
-or request 1 GB or more with one key, and assert a peak of under 400 MiB. Many hostile keys at once were not run.
+370 keys with 4 connections to each node, beside 30,000 appends/s, one run each on a shared machine. No append failed.
+
+| Peak memory of a node, and p99 of appends | 640 MiB, as above | 448 MiB, and the changes below |
+|---|---|---|
+| Partial requests | 755 MB, 46 ms | 588 MB, 42 ms |
+| Unread responses | 926 MB, 3,312 ms | 683 MB, 985 ms |
+| Long polls | 854 MB, 1,590 ms | 550 MB, 51 ms |
+
+Framed calls were not charged at all, and each commit woke every long poll. Waiters are now ordered by the size that they
+await. The counts of a key's connections and calls were then redundant, and are gone. Accounts that fill their shares one after
+another leave a geometrically falling remainder, so small shares have a reserve.
+
+The growth over 1,700 idle connections was 35 KB for each framed `Append`, which is charged 34. An even mix of gRPC and framed
+reads took 68 KB and was charged 48, and now 56.
+
+448 MiB was still too much. At the peak on an idle machine, 100 hostile keys gave 680 MB, 884 MB with two nodes that flood and
+replay, and 933 MB with two that catch up after a pause of 8 s. The budget is now 352 MiB, and a share a third of what is free.
+Without hostile keys, memory went from 387 to 431 MB while the ledger grew from 5 to 24 million entries under random reads.

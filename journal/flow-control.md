@@ -97,3 +97,20 @@ between returns now keeps doubling instead. Ten others prevent a loop or a repea
 ## Open
 
 Small members miss 50 ms under overload on `measured`: the links are saturated, and one node falls 1.3 million entries behind.
+
+## Small members under overload
+
+`overload.toml` at 850,000/s for 4 s, on one otherwise idle machine whose disk commits about 500,000/s. One run each.
+
+| Design | Commits per second | Other members, p50 / p99 in ms |
+|---|---|---|
+| A call queues 32 KiB, and any submission may take the last credit | 400,000 to 530,000 | 134 / 2,081 |
+| **It queues 256 KiB, and a long submission waits until it fits** | 400,000 to 530,000 | 61 / 194, and 71 / 250 |
+| Also a quarter of the fixed credit under overload | 440,000 to 530,000 | 51 / 715 |
+| Also 60% of the target latency | 310,000 to 450,000 | 41 / 1,237 |
+
+The fair queue can share only what is queued. The second member's calls held one submission of 42 KB, and got one per commit,
+as the first member's did with 256 KiB. Less credit lowers the median and, against the expectation, raises the tail.
+
+No design reaches 50 ms, and no small member's append failed in any. The disk is the bottleneck: a log write takes 9 to 14 ms and
+a counter write 3 to 5 ms, and 450,000/s has a p99 of 73 ms without overload. All members share those writes.

@@ -99,6 +99,9 @@ too. With 2 pool threads in place of 16, 8,750 appends and 48,249 reads failed, 
 remedy by itself. Untried: an I/O priority, which needs a scheduler that holds requests back, and pacing
 reads by the log's write latency. One disk per node was not measured.
 
+With the present retry policy, two runs of that last row on an otherwise idle machine failed no append and no read. The p99 of
+appends was 104 and 73 ms, and that of the older reads 759 and 304 ms. A read cost the nodes about 100 µs.
+
 ## The generator
 
 It sized its threads by appends alone. With every entry read back at 30,000/s, its two threads saturated

@@ -21,8 +21,8 @@ const TARGET_QUEUED_COUNT: f64 = 800.0;
 const TOLERATED_RATE: f64 = 25_000.0;
 const MAX_QUEUED_COUNT: f64 = 2500.0;
 /// Seconds of interval per second at twice the target rate. The rate follows the interval after
-/// about one interval, so a gain near 1 would oscillate.
-const GAIN: f64 = 0.25;
+/// about one interval, so a higher gain overshoots.
+const GAIN: f64 = 0.1;
 /// Keeps the backlog of an outage from raising the interval to its limit at once.
 const MAX_EXCESS: f64 = 2.0;
 const UPDATE_PERIOD: Duration = Duration::from_millis(20);
@@ -128,11 +128,11 @@ impl GroupInterval {
 mod tests {
     use super::*;
 
-    /// The interval after 3 s in which 4,000 writers share `entry_rate` and follow the suggestion.
+    /// The interval after 8 s in which 4,000 writers share `entry_rate` and follow the suggestion.
     /// This node, of four, has one in `own_divisor` of them.
     fn settle_interval_ms(entry_rate: f64, own_divisor: u32, queueing_delay_ms: u64) -> u128 {
         let mut grouping = GroupInterval::default();
-        for step in 1..=150 {
+        for step in 1..=400 {
             let cycle_s = grouping.get_interval(MemberId(0)).as_secs_f64() + 4000.0 / entry_rate;
             for index in 0..=(4000.0 / cycle_s * UPDATE_PERIOD.as_secs_f64()) as u32 {
                 grouping.record_submission(MemberId(index), index.is_multiple_of(own_divisor));
@@ -165,7 +165,7 @@ mod tests {
     #[test]
     fn member_that_ignores_the_suggestion_delays_no_other() {
         let mut grouping = GroupInterval::default();
-        for step in 1..=50 {
+        for step in 1..=100 {
             (0..2000).for_each(|_| grouping.record_submission(MemberId(0), true));
             grouping.record_submission(MemberId(1), true);
             grouping.update_interval(Duration::from_millis(100), 4, UPDATE_PERIOD * step);

@@ -20,12 +20,12 @@ use crate::listener::{BufferedSocket, move_to_current_runtime};
 use crate::metrics::Metrics;
 
 /// For the connections, requests and responses of all clients. The rest of 1 GiB is the node's own.
-const CLIENT_MEMORY_BYTES: usize = 448 << 20;
+const CLIENT_MEMORY_BYTES: usize = 352 << 20;
 /// A longest submission of the SDK, a read of four entries, or a few connections.
 const MIN_SHARE_BYTES: usize = 384 << 10;
 const RESERVED_BYTES: usize = 96 << 20;
-/// One account may hold up to 70 MiB, and the three accounts of one key 172 MiB.
-const MEMORY_SHARE_DIVISOR: usize = 4;
+/// One account may hold up to 64 MiB, and the three accounts of one key 148 MiB.
+const MEMORY_SHARE_DIVISOR: usize = 3;
 /// What a connection's socket and TLS buffers are charged.
 const CONNECTION_COST_BYTES: usize = 32 << 10;
 const TLS_SEND_BUFFER_BYTES: usize = 32 << 10;

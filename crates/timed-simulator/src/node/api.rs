@@ -22,7 +22,7 @@ use crate::protocol::{
 };
 
 /// What one key's share of the memory pays for.
-const MAX_CALLS_PER_KEY: usize = 35_000;
+const MAX_CALLS_PER_KEY: usize = 32_000;
 const MAX_READS_PER_KEY: usize = 8;
 const READ_POOL_THREAD_COUNT: usize = 16;
 const MAX_PAGE_LEAVES: u64 = 8192;
