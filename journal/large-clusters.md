@@ -3,7 +3,7 @@
 ## Problem
 
 31 and 100 nodes should carry 150,000 entries/s with a p99 under 50 ms. With fixed relay groups they did not even carry the
-rate on separate machines: 12% to 26% of the appends timed out after 3 s, most of them the busiest member's.
+rate on separate machines: 9% to 26% of the appends timed out after 3 s, most of them the busiest member's.
 
 All measured figures are from 4-core virtual machines on shared hosts, whose traffic passes a tunnel in user space. They are
 p50 / p99 in ms at the peak, from single runs of 3 to 6 s unless stated. Each table is one cluster. Clusters differ by a factor of
@@ -42,8 +42,9 @@ the best pattern still took 61 ms at 100 nodes: no design reaches 50 ms on these
 | E. D with batches every 10 ms, blocks every 8 ms at depth 4, and client groups of 20 ms | | | 84 / 140 and 84 / 135 |
 | F. E, with batches under 45 KB directly to all | | | 96 / 156 |
 
-E is the product, with intervals that follow the commit latency: fixed ones of that size took the simulated LAN from 40 to over
-50 ms at 100 nodes with 33 down. In the last column C to F also have a credit target of 500 ms, which ended the failures.
+E is the product, with intervals that follow the commit latency: fixed ones of that size took the p99 of the simulated LAN from 40 to over
+50 ms at 100 nodes with 33 down. In the last column C to F also have a credit target of 500 ms, which ended nearly all failures.
+The product derives that target from the time in which the cluster commits 64 MiB, so that it cannot overfill the pools.
 
 **Slow nodes are the second limit, and I had missed it.** A host takes 0.4 to 1.5 cores from about one node in five. A block
 waits for its slowest batch, so any such relay delays every round. Missing votes show only the worst of them, because a group enters
@@ -54,7 +55,7 @@ Each change alone, on the second cluster:
 
 | Change | From | To | Kept |
 |---|---|---|---|
-| Client groups of 20 ms | D | 93 / 153 | Yes |
+| Client groups of 20 ms | D | 93 / 153 | As a limit that follows the latency |
 | Batches every 10 ms instead of 3 | D | 112 / 229 | Yes |
 | Both, and every batch waits half a round delay at the leader | D | 104 / 154 | No |
 | Fetching after a tenth of the commit latency | D | 132 / 2,152 | No |
@@ -89,6 +90,12 @@ message and no timer: with trials after a fixed time, 67 origins would each retr
 
 Letting each recipient subscribe to a supplier was worked through and not built. It needs no trust in reports, but a supplier
 that survives alone in its set would carry five times its share.
+
+**Open: on slow machines this does not always converge.** With 33 silent relays of 100, the measured latency rose to seconds, most of
+it before the proposal. The simulation shows the same on `measured` with seed 0 and 31 nodes, of which 6, 7, 8, 12, 16, 18, 19, 22, 24
+and 28 run `silent-relay`. I guessed that the origin's offer comes after the leader's gap timeout, but offering sooner did not help.
+The next suspect is the order of the criteria: a silent relay has less work, so it passes the filters for lagging and slow nodes more
+often than an honest one, and a demotion only reorders the nodes that have passed.
 
 ## What limits it now
 
