@@ -38,12 +38,8 @@ impl ClusterClock {
 
     pub fn set_own_offset(&mut self, offset_ms: i64, committee: &Committee) {
         self.own_offset_ms = offset_ms;
-        self.request_announcement();
-        self.adopt_offset(committee);
-    }
-
-    pub fn request_announcement(&mut self) {
         self.announce_at = Timestamp::ZERO;
+        self.adopt_offset(committee);
     }
 
     pub fn poll_announcement(&mut self, now: Timestamp) -> Option<Message> {
@@ -117,6 +113,15 @@ mod tests {
             clock.handle_announcement(peer, (90_000, *offset_ms), &committee, NOW);
         }
         clock.get_time_ms(NOW)
+    }
+
+    #[test]
+    fn the_clock_is_announced_once_per_interval_and_after_a_correction() {
+        let mut clock = ClusterClock::default();
+        let times = (0..30).map(|step| NOW + step * ANNOUNCEMENT_INTERVAL / 10);
+        assert_eq!(times.filter_map(|now| clock.poll_announcement(now)).count(), 3);
+        clock.set_own_offset(1000, &build_committee(7, 1));
+        assert!(clock.poll_announcement(NOW).is_some());
     }
 
     #[test]
