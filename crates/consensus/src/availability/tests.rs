@@ -279,3 +279,23 @@ fn a_sender_that_names_many_origins_evicts_only_its_own_batches() {
     assert!(availability.pool().uncommitted_bytes() < 210_000_000);
     assert_eq!(availability.pool().iter_source(Source::from_origin(PEER)).count(), 12);
 }
+
+#[test]
+fn an_own_batch_that_no_proposal_names_is_offered_once_in_a_large_cluster() {
+    let (config, chain) = (build_sized_config(NODE_ID, 31), build_chain(&[]));
+    let (mut availability, mut environment) =
+        (Availability::new(config, View(1), START_TIME), build_environment(NODE_ID));
+    let demand = Demand {
+        has_view_started: true,
+        commit_latency: Duration::from_millis(40),
+        ..build_demand()
+    };
+    let batch = build_batch(NODE_ID, 0, &sign_stream::<1>(0, 1));
+    availability.handle_batch(NODE_ID, &batch, &mut environment);
+    let is_offered = |_: &u32| {
+        availability.request_missing_data(&demand, &chain, &mut environment);
+        environment.advance_time(Duration::from_millis(1));
+        environment.take_messages().contains(&Message::OfferBatches(vec![batch.digest()]))
+    };
+    assert_eq!((0..400).filter(is_offered).collect::<Vec<_>>(), [60]);
+}
