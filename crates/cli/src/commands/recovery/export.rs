@@ -56,6 +56,12 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         !storage.has_lost_records && !has_damage,
         "its log has lost records; if {damage_path:?} is from an earlier, completed repair, delete it"
     );
+    // A report proves its tip with a certificate, which an adopted snapshot lacks (J1).
+    let state = &storage.recovered.state;
+    ensure!(
+        state.certificate().is_some() || state.tip().height == Height(0),
+        "it has logged no certificate since it joined from a snapshot; leave it out"
+    );
     Ok(storage)
 }
 

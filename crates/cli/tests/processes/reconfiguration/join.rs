@@ -147,6 +147,25 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
 }
 
 #[tokio::test]
+async fn a_node_that_stops_right_after_its_adoption_is_not_a_survivor() {
+    let (mut cluster, _) = start_filled_cluster(5).await;
+    let node_id = NodeId(0);
+    cluster.kill_nodes(&[node_id]).unwrap();
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    write_settings(&cluster, node_id, Backfill::Suspended);
+    cluster.start_and_wait().await;
+    cluster.kill_all_nodes();
+    // This leaves what a crash after the first copy of the snapshot leaves.
+    let joined_directory = cluster.get_state_path(node_id, StatePart::Data).join("joined");
+    for name in ["log", "index"] {
+        fs::remove_dir_all(joined_directory.join(name)).unwrap();
+    }
+    let export =
+        cluster.invoke_as_operator("recovery export --cluster-dir . --node 0 --output 0.report");
+    export.expect_error(1, "no certificate since it joined").await;
+}
+
+#[tokio::test]
 async fn a_node_is_killed_at_each_step_of_its_join() {
     let (mut cluster, old_receipts) = start_filled_cluster(4).await;
     for node_id in cluster.list_nodes() {
