@@ -57,6 +57,10 @@ impl Slot {
         slot
     }
 
+    fn decode_newest(file: &[u8]) -> Option<(u64, (Counter, Owner))> {
+        file.chunks(SLOT_BYTES).filter_map(Self::decode).max_by_key(|(write_count, _)| *write_count)
+    }
+
     fn decode(bytes: &[u8]) -> Option<(u64, (Counter, Owner))> {
         let (mut content, checksum) = bytes.split_at_checked(CONTENT_BYTES)?;
         if !checksum.starts_with(&Digest::hash_parts(&[content]).0) {
@@ -66,6 +70,11 @@ impl Slot {
         let (magic, write_count, counter): ([u8; 8], _, _) = decode_prefix(&mut content).ok()?;
         (magic == MAGIC).then_some((write_count, (counter, owner)))
     }
+}
+
+/// Returns the newest intact counter in `directory`, and neither locks nor changes its file.
+pub fn read_counter(directory: &Path) -> io::Result<Option<Counter>> {
+    Ok(Slot::decode_newest(&fs::read(directory.join(FILE_NAME))?).map(|(_, (counter, _))| counter))
 }
 
 /// Creates the counter of a key that has never signed (R2). Fails if `directory` has a counter.
@@ -123,10 +132,7 @@ impl CounterFile {
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
-        let newest = bytes
-            .chunks(SLOT_BYTES)
-            .filter_map(Slot::decode)
-            .max_by_key(|(write_count, _)| *write_count);
+        let newest = Slot::decode_newest(&bytes);
 
         let open = |flags: OFlags| {
             OpenOptions::new().write(true).custom_flags(flags.bits() as i32).open(&path)

@@ -1,6 +1,7 @@
 //! `nuvale recovery export`: writes a stopped survivor's report.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -48,6 +49,7 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
     let path = location.get_data_directory();
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
+    check_counter(&location.get_counter_directory())?;
     let options = StorageOptions { scrub_bytes_per_second: Some(0), ..StorageOptions::default() };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;
     let damage_path = path.join("damaged");
@@ -63,6 +65,23 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         "it has logged no certificate since it joined from a snapshot; leave it out"
     );
     Ok(storage)
+}
+
+/// R4: a node that has lost state may have caught up, and still lack the last blocks that it voted for.
+/// With its old keys it also could not help the new epoch to its first commit (R3).
+fn check_counter(directory: &Path) -> anyhow::Result<()> {
+    match nuvale_enclave::read_counter(directory) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => print_progress(format_args!(
+            "warning: cannot read the counter in {directory:?}; use this report only if the node has \
+             been active since it was last wiped or restored"
+        )),
+        counter => ensure!(
+            matches!(counter, Ok(Some(counter)) if !counter.has_lost_state),
+            "its counter in {directory:?} was lost or restored, and it has not voted since; leave it \
+             out, and give it new keys in the plan"
+        ),
+    }
+    Ok(())
 }
 
 /// With these blocks, a plan serves the survivors that lag, and their states check this one's stream
