@@ -50,7 +50,7 @@ fn generate_equation() -> impl Strategy<Value = (Equation, bool)> {
 
 proptest! {
     #[test]
-    fn exactly_the_true_equations_of_frequent_keys_are_confirmed(cases in vec(generate_equation(), 0..20)) {
+    fn exactly_the_true_equations_of_frequent_keys_are_confirmed(cases in vec(generate_equation(), 0..40)) {
         let (equations, expected): (Vec<_>, Vec<_>) =
             cases.into_iter().map(|(equation, holds)| (equation, holds && is_supported())).unzip();
         confirm_equations(&equations.repeat(MIN_USE_COUNT as usize));

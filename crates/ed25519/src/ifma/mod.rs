@@ -33,32 +33,42 @@ static KEYS: LazyLock<Cache<[u8; 32], Arc<CachedKey>>> =
 
 #[target_feature(enable = "avx512ifma")]
 pub fn confirm_equations(equations: &[Equation]) -> Vec<bool> {
-    let keys: Vec<_> = equations.iter().map(|equation| record_key_use(&equation.key)).collect();
-    let find_table = |index: usize| Some((index, keys[index].table.get()?.as_ref()?));
-    let tables: Vec<_> = (0..keys.len()).filter_map(find_table).collect();
-    let mut results = vec![false; equations.len()];
-    // The equations of one chunk share the inversion that encodes their results.
-    for chunk in tables.chunks(LANE_COUNT) {
+    // Each key is looked up once. Threads that verify the same keys would contend for its cache entry.
+    let mut indexes: Vec<_> = (0..equations.len()).collect();
+    indexes.sort_unstable_by_key(|index| &equations[*index].key.0);
+    let groups = indexes.chunk_by(|left, right| equations[*left].key.0 == equations[*right].key.0);
+    let keys: Vec<_> = groups
+        .map(|group| (group, record_key_uses(&equations[group[0]].key, group.len())))
+        .collect();
+    let mut tables = Vec::with_capacity(equations.len());
+    for (group, key) in &keys {
+        if let Some(Some(table)) = key.table.get() {
+            tables.extend(group.iter().map(|index| (*index, table)));
+        }
+    }
+    let evaluate_chunk = |chunk: &[(usize, &Table)]| {
         // A key's table is rarely in the processor's cache. This overlaps all the misses.
-        chunk.iter().for_each(|(_, table)| table.prefetch_entries());
+        for same_key in chunk.chunk_by(|(_, left), (_, right)| std::ptr::eq(*left, *right)) {
+            same_key[0].1.prefetch_entries();
+        }
         let partial_sums =
             chunk.iter().map(|(index, table)| compute_partial_sums(&equations[*index], table));
-        for ((index, _), actual) in
-            chunk.iter().zip(Points::sum_lanes(partial_sums.collect()).compress())
-        {
-            results[*index] = actual == equations[*index].r.0;
-        }
+        Points::sum_lanes(partial_sums.collect())
+    };
+    let points: Vec<_> = tables.chunks(LANE_COUNT).map(evaluate_chunk).collect();
+    let mut results = vec![false; equations.len()];
+    for ((index, _), actual) in tables.iter().zip(Points::compress_all(&points).as_flattened()) {
+        results[*index] = *actual == equations[*index].r.0;
     }
     results
 }
 
 /// Builds the key's table at its `MIN_USE_COUNT`-th use.
 #[target_feature(enable = "avx512ifma")]
-fn record_key_use(key: &CompressedEdwardsY) -> Arc<CachedKey> {
+fn record_key_uses(key: &CompressedEdwardsY, use_count: usize) -> Arc<CachedKey> {
     let Ok(cached) = KEYS.get_or_insert_with(&key.0, || Ok::<_, Infallible>(Arc::default()));
-    if cached.table.get().is_none()
-        && cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == MIN_USE_COUNT
-    {
+    let record_use = |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == MIN_USE_COUNT;
+    if cached.table.get().is_none() && (0..use_count).any(record_use) {
         cached.table.get_or_init(|| Table::new(-key.decompress()?));
     }
     cached

@@ -95,12 +95,31 @@ impl Points {
         vectors[0]
     }
 
+    /// Compresses all `vectors` with one inversion (Montgomery's trick). No point has `z = 0`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compress_all(vectors: &[Self]) -> Vec<[Encoding; LANE_COUNT]> {
+        let mut encodings = vec![[[0; 32]; LANE_COUNT]; vectors.len()];
+        if vectors.is_empty() {
+            return encodings;
+        }
+        let (mut prefix_products, mut product) = (Vec::with_capacity(vectors.len()), Elements::ONE);
+        for points in vectors {
+            prefix_products.push(product);
+            product = product.multiply(&points.z);
+        }
+        let mut inverse = product.invert();
+        for (index, points) in vectors.iter().enumerate().rev() {
+            encodings[index] = points.compress(&inverse.multiply(&prefix_products[index]));
+            inverse = inverse.multiply(&points.z);
+        }
+        encodings
+    }
+
     /// Returns the canonical encodings: `y`, with the lowest bit of `x` in bit 255.
     #[target_feature(enable = "avx512ifma")]
-    pub fn compress(&self) -> [Encoding; LANE_COUNT] {
-        let inverse_z = self.z.invert();
-        let mut encodings = self.y.multiply(&inverse_z).encode();
-        for (encoding, x) in encodings.iter_mut().zip(self.x.multiply(&inverse_z).encode()) {
+    fn compress(&self, inverse_z: &Elements) -> [Encoding; LANE_COUNT] {
+        let mut encodings = self.y.multiply(inverse_z).encode();
+        for (encoding, x) in encodings.iter_mut().zip(self.x.multiply(inverse_z).encode()) {
             encoding[31] |= x[0] << 7;
         }
         encodings
