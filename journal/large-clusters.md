@@ -94,8 +94,9 @@ that survives alone in its set would carry five times its share.
 **Open: on slow machines this does not always converge.** With 33 silent relays of 100, the measured latency rose to seconds, most of
 it before the proposal. The simulation shows the same on `measured` with seed 0 and 31 nodes, of which 6, 7, 8, 12, 16, 18, 19, 22, 24
 and 28 run `silent-relay`. I guessed that the origin's offer comes after the leader's gap timeout, but offering sooner did not help.
-Nor did turning off the filters for lagging and slow nodes, which a silent relay passes more easily. Two suspects remain: a busy origin
-uses half of each group even if more are silent, and an origin offers a batch only once, so a new leader waits a view timeout for it.
+Nor did turning off the filters for lagging and slow nodes, which a silent relay passes more easily, or offering all batches again to a
+new leader. Two suspects remain: a busy origin uses half of each group even if more are silent, and the leader requeues only one
+parked batch for each that it takes.
 
 ## What limits it now
 
