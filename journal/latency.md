@@ -144,6 +144,13 @@ disks' queues: with every wait at its least, p99 went from 6.8 to 6.1 ms, and `c
 
 Not built: reusing the leader's execution for its own vote, which now follows the proposal's broadcast, and fewer copies.
 
+## Sharing the consensus thread was reverted
+
+After the consensus thread had gained more work and a fair input queue, p99 at 3,000/s was 22 to 111 ms in nine runs. Single
+origins fell 100 to 200 ms behind. That thread averaged 0.65 cores over all nodes, so the leader's was probably saturated. The
+control connections have their own thread again, and the effect of that is not measured yet. The first guess was a cascade of
+skips after a duplicate. Runs without duplicates refuted it, and holding a stream until its retries return gained nothing.
+
 ## Three sites
 
 Simulated at the peak, p50 / p99 in ms. Pacing proposals by the disk, with the shared thread and the burst, took 21.5 / 33.1 to

@@ -19,7 +19,6 @@ use nuvale_storage::{EvidenceStore, Ledger, LedgerWriter, LogWriter, StatementFi
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::api::{
@@ -115,12 +114,11 @@ pub async fn run_node(
         (wiring.start_statement_writer()?, wiring.start_committer(ledger_writer, committee));
     wiring.start_health(&monitor, &enclave)?;
     let driver = wiring.build_driver(replica, log, evidence, enclave, commits, store_requests);
-    let (consensus_runtime, outcome) =
-        spawn_runtime_thread("consensus", driver.run(event_receiver))?;
+    let outcome = spawn_runtime_thread("consensus", driver.run(event_receiver))?;
     wiring.outcomes.push(outcome.boxed());
     wiring.start_batcher();
     let joins = wiring.start_join(join_step);
-    wiring.start_peers(listeners.peers, listeners.limits, joins, consensus_runtime)?;
+    wiring.start_peers(listeners.peers, listeners.limits, joins)?;
     wiring.start_api(listeners.clients, listeners.limits)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     select_all(wiring.outcomes).await.0?;
@@ -309,7 +307,6 @@ impl Wiring {
         listener: TcpListener,
         limits: SocketLimits,
         joins: Arc<JoinService>,
-        consensus_runtime: Handle,
     ) -> anyhow::Result<()> {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
@@ -327,10 +324,7 @@ impl Wiring {
             host_key: self.options.host_key.clone(),
             settings: self.settings.clone(),
             inbound,
-            consensus_runtime,
-            control_runtime: (control_thread_count > 0)
-                .then(|| DedicatedRuntime::start("control", control_thread_count))
-                .transpose()?,
+            control_runtime: DedicatedRuntime::start("control", control_thread_count)?,
             catch_up_runtime: DedicatedRuntime::start("catch-up", 1)?,
             metrics: self.metrics.clone(),
         };

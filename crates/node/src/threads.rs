@@ -46,22 +46,22 @@ where
     }
 }
 
-/// Runs `task` on a new thread with a runtime of its own, which the returned handle adds tasks to.
+/// Runs `task` on a new thread with a runtime of its own.
 /// The future completes when `task` ends, and the other tasks end with it.
 pub fn spawn_runtime_thread<F>(
     name: &'static str,
     task: F,
-) -> io::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<F>)>
+) -> io::Result<impl Future<Output = anyhow::Result<()>> + use<F>>
 where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
     let runtime = Builder::new_current_thread().thread_name(name).enable_all().build()?;
     // Waking the future of `block_on` takes a system call, and waking a task does not.
-    let (handle, outcome) = (runtime.handle().clone(), runtime.spawn(task));
+    let outcome = runtime.spawn(task);
     let run_tasks = move || {
         let outcome = runtime.block_on(outcome);
         runtime.shutdown_background();
         outcome.map_err(|_| anyhow!("the {name} thread panicked"))?
     };
-    Ok((handle, spawn_thread(name, run_tasks)))
+    Ok(spawn_thread(name, run_tasks))
 }

@@ -265,11 +265,6 @@ pub async fn sleep_for(duration: Duration) {
     sleep_until(read_time() + duration).await;
 }
 
-/// Lets every task that is ready run first.
-pub async fn yield_now() {
-    sleep_for(Duration::from_nanos(1)).await;
-}
-
 /// When a Tokio timer for `time` fires: such timers tick once per millisecond.
 pub fn round_to_tick(time: Timestamp) -> Timestamp {
     let milliseconds = u64::from(time.subsec_nanos().div_ceil(1_000_000));

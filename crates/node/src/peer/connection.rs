@@ -37,9 +37,7 @@ pub struct Connector {
     pub settings: Arc<NodeSettings>,
     pub inbound: Arc<Inbound>,
     pub metrics: Arc<Metrics>,
-    /// Serves the control connections unless there is a `control_runtime`.
-    pub consensus_runtime: Handle,
-    pub control_runtime: Option<DedicatedRuntime>,
+    pub control_runtime: DedicatedRuntime,
     pub catch_up_runtime: DedicatedRuntime,
 }
 
@@ -50,8 +48,7 @@ impl Connector {
         let (link, accepted) = Link::new(identity, events, dropped_frames);
         for (channel, accepted) in Channel::ALL.into_iter().zip(accepted) {
             let runtime = match channel {
-                Channel::Control => (self.control_runtime.as_ref())
-                    .map_or(&self.consensus_runtime, DedicatedRuntime::get_handle),
+                Channel::Control => self.control_runtime.get_handle(),
                 Channel::Payload => &Handle::current(),
                 Channel::CatchUp => self.catch_up_runtime.get_handle(),
             };

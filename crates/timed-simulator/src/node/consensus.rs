@@ -20,7 +20,7 @@ use super::log::Log;
 use super::peers::Peers;
 use super::resources::Resources;
 use super::statements::answer_request;
-use crate::executor::{read_time, spawn_task, yield_now};
+use crate::executor::{read_time, spawn_task};
 use crate::machine::Thread;
 use crate::steps::Milestone;
 
@@ -42,22 +42,14 @@ impl Driver {
                 resources.events.wait_until(Some(self.replica.get_deadline())).await;
             }
             let mut thread = resources.consensus.acquire_thread().await;
-            let mut has_sent_message = false;
             for _ in 0..MAX_EVENTS_PER_STEP {
                 let Some(event) = resources.events.pop_item() else { break };
                 self.handle_event(event, &mut thread);
-                has_sent_message |= self.perform_outputs(&mut thread).await;
+                self.perform_outputs(&mut thread).await;
             }
             while let Some(input) = self.peer_inputs.pop_input(thread.estimate_time()) {
                 self.handle_input(input, &mut thread);
-                has_sent_message |= self.perform_outputs(&mut thread).await;
-            }
-            if has_sent_message {
-                // The driver yields to the tasks that write to the control connections.
-                thread.spend_time(0.0).await;
-                yield_now().await;
-                drop(thread);
-                thread = resources.consensus.acquire_thread().await;
+                self.perform_outputs(&mut thread).await;
             }
             self.call_replica(&mut thread, |replica| replica.advance(read_time()));
             thread.spend_time(0.0).await;
@@ -90,19 +82,15 @@ impl Driver {
         self.call_replica(thread, |replica| replica.handle_input(read_time(), input));
     }
 
-    /// An output takes effect after the work that has produced it. Returns whether a message for a peer
-    /// was among them.
-    async fn perform_outputs(&mut self, thread: &mut Thread<'_>) -> bool {
-        let mut has_sent_message = false;
+    /// An output takes effect after the work that has produced it.
+    async fn perform_outputs(&mut self, thread: &mut Thread<'_>) {
         while let Some(output) = self.replica.poll_output() {
             thread.spend_time(0.0).await;
             if matches!(output, Output::Append(LogRecord::Block(_))) {
                 thread.defer_cost(self.resources.get_costs().block_ns);
             }
-            has_sent_message |= matches!(output, Output::Send(..));
             self.perform_output(output).await;
         }
-        has_sent_message
     }
 
     async fn perform_output(&mut self, output: Output) {

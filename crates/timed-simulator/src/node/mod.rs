@@ -53,7 +53,7 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
         handshakes: Rc::new(Threads::new(machine, "handshake", worker_count.div_ceil(2))),
         read_network: Threads::new(machine, "read-network", READ_NETWORK_THREAD_COUNT),
         consensus: Threads::new(machine, "consensus", 1),
-        control: (control_count > 0).then(|| Threads::new(machine, "control", control_count)),
+        control: Threads::new(machine, "control", control_count),
         catch_up: Threads::new(machine, "catch-up", 1),
         blocking: Threads::new(machine, "blocking", MAX_BLOCKING_THREADS),
         cluster: cluster.clone(),

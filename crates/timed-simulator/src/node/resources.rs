@@ -23,8 +23,7 @@ pub struct Resources {
     /// For the connections on which clients read.
     pub read_network: Threads,
     pub consensus: Threads,
-    /// `None` if the consensus thread serves the control connections.
-    pub control: Option<Threads>,
+    pub control: Threads,
     pub catch_up: Threads,
     pub blocking: Threads,
     pub events: Events,
@@ -37,7 +36,7 @@ impl Resources {
 
     pub fn get_threads(&self, channel: Channel) -> &Threads {
         match channel {
-            Channel::Control => self.control.as_ref().unwrap_or(&self.consensus),
+            Channel::Control => &self.control,
             Channel::Payload => &self.workers,
             Channel::CatchUp => &self.catch_up,
         }
