@@ -48,6 +48,30 @@ The p50 in milliseconds at `14fcaca`, for seed 0 unless stated. Each row keeps t
 No value was adjusted to a latency. But these runs told us which effects to look for and when to stop, so they are no
 independent test.
 
+At that commit, the median of five seeds was within 30% at all eight points that were compared:
+
+| Nodes | 3,000/s | 30,000/s | 75,000/s | 150,000/s |
+|---|---|---|---|---|
+| 7: simulated, real | 25, 26 | 31, 30 | 37, 44 | 50, 61 |
+| 31 | 43, 44 | 53, 59 | 64, 90 | Not carried |
+| 100 | | 81, 106 | | |
+
+Four costs of those runs were converted by hand from an earlier form of `measure_costs`. The steal ratios of `measured.toml` come
+from the probe of 100 machines, and the rest from that of 60.
+
+## The test, which failed
+
+With the profile fixed, we compared new clusters: 7 nodes at `1a02804`, and 31 and 100 nodes with the changes of `68453d4`.
+[simulation.md](../docs/simulation.md#accuracy) has the table. Only the saturation rate was within 30%.
+
+- At 7 nodes the simulation was 42% too fast. Three of the seven hosts withheld over 0.4 cores, which is rare in the profile. The
+  real consensus thread also used 0.24 cores, and the simulated one 0.12.
+- A profile from those seven machines alone gave 468 ms instead of 75. Six peers leave the tunnel half idle, so the probe counted
+  its wake-ups as the cost of a transfer.
+- At 31 and 100 nodes it was too slow, at a rate that the product had not carried when the model was built. The cause is unknown.
+  The simulated peak lasted only 2 s, so it may show the start. The worst simulated hosts also keep their steal ratio under load,
+  where the real ones' falls.
+
 ## Wrong guesses
 
 - The first measured profile was within 25% of three real figures, for wrong reasons. Its tunnel used a third of the real CPU time,

@@ -87,3 +87,19 @@ The first run was safe and never recovered from the partition. Each new leader c
 reset the timer to 100 ms, and was then replaced because its heartbeats queued behind batches. The second run still
 refused appends until the load ended, with two nodes catching up. Heartbeats and votes share a connection with batches,
 and giving them their own is the next thing to try.
+
+## Outages under 4,000 connections
+
+Seven separate machines of 4 cores carry about 150,000/s of `uniform.toml`, so these runs offer 75,000/s. Each has a 3/4 partition
+of 3 s, a power loss of all nodes for 3 to 4 s, and two nodes down for 30 s. After each run every node was current, and `nuvale check`
+passed. The last two had clients of 8 cores and a healthy p99 of about 220 and 250 ms.
+
+| Build | Partition | Power loss | Two nodes down |
+|---|---|---|---|
+| `8d7f24e` | Saturated before the first fault: 1.4 million appends failed in all | | |
+| `86013a7` with a wider credit | No failure. p99 back 5.4 s after the heal | **955 failed.** p99 back 7.5 s after a quorum served | No failure, p99 at most 373 ms. Current after 26 s |
+| `1a02804`, with three busy hosts | No failure. 6.3 s | **2,508 failed.** 13 s | No failure, p99 at most 420 ms. Still 400,000 entries behind when the load ended 25 s later |
+
+The goal is no failure, and a p99 within 1.5 times the healthy one after the outage's length plus 2 s. Both outages miss it. In the
+last run the first commit came about 1.3 s after the heal. After the power loss, the cluster committed only 42,000 to 138,000
+entries a second for 7 s, against 160,000 after the partition, so the backlog hardly shrank while the clients reconnected.
