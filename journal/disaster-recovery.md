@@ -84,6 +84,18 @@ Options for the stream heads:
 An equivocating leader among the survivors is named instead of ignored. Ignoring it would give the same chain, but
 the operators must retire its keys, which leaving it out forces.
 
+## Survivors that have lost state
+
+Three wiped nodes caught up and gave reports, the plan kept their keys, and the new epoch committed nothing: with lost state they
+vote only after a commit (R3). Five logs restored from backups gave a plan without an acknowledged entry. Only the counter shows either.
+
+| Option | Verdict |
+|---|---|
+| Let a node with lost state vote in a recovered epoch | Unsafe: it may have been wiped after it signed there |
+| Read the counter beside the data directory, and refuse a lost one | The first fix. A deployment keeps the counter elsewhere, so it refused every intact survivor. It also left no way to recover seven intact logs after a start of all nodes with `--restored` |
+| Let the node note the loss in its data directory | Misses a restore after which the node has not started |
+| Ask the enclave, and compare its last vote with the log | **Chosen.** `--ignore-counter` admits a log that the operator knows to be intact. The report records that, and the plan then requires new keys |
+
 ## Carried blocks
 
 `install` once saved only the proof, and relied on the survivor with the tip. If that one stayed down, nothing could

@@ -38,7 +38,7 @@ pub use evidence::{
 pub use input::Input;
 pub use join::{
     FalseSnapshotError, HistoryFetcher, HistoryPage, JoinReply, JoinRequest, Joiner,
-    SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest, may_join,
+    SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest, lacks_last_vote, may_join,
 };
 pub use message::{Acknowledgement, Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};

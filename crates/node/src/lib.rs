@@ -47,6 +47,6 @@ mod timings;
 
 pub use self::enclave::EnclaveSource;
 pub use self::identity::MismatchError;
-pub use self::resources::{FaultInjector, NodeOptions};
+pub use self::resources::{FaultInjector, NodeOptions, fetch_counter};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -26,6 +26,8 @@ use crate::recovery_files::get_received_epoch_file;
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
+/// For an enclave that the operator has started already.
+const COUNTER_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The enclave's exit code for an unusable file.
 const UNUSABLE_FILE_EXIT_CODE: i32 = 2;
 
@@ -101,6 +103,22 @@ impl Resources {
         health.publish_start_step(StartStep::LoadState);
         Ok(Self { storage, epochs, enclave, counter })
     }
+}
+
+/// Returns the counter of the enclave that listens on `socket`, which must be that of `node_id`.
+pub fn fetch_counter(
+    socket: &Path,
+    directory: &ClusterDirectory,
+    node_id: NodeId,
+    epochs: &EpochChain,
+) -> anyhow::Result<Counter> {
+    let check = IdentityCheck { directory, node_id, epochs };
+    let options = SessionOptions {
+        check_identity: &|identity| Ok(check.check_enclave(identity)?),
+        declare_lost_state: false,
+        timeout: Some(COUNTER_FETCH_TIMEOUT),
+    };
+    Ok(EnclaveSession::open(&EnclaveSource::Socket(socket.into()), &options)?.counter)
 }
 
 impl NodeOptions {

@@ -25,9 +25,15 @@ const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
 /// J3: whether the node's log lacks the block of its last vote. Any other node catches up block by
 /// block, because it needs that block's chain to report (V2).
 pub fn may_join(recovered: &Recovered, counter: &Counter) -> bool {
-    let Some(vote) = counter.last_vote.filter(|_| !counter.has_lost_state) else { return true };
-    (counter.epoch, vote.block.height) > recovered.state.get_epoch_and_height()
-        && recovered.uncommitted_blocks.iter().all(|block| block.id != vote.block)
+    counter.has_lost_state || counter.last_vote.is_none() || lacks_last_vote(recovered, counter)
+}
+
+/// Whether the counter's last vote is for a block beyond the log, which S3 excludes for a current one.
+pub fn lacks_last_vote(recovered: &Recovered, counter: &Counter) -> bool {
+    counter.last_vote.is_some_and(|vote| {
+        (counter.epoch, vote.block.height) > recovered.state.get_epoch_and_height()
+            && recovered.uncommitted_blocks.iter().all(|block| block.id != vote.block)
+    })
 }
 
 #[derive(Clone, Debug)]

@@ -13,7 +13,7 @@ use nuvale_execution::SnapshotId;
 use nuvale_types::{Block, Certificate, Digest, Epoch, EpochProof, Height};
 
 pub use self::history::{FalseSnapshotError, HistoryFetcher};
-pub use self::joiner::{Joiner, may_join};
+pub use self::joiner::{Joiner, lacks_last_vote, may_join};
 pub use self::provider::SnapshotProvider;
 pub use self::recorder::SnapshotRecorder;
 

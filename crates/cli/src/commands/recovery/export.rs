@@ -1,8 +1,7 @@
 //! `nuvale recovery export`: writes a stopped survivor's report.
 
 use std::fs;
-use std::io::ErrorKind;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -11,7 +10,8 @@ use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, Height};
 
-use super::report::SurvivorReport;
+use super::counter::{check_counter, find_counter};
+use super::report::{ReportKind, SurvivorReport};
 use crate::commands::node::NodeLocation;
 use crate::exit::ClassifyError;
 use crate::output::print_progress;
@@ -19,13 +19,36 @@ use crate::output::print_progress;
 /// The most batch bytes in a report's committed blocks.
 const MAX_COMMITTED_BYTES: usize = 64 << 20;
 
-pub fn export_report(location: &NodeLocation, output: &Path) -> anyhow::Result<()> {
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    location: NodeLocation,
+    /// The report to create. It has the payloads of the last blocks
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Get the counter from the enclave that listens on this socket, instead of from its file
+    #[arg(long, value_name = "PATH")]
+    enclave_socket: Option<PathBuf>,
+    /// Do not compare the log with the counter. The plan must then retire the node's keys
+    #[arg(long)]
+    ignore_counter: bool,
+}
+
+pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
+    let ExportArguments { location, output, enclave_socket, ignore_counter } = arguments;
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
+    let describe_refusal = || format!("node {node_id} cannot count as a survivor");
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
-            .with_context(|| format!("node {node_id} cannot count as a survivor"))?;
+            .with_context(describe_refusal)?;
+    if !ignore_counter
+        && let Some(counter) =
+            find_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?
+    {
+        check_counter(&counter, &recovered).with_context(describe_refusal)?;
+    }
     if let Some(history) = ledger.find_history_status().filter(|history| !history.is_complete) {
         print_progress(format_args!(
             "warning: node {node_id} lacks history, so another survivor must have the first {} entries",
@@ -34,7 +57,8 @@ pub fn export_report(location: &NodeLocation, output: &Path) -> anyhow::Result<(
     }
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
-    let result = SurvivorReport::write(output, node_id, &host_key, &recovered);
+    let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
+    let result = SurvivorReport::write(output, kind, node_id, &host_key, &recovered);
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",
@@ -49,7 +73,6 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
     let path = location.get_data_directory();
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
-    check_counter(&location.get_counter_directory())?;
     let options = StorageOptions { scrub_bytes_per_second: Some(0), ..StorageOptions::default() };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;
     let damage_path = path.join("damaged");
@@ -65,23 +88,6 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         "it has logged no certificate since it joined from a snapshot; leave it out"
     );
     Ok(storage)
-}
-
-/// R4: a node that has lost state may have caught up, and still lack the last blocks that it voted for.
-/// With its old keys it also could not help the new epoch to its first commit (R3).
-fn check_counter(directory: &Path) -> anyhow::Result<()> {
-    match nuvale_enclave::read_counter(directory) {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => print_progress(format_args!(
-            "warning: cannot read the counter in {directory:?}; use this report only if the node has \
-             been active since it was last wiped or restored"
-        )),
-        counter => ensure!(
-            matches!(counter, Ok(Some(counter)) if !counter.has_lost_state),
-            "its counter in {directory:?} was lost or restored, and it has not voted since; leave it \
-             out, and give it new keys in the plan"
-        ),
-    }
-    Ok(())
 }
 
 /// With these blocks, a plan serves the survivors that lag, and their states check this one's stream

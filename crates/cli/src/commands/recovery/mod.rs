@@ -1,17 +1,15 @@
 //! `nuvale recovery`: ends an epoch that has lost its quorum of nodes for good (C5, C6).
 
+mod counter;
 mod export;
 mod install;
 mod plan;
 mod report;
 
-use std::path::PathBuf;
-
-use self::export::export_report;
+use self::export::{ExportArguments, export_report};
 use self::install::install_plan;
 use self::plan::{PlanArguments, plan_recovery};
 use super::configuration::ProposalOptions;
-use super::node::NodeLocation;
 
 /// Restart a ledger that has lost too many nodes, with their disks, to commit anything
 #[derive(clap::Args)]
@@ -31,13 +29,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write the end of a stopped survivor's log to a report
-    Export {
-        #[command(flatten)]
-        location: NodeLocation,
-        /// The report to create. It has the payloads of the last blocks
-        #[arg(long, value_name = "FILE")]
-        output: PathBuf,
-    },
+    Export(ExportArguments),
     /// Rebuild the chain from the reports, and write a proposal that ends the epoch with it
     Plan(PlanArguments),
     /// Save a plan that a quorum has signed beside cluster.toml, where nodes find it at their start
@@ -46,7 +38,7 @@ enum Command {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
-        Command::Export { location, output } => export_report(&location, &output),
+        Command::Export(arguments) => export_report(&arguments),
         Command::Plan(arguments) => plan_recovery(&arguments),
         Command::Install(options) => install_plan(&options),
     }

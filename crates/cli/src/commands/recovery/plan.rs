@@ -8,7 +8,7 @@ use nuvale_consensus::{CarriedBlocks, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
 use nuvale_types::{Committee, Configuration, Epoch, NodeId};
 
-use super::report::SurvivorReport;
+use super::report::{ReportKind, SurvivorReport};
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
@@ -33,6 +33,7 @@ pub struct PlanArguments {
 struct Survivors<'path> {
     reports: BTreeMap<NodeId, Recovered>,
     paths: BTreeMap<NodeId, &'path Path>,
+    kinds: BTreeMap<NodeId, ReportKind>,
 }
 
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
@@ -84,7 +85,8 @@ impl<'path> Survivors<'path> {
         let newest = committees.max_by_key(|committee| committee.epoch());
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
-        for (path, SurvivorReport { node_id, host_key, recovered }) in paths.iter().zip(reports) {
+        for (path, report) in paths.iter().zip(reports) {
+            let SurvivorReport { kind, node_id, host_key, recovered } = report;
             ensure!(
                 committee.get_voter(node_id).is_ok_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of voting node {node_id} of epoch \
@@ -95,6 +97,7 @@ impl<'path> Survivors<'path> {
                 bail!("node {node_id} has two reports, {other_path:?} and {path:?}");
             }
             survivors.reports.insert(node_id, recovered);
+            survivors.kinds.insert(node_id, kind);
         }
         Ok(survivors)
     }
@@ -128,12 +131,17 @@ fn select_configuration(
     }
     let current = chain.epochs().current().configuration();
     let next = edits.apply(current)?;
-    for lost in current.nodes.iter().filter(|node| !survivors.reports.contains_key(&node.id)) {
+    for old in &current.nodes {
+        let cause = match survivors.kinds.get(&old.id) {
+            Some(ReportKind::Ordinary) => continue,
+            Some(ReportKind::CounterIgnored) => "was exported with --ignore-counter",
+            None => "has no report",
+        };
         ensure!(
             next.iter_all_nodes()
-                .all(|node| node.enclave_key != lost.enclave_key && node.host_key != lost.host_key),
-            "node {} has no report, so its keys must be retired with --remove, --replace or --rekey",
-            lost.id
+                .all(|node| node.enclave_key != old.enclave_key && node.host_key != old.host_key),
+            "node {} {cause}, so its keys must be retired with --remove, --replace or --rekey",
+            old.id
         );
     }
     Ok(next)

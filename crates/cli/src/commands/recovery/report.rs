@@ -9,16 +9,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_types::encoding::{decode, encode};
-use nuvale_types::{
-    Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
-};
+use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
 
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum ReportKind {
+    Ordinary = 1,
+    /// The node may have lost state, and then cannot vote for a first commit with its old keys (R3).
+    CounterIgnored = 2,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
-    format_version: u8,
+    kind: ReportKind,
     ledger_id: LedgerId,
     node_id: NodeId,
     committed_state: Vec<u8>,
@@ -35,6 +41,7 @@ struct ReportFile {
 }
 
 pub struct SurvivorReport {
+    pub kind: ReportKind,
     pub node_id: NodeId,
     /// The key that signed the report. The reader checks that it is the node's.
     pub host_key: PublicKey,
@@ -45,12 +52,13 @@ impl SurvivorReport {
     /// Creates a file that only its owner can read, because it has payloads.
     pub fn write(
         path: &Path,
+        kind: ReportKind,
         node_id: NodeId,
         host_key: &SigningKey,
         recovered: &Recovered,
     ) -> std::io::Result<()> {
         let content = Content {
-            format_version: FORMAT_VERSION,
+            kind,
             ledger_id: recovered.state.committee().ledger_id(),
             node_id,
             committed_state: recovered.state.encode(),
@@ -72,11 +80,7 @@ impl SurvivorReport {
         let ReportFile { content, host_key, signature } =
             decode(&fs::read(path)?).context("expected the output of `nuvale recovery export`")?;
         host_key.verify(&Domain::SurvivorReport.encode(&content), &signature)?;
-        let Content { format_version, ledger_id, .. } = content;
-        ensure!(
-            format_version == FORMAT_VERSION,
-            "format_version is {format_version}, expected {FORMAT_VERSION}"
-        );
+        let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
         let recovered = Recovered {
             state: CommittedState::decode(genesis.clone(), &content.committed_state)?,
@@ -84,6 +88,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_vote: None,
         };
-        Ok(Self { node_id: content.node_id, host_key, recovered })
+        Ok(Self { kind, node_id, host_key, recovered })
     }
 }

@@ -48,7 +48,7 @@ async fn wipe_and_export(cluster: &mut TestCluster, lost: &[NodeId]) -> Vec<Stri
     reports
 }
 
-fn format_export(node_id: NodeId) -> String {
+pub fn format_export(node_id: NodeId) -> String {
     format!("recovery export --cluster-dir . --node {node_id} --output {node_id}.report")
 }
 

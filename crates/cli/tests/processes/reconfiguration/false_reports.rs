@@ -8,7 +8,6 @@ use std::time::Duration;
 use nuvale_api::files::{read_key_file, write_cluster_file};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
-use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::fixtures::{build_committee, derive_host_key};
 use nuvale_types::{
@@ -16,7 +15,7 @@ use nuvale_types::{
 };
 
 use super::disaster::{destroy_site, format_removals, install_plan};
-use crate::support::{Invocation, Load, TestCluster, wait_until};
+use crate::support::{Invocation, Load, TestCluster};
 
 /// The signed part of a report, as `docs/formats.md` specifies it.
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
@@ -104,18 +103,4 @@ async fn no_tampering_gets_another_survivor_named_or_loses_a_receipt() {
     cluster.start_and_wait().await;
     load.wait_for_progress().await;
     cluster.finish_and_audit(load, 1).await;
-}
-
-#[tokio::test]
-async fn a_wiped_node_that_has_not_voted_again_gives_no_report() {
-    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
-    cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-    cluster.start_node(node_id).unwrap();
-    let has_started = async || {
-        cluster.get_operator_client().get_status().await.iter().any(|it| it.status.is_ok())
-    };
-    wait_until("the node has started", has_started).await;
-    cluster.kill_nodes(&[node_id]).unwrap();
-    let export = cluster.invoke_as_operator("recovery export --cluster-dir . --node 0 --output 0");
-    export.expect_error(1, "was lost or restored").await;
 }

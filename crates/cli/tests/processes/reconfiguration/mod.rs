@@ -6,6 +6,7 @@ mod epoch_file;
 mod false_reports;
 mod identities;
 mod join;
+mod lost_state;
 mod nodes;
 mod operators;
 mod proposals;

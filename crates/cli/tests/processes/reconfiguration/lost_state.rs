@@ -1,0 +1,90 @@
+//! Disaster recovery with nodes whose counter or log was lost or restored.
+
+use std::fs;
+
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::NodeId;
+
+use super::disaster::{format_export, install_plan};
+use crate::support::{Invocation, TestCluster, get_numbers, wait_until};
+
+fn invoke_export(cluster: &TestCluster, node_id: NodeId, options: &str) -> Invocation {
+    fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
+    cluster.invoke_as_operator(&format!("{} {options}", format_export(node_id)))
+}
+
+#[tokio::test]
+async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters() {
+    let mut cluster = TestCluster::start(4).await;
+    let mut receipts = cluster.append_lines(0, "before the loss").await;
+    cluster.kill_all_nodes();
+    let node_ids = cluster.list_nodes();
+    for &node_id in &node_ids {
+        cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
+        invoke_export(&cluster, node_id, "").expect_error(1, "has no counter").await;
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_for_log(node_id, "has_lost_state=true").await;
+        cluster.kill_all_nodes();
+        invoke_export(&cluster, node_id, "").expect_error(1, "was lost or restored").await;
+        invoke_export(&cluster, node_id, "--ignore-counter").run().await.expect_exit_code(0);
+    }
+    let reports: Vec<_> = node_ids.iter().map(|node_id| format!("{node_id}.report")).collect();
+    let mut edits = String::new();
+    for node_id in &node_ids {
+        let plan = format!("recovery plan --output plan.json {edits} {}", reports.join(" "));
+        let message = format!("node {node_id} was exported with --ignore-counter");
+        cluster.invoke_as_operator(&plan).expect_error(1, &message).await;
+        let rotate = format!("rotate --cluster-dir . --node {node_id}");
+        cluster.generate_part(&format!("{node_id}.toml"), &rotate).await;
+        edits += &format!(" --rekey {node_id}.toml");
+    }
+    install_plan(&cluster, &reports, &edits).await;
+    for node_id in node_ids {
+        cluster.run_as_operator(&format!("keygen activate --cluster-dir . --node {node_id}")).await;
+    }
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 2]);
+    cluster.verify_from_genesis(&receipts).await;
+    // A client that knows only the genesis has the key of no running node.
+    cluster
+        .run_as_operator("audit --timeout 60s --key auditor.key --receipts verified.jsonl")
+        .await;
+}
+
+#[tokio::test]
+async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
+    let (mut cluster, intact, restored) = (TestCluster::start(4).await, NodeId(0), NodeId(1));
+    cluster.append_lines(0, "in the backup").await;
+    cluster.kill_nodes(&[restored]).unwrap();
+    let backup = cluster.back_up_state(restored, &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "needs the vote of the restored node").await;
+    cluster.kill_all_nodes();
+    cluster.roll_back_state(&backup).unwrap();
+    invoke_export(&cluster, restored, "").expect_error(1, "log was wiped or restored").await;
+
+    // As in a deployment, the node's user can read neither the enclave's key nor its counter.
+    let mut enclaves = Vec::new();
+    for node_id in [intact, restored] {
+        let directory = cluster.resolve_path(&format!("enclaves/{node_id}/enclave"));
+        fs::create_dir_all(&directory).unwrap();
+        fs::rename(cluster.get_state_path(node_id, StatePart::Counter), directory).unwrap();
+        let options = format!("--node {node_id} --state-dir enclaves --socket {node_id}.sock");
+        enclaves.push(
+            cluster.invoke_as_operator(&format!("enclave --cluster-dir . {options}")).spawn(),
+        );
+        let socket = cluster.resolve_path(&format!("{node_id}.sock"));
+        wait_until("the enclave listens", async || socket.exists()).await;
+        fs::remove_file(cluster.get_directory().get_enclave_key_file(node_id)).unwrap();
+    }
+    for (node_id, options, exit_code, message) in [
+        (intact, "", 0, "warning: without --enclave-socket"),
+        (intact, "--enclave-socket 0.sock", 0, "certified entries"),
+        (intact, "--enclave-socket 1.sock", 1, "It is the enclave key of node 1"),
+        (restored, "--enclave-socket 1.sock", 1, "log was wiped or restored"),
+    ] {
+        invoke_export(&cluster, node_id, options).expect_error(exit_code, message).await;
+    }
+}
