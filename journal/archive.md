@@ -32,6 +32,10 @@ made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more t
   Uploading and reading back then ran in series. They now overlap, and that run was not repeated. Four nodes at 75,000/s keep up, and one node uploads a backlog at 167 MB/s.
 - A file under 8 MiB is now one request instead of three, and reading back uses 4 MiB instead of 1 MiB. Their gain was not measured
   apart from a change of machine.
+- Deleting a file delays the log. On ext4 mounted with `discard`, the slowest synchronous write of 64 KiB during an unlink took 4 to 8 ms for an
+  empty file, 5 to 10 ms for 16 MiB, and 17 to 30 ms for 256 MiB (six runs each, on a busy disk). Runs with small limits do not show this.
+  Truncating in steps was rejected: a backup that has the segment open would copy a short file without an error. Reusing the file as the next
+  segment has the same flaw. A smaller `segment_bytes` shortens the delay.
 - A stream page of 8,192 entries would have taken up to 24,000 requests in series. It now ends after about 16 submissions.
 
 ## Mistakes

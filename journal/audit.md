@@ -52,6 +52,18 @@ The serial stages now take 0.8, 0.4 and 0.3 s per 500 MB, and the workers 27 s, 
 core, up to about 0.6 GB/s. Tables of the keys' multiples gain nothing here over batches of 4,000 signatures. Verifying only each chunk's last justification would save
 five signatures of nine, and was rejected: the audit would accept a copy from which no node can catch up.
 
+Two later attempts, on 0.2 GB of short blocks with AVX-512 IFMA, alternating on a busy machine:
+
+| Change | User processor time, s | Elapsed, s |
+|---|---|---|
+| An earlier build, which may differ in more than these changes | 13.5, 13.5, 13.1 | Not comparable |
+| One lookup per key and one inversion per signature batch (kept, not measured separately) | 12.7, 12.7, 12.1 | 0.58, 0.59, 0.56 |
+| Also chunks of 1 MiB, to shorten the start and the tail (rejected) | 13.0, 12.7, 12.8 | 0.56, 0.52, 0.62 |
+
+2 GB then ran at 0.41, 0.44 and 0.45 GB/s, and at 0.12 and 0.17 in two runs that began while the generator still wrote the copy. They take 120 s
+of processor time, so those 32 cores allow 0.53 GB/s at best. Point additions, doublings and table selections are 43% of the profile. Six signatures
+of nine are by seven keys, so the next step is a larger table without doublings for those keys and the basepoint, with one signature per lane.
+
 ## Reading from nodes
 
 The height after a page is known only when the page arrives, so the first version fetched one page of 8 MiB at a time.

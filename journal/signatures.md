@@ -66,7 +66,7 @@ The benchmark is in the commit "Compare BLS certificates and key tables with Ed2
 ### Tables with eight IFMA lanes of our own: kept
 
 The rejection above was of the library's tables, not of tables. `nuvale-ed25519` computes `[s]B - [k]A` from a table per
-key and compares its encoding with `R`. That needs no square root and no random coefficients, and eight signatures share one
+key and compares its encoding with `R`. That needs no square root and no random coefficients, and a batch's signatures share one
 inversion. The lanes split one signature, so a single vote gains as much as a batch.
 
 It only confirms. Whatever it does not confirm goes to the library, which keeps ZIP 215 for unusual encodings and for keys
