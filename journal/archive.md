@@ -29,7 +29,10 @@ made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more t
 
 - The archiver's threads take 4 to 5 s of processor time per GB, or 0.35 cores at the peak. MinIO took 6 to 12 s per GB.
 - At 150,000/s, seven nodes and MinIO together saturate 32 cores. p99 rose from 29 to 47 ms, and the archiver moved 62 of the 80 MB/s.
-  Uploading and reading back then ran in series. They now overlap, and that run was not repeated. Four nodes at 75,000/s keep up, and one node uploads a backlog at 167 MB/s.
+  Uploading and reading back then ran in series. They now overlap. Four nodes at 75,000/s keep up, and one node uploads a backlog at 167 MB/s.
+- The guess was that MinIO's use of the nodes' disk caused the rest. With MinIO on tmpfs at idle priority, p99 still rose from 27.5 to 42.8 ms, and at
+  50,000/s from 16.8 to 22.8 ms. An earlier 29.4 to 33.3 ms at that rate had a slower baseline. The median rises too, and p99 in every second, so
+  rare stalls do not explain it. The cause is not isolated. Each archived or evicted file costs four or one syncs, and seven nodes share the disk.
 - A file under 8 MiB is now one request instead of three, and reading back uses 4 MiB instead of 1 MiB. Their gain was not measured
   apart from a change of machine.
 - Deleting a file delays the log. On ext4 mounted with `discard`, the slowest synchronous write of 64 KiB during an unlink took 4 to 8 ms for an
