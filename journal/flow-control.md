@@ -77,10 +77,7 @@ served. The likely cause: a stalled writer whose data had been acknowledged gets
 second. The simulation hid that, because its restarted machines close every old connection. One broken connection to a node now
 makes that node's stalled writers connect again.
 
-Not solved: after all nodes are killed for 5 s under `uniform.toml` on one machine, the slowest writers need 4 to 5 s more, and up to
-1,308 appends time out. At 90,000/s on a shared machine, one run each, a retry delay of at most 320 ms gained nothing: the worst
-second's p99 was 7.3 s against 7.5 s. In those runs, nodes were marked as slow while the backlog drained, and 600 to 2,100 writers
-then moved. That is the next thing to remove.
+`outage-recovery.md` continues with what happens while the backlog drains.
 
 ## Rules that no test needed
 

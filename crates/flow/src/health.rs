@@ -11,7 +11,7 @@ use crate::proximity::Proximity;
 use crate::timeouts::SLOW_LATENCY;
 use crate::{MovingAverage, Timestamp};
 
-/// A slow node's latency is at least this multiple of the median of the other nodes.
+/// A slow node's latency is at least this multiple of that of the other nodes.
 const SLOW_FACTOR: u32 = 3;
 /// How long the latency must stay high. It exceeds the stall of a leader change.
 const SLOW_DURATION: Duration = Duration::from_millis(400);
@@ -89,14 +89,16 @@ impl ClusterHealth {
         now: Timestamp,
     ) -> bool {
         let mut health = self.lock_nodes();
+        health.record_service(node_id, now);
         let Some(period) = health.nodes.entry(node_id).or_default().record_latency(latency, now)
         else {
             return false;
         };
+        let max_faulty = self.get_committee().quorums().max_faulty;
         let is_slower = |since| {
             Some(
                 period.latency
-                    > SLOW_FACTOR * health.find_median_latency_of_others(node_id, since)?,
+                    > SLOW_FACTOR * health.find_reference_latency(node_id, max_faulty, since)?,
             )
         };
         // Only a comparison with the same time shows that the node is at fault, and not the cluster.
@@ -114,9 +116,8 @@ impl ClusterHealth {
     /// follow it if the node has served none of them either.
     pub(crate) fn record_failed_trial(&self, node_id: NodeId, timeout: Duration, now: Timestamp) {
         let mut health = self.lock_nodes();
-        let latency = health.nodes.get(&node_id).and_then(|node| node.latency);
-        if latency.is_none_or(|(_, time)| time + timeout <= now) || health.is_avoided(node_id, now)
-        {
+        let served_at = health.nodes.get(&node_id).and_then(|node| node.served_at);
+        if served_at.is_none_or(|time| time + timeout <= now) || health.is_avoided(node_id, now) {
             self.record_slow_node(&mut health, node_id, now);
         }
     }
@@ -190,6 +191,8 @@ struct SlowPeriod {
 struct NodeHealth {
     fault: Option<(Fault, Timestamp)>,
     responded_at: Option<Timestamp>,
+    /// When it last committed a submission that no other node had.
+    served_at: Option<Timestamp>,
     /// When the connection of an open call last broke.
     disconnected_at: Option<Timestamp>,
     /// The time to a receipt, and when it was last sampled.
@@ -257,6 +260,10 @@ impl Health {
         node.responded_at = Some(now);
     }
 
+    pub fn record_service(&mut self, node_id: NodeId, now: Timestamp) {
+        self.nodes.entry(node_id).or_default().served_at = Some(now);
+    }
+
     pub fn has_responded_after(&self, node_id: NodeId, time: Timestamp) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| node.responded_at > Some(time))
     }
@@ -274,13 +281,21 @@ impl Health {
         self.nodes.entry(node_id).or_default().latency = None;
     }
 
-    /// Of the nodes that have sent a receipt at or after `since`.
-    fn find_median_latency_of_others(&self, node_id: NodeId, since: Timestamp) -> Option<Duration> {
+    /// The highest latency of the other nodes with a receipt at or after `since`, without the slowest
+    /// ones, which may be faulty too. It is at least their median. A lower one would be that of the nodes
+    /// which writers have left, and their writers would then leave one loaded node after another.
+    fn find_reference_latency(
+        &self,
+        node_id: NodeId,
+        max_faulty: usize,
+        since: Timestamp,
+    ) -> Option<Duration> {
         let others = self.nodes.iter().filter(|(id, _)| **id != node_id);
         let recent = others.filter_map(|(_, node)| node.latency).filter(|(_, time)| *time >= since);
         let mut latencies: Vec<_> = recent.map(|(average, _)| average.get_duration()).collect();
         latencies.sort_unstable();
-        latencies.get(latencies.len().saturating_sub(1) / 2).copied()
+        let skipped_count = max_faulty.saturating_sub(1).min(latencies.len() / 2);
+        latencies.into_iter().nth_back(skipped_count)
     }
 
     /// Returns whether the node's retry budget had one retry left.
@@ -408,8 +423,17 @@ mod tests {
     #[test]
     fn at_most_max_faulty_nodes_are_avoided_as_slow() {
         let health = build_health();
-        let now = record_latencies(&health, &[60, 60, 60, 3, 3, 3, 3], Timestamp::ZERO);
-        assert_eq!(find_faulty_nodes(&health, now), [0, 1]);
+        (0..3).for_each(|id| health.record_failed_trial(NodeId(id), SLOW_LATENCY, Timestamp::ZERO));
+        assert_eq!(find_faulty_nodes(&health, Timestamp::ZERO), [0, 1]);
+    }
+
+    #[test]
+    fn latency_that_more_than_max_faulty_nodes_share_is_not_slow() {
+        for (third_ms, expected) in [(3, &[0, 1][..]), (60, &[])] {
+            let health = build_health();
+            let now = record_latencies(&health, &[60, 60, third_ms, 3, 3, 3, 3], Timestamp::ZERO);
+            assert_eq!(find_faulty_nodes(&health, now), expected);
+        }
     }
 
     #[test]

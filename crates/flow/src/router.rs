@@ -62,7 +62,8 @@ pub(crate) struct Rotation {
     seed: u64,
     /// The nodes that were tried since every node last had its turn.
     tried_nodes: Vec<NodeId>,
-    failure_count: u32,
+    /// Since the last success. An attempt that the retry budget refuses counts too.
+    pub failure_count: u32,
     last_failure: Option<(NodeId, Timestamp)>,
 }
 

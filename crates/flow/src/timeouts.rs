@@ -18,6 +18,8 @@ const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(4);
 const NODES_PER_PROBE: usize = 7;
 const PROBE_TIMEOUT_LATENCY_FACTOR: u32 = 4;
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// About the time in which a cluster commits one second of every writer's backlog.
+const MAX_RECOVERY_LATENCY: Duration = Duration::from_millis(400);
 /// How many probes of one writer or request run at once. A further one replaces the oldest.
 pub const MAX_PROBES: usize = 2;
 /// A node that answers within this latency is never slow.
@@ -41,6 +43,12 @@ pub fn draw_probe_timeout(
     let level = probe_count / (node_count / NODES_PER_PROBE).max(1) as u32;
     let timeout = Backoff::new(first, MAX_PROBE_TIMEOUT).get_delay(level);
     timeout.mul_f64(random.random_range(1.0..1.25))
+}
+
+/// The least latency to expect while the backlog of an outage drains for `remaining` more. It lengthens
+/// no probe timeout beyond that time.
+pub fn get_recovery_latency(remaining: Duration) -> Duration {
+    MAX_RECOVERY_LATENCY.min(remaining / PROBE_TIMEOUT_LATENCY_FACTOR)
 }
 
 /// How long a node may take before one that has answered in `latency` counts as doing better.

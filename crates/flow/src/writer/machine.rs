@@ -24,6 +24,9 @@ use crate::{RefusalReason, Timestamp};
 const MAX_GROUP_BYTES: usize = 256 << 10;
 const MAX_IN_FLIGHT_SUBMISSIONS: usize = 64;
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// The entries in flight arrived within this time of each other. After an outage, the oldest entries
+/// of all writers therefore commit first: see `journal/outage-recovery.md`.
+const MAX_IN_FLIGHT_SPAN: Duration = Duration::from_secs(1);
 /// The most entries that one stream query asks for.
 const MAX_QUERY_ENTRIES: u64 = 16_384;
 
@@ -120,8 +123,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// A new call has started, perhaps on another node, which holds nothing.
     pub fn handle_new_call(&mut self, now: Timestamp) {
         self.sent_count = 0;
-        self.pacing.clear_refusals(now);
-        self.pacing.suggested_interval = Duration::ZERO;
+        self.pacing.handle_new_call(now);
     }
 
     /// `proof` shows that `submission` is committed from `first_position`.
@@ -302,6 +304,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
                 .front()
                 .is_some_and(|own| self.pacing.is_overdue(own.sent_at, self.now))
             || self.in_flight.len() == MAX_IN_FLIGHT_SUBMISSIONS
+            || self.has_submission_in_flight() && self.is_group_limited_by_span()
         {
             return None;
         }
@@ -321,17 +324,31 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         (self.get_signed_head().next_sequence - self.head.next_sequence) as usize
     }
 
-    fn sign_group(&mut self, sealer: &mut impl Sealer) {
+    /// The unsigned entries that fit into one submission.
+    fn iter_group(&self) -> impl Iterator<Item = &QueuedEntry<Recipient>> {
         let mut length = 0;
-        let payloads: Vec<_> = (self.entries.range(self.get_signed_count()..))
-            .map(|entry| &entry.payload)
-            .take(MAX_SUBMISSION_ENTRIES)
-            .take_while(|payload| {
-                let is_first = length == 0;
-                length += Submission::ENTRY_OVERHEAD_BYTES + payload.len();
-                is_first || length <= MAX_GROUP_BYTES
-            })
-            .collect();
+        let unsigned = self.entries.range(self.get_signed_count()..);
+        unsigned.take(MAX_SUBMISSION_ENTRIES).take_while(move |entry| {
+            let is_first = length == 0;
+            length += Submission::ENTRY_OVERHEAD_BYTES + entry.payload.len();
+            is_first || length <= MAX_GROUP_BYTES
+        })
+    }
+
+    fn is_within_span(&self, entry: &QueuedEntry<Recipient>) -> bool {
+        self.get_deadline().is_none_or(|oldest| entry.deadline <= oldest + MAX_IN_FLIGHT_SPAN)
+    }
+
+    /// Such a group waits for all receipts. Otherwise each would release only as many entries as its
+    /// submission had, and the small groups from before an outage would recur throughout the backlog.
+    fn is_group_limited_by_span(&self) -> bool {
+        let is_excluded = |entry| !self.is_within_span(entry);
+        self.entries.back().is_some_and(is_excluded) && self.iter_group().any(is_excluded)
+    }
+
+    fn sign_group(&mut self, sealer: &mut impl Sealer) {
+        let group = self.iter_group().take_while(|entry| self.is_within_span(entry));
+        let payloads: Vec<_> = group.map(|entry| &entry.payload).collect();
         let submission = Arc::new(sealer.seal_submission(self.get_signed_head(), &payloads));
         self.in_flight.push_back(InFlight {
             submission,

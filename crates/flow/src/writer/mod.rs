@@ -8,6 +8,7 @@ mod machine;
 mod overload;
 mod pacing;
 mod routing;
+mod stall;
 #[cfg(test)]
 mod tests;
 
@@ -239,7 +240,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         apply_proofs(&mut self.machine);
         if self.machine.queued_bytes() < queued_bytes {
             self.overload.record_commit(queued_bytes - self.machine.queued_bytes(), deadline, now);
-            self.record_commit();
+            self.record_commit(now);
         }
     }
 

@@ -115,9 +115,10 @@ impl Pacing {
         self.resume_time = now + backoff.max(retry_after.min(MAX_REFUSAL_DELAY));
     }
 
-    /// One node's refusals delay nothing on the next.
-    pub fn clear_refusals(&mut self, now: Timestamp) {
+    /// One node's refusals and suggested interval delay nothing on the next.
+    pub fn handle_new_call(&mut self, now: Timestamp) {
         (self.refusal_count, self.resume_time) = (0, now);
+        (self.suggested_interval, self.next_group_time) = (Duration::ZERO, now);
     }
 }
 

@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use nuvale_types::NodeId;
 
+use super::stall::Stall;
 use super::{Transmission, Writer, WriterAction};
 use crate::health::Fault;
-use crate::timeouts::{MAX_PROBES, RETURN_BACKOFF, draw_probe_timeout, get_trial_timeout};
+use crate::timeouts::{
+    MAX_PROBES, RETURN_BACKOFF, draw_probe_timeout, get_recovery_latency, get_trial_timeout,
+};
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
 /// How often a busy writer looks at what other clients have learned about the nodes.
@@ -45,10 +48,9 @@ pub(super) struct Routing {
     stall_deadline: Option<Timestamp>,
     /// Since when entries have waited on this call without a commit.
     stalled_at: Option<Timestamp>,
-    /// Once per stall, or a faulty node could hold a writer by breaking other connections.
-    has_reconnected: bool,
-    /// The probes since the last commit.
-    probe_count: u32,
+    stall: Stall,
+    /// Until then the writer judges no node by its latency, and does not return to the preferred one.
+    recovery_end: Timestamp,
     /// Never reset, because a faulty node can pass each trial and then be slow.
     return_count: u32,
     return_time: Timestamp,
@@ -68,8 +70,7 @@ impl Routing {
     }
 
     fn end_stall(&mut self) {
-        (self.stalled_at, self.stall_deadline, self.probe_count) = (None, None, 0);
-        self.has_reconnected = false;
+        (self.stalled_at, self.stall_deadline, self.stall) = Default::default();
     }
 
     fn take_other_call(&mut self, call_id: CallId) -> Option<Call> {
@@ -128,6 +129,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             Ok(node_id) => {
                 let call = self.start_call(node_id, now);
                 self.switch_call(Some(call), now);
+                self.extend_recovery(now);
             }
             Err(delay) => self.routing.reconnect_time = now + delay,
         }
@@ -155,10 +157,12 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             self.routing.end_stall();
             return;
         }
+        self.routing.stall.record_wait(now);
         if now >= self.routing.health_check_time {
             self.check_health(now);
         }
         if self.routing.stall_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.routing.stall.timeout_count += 1;
             match self.routing.trial_timeout {
                 Some(timeout) => self.fail_trial(timeout, now),
                 None if self.is_connection_lost() => self.close_all_calls(now),
@@ -171,7 +175,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.routing.call.is_some() && self.routing.stall_deadline.is_none() {
             self.routing.stalled_at.get_or_insert(now);
             let (latency, probe_count) =
-                (self.machine.pacing.get_latency(), self.routing.probe_count);
+                (self.get_expected_latency(now), self.routing.stall.probe_count);
             let timeout = match self.routing.trial_timeout {
                 Some(timeout) => timeout,
                 None => draw_probe_timeout(self.node_count, latency, probe_count, &mut self.random),
@@ -181,6 +185,16 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
+    fn extend_recovery(&mut self, now: Timestamp) {
+        let duration = self.routing.stall.get_recovery_duration(self.rotation.failure_count, now);
+        self.routing.recovery_end = self.routing.recovery_end.max(now + duration);
+    }
+
+    fn get_expected_latency(&self, now: Timestamp) -> Duration {
+        let remaining = self.routing.recovery_end.saturating_sub(now);
+        self.machine.pacing.get_latency().max(get_recovery_latency(remaining))
+    }
+
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
         self.needs_call().then_some(self.routing.reconnect_time).or(self.routing.stall_deadline)
     }
@@ -188,12 +202,10 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
     /// would answer. So it presumes its connection lost once another one to that node has broken.
     fn is_connection_lost(&self) -> bool {
-        let health = self.get_health().lock_nodes();
-        !self.routing.has_reconnected
-            && self
-                .routing
-                .stalled_at
-                .is_some_and(|time| health.has_disconnected_after(self.node_id, time))
+        let Routing { stall, stalled_at, .. } = &self.routing;
+        stalled_at.filter(|_| stall.timeout_count > 0 && !stall.has_reconnected).is_some_and(
+            |time| self.get_health().lock_nodes().has_disconnected_after(self.node_id, time),
+        )
     }
 
     /// The next call starts a new rotation.
@@ -202,7 +214,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let previous = self.switch_call(None, now);
         self.close_calls(previous);
         self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
-        self.routing.has_reconnected = true;
+        self.routing.stall.has_reconnected = true;
         self.rotation.record_success();
     }
 
@@ -213,7 +225,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             return;
         }
         self.rotation.record_attempt(node_id);
-        self.routing.probe_count += 1;
+        self.routing.stall.probe_count += 1;
         if self.routing.standby_calls.len() == MAX_PROBES {
             let oldest = self.routing.standby_calls.remove(0);
             self.close_calls([oldest]);
@@ -301,8 +313,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         {
             self.close_standby_calls();
             self.routing.standby_calls.push(call);
-            let latency =
-                now.saturating_sub(call.started_at).max(self.machine.pacing.get_latency());
+            self.extend_recovery(now);
+            let latency = now.saturating_sub(call.started_at).max(self.get_expected_latency(now));
             self.routing.trial_timeout = Some(get_trial_timeout(latency));
             self.routing.stall_deadline = None;
         }
@@ -314,7 +326,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.leave_node(now);
     }
 
-    pub(super) fn record_commit(&mut self) {
+    pub(super) fn record_commit(&mut self, now: Timestamp) {
+        self.extend_recovery(now);
         self.routing.end_stall();
         self.rotation.record_success();
     }
@@ -325,6 +338,9 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.pacing.record_latency(latency, now);
         self.routing.trial_timeout = None;
         self.close_standby_calls();
+        if now < self.routing.recovery_end {
+            return self.get_health().lock_nodes().record_service(self.node_id, now);
+        }
         // A writer's own backlog says nothing about its node.
         let sample =
             latency.saturating_sub(TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32);
@@ -369,13 +385,16 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if self.get_health().has_new_fault(call.node_id, call.started_at, now) {
             return self.leave_node(now);
         }
+        if self.is_connection_lost() {
+            return self.close_all_calls(now);
+        }
         let sampled_node = self.rotation.poll_round_trip_sample(now);
         self.actions.extend(sampled_node.map(|node_id| WriterAction::MeasureRoundTrip { node_id }));
         let preferred = self.rotation.get_preferred_node();
         if self.routing.preferred_node.replace(preferred).is_some_and(|last| last != preferred) {
             self.routing.return_time = now;
         }
-        if now >= self.routing.return_time
+        if now >= self.routing.return_time.max(self.routing.recovery_end)
             && self.routing.standby_calls.is_empty()
             && preferred != call.node_id
             && self.get_health().lock_nodes().try_take_return(preferred, now)

@@ -255,7 +255,7 @@ fn writer_keeps_its_node_and_its_backlog_while_all_nodes_are_paused() {
     world.behaviors = [Behavior::Honest; 7];
     world.run_load(20, 5, 1);
     assert!(world.wait_for_receipts() <= 2 * STEP);
-    assert!(world.send_count <= 10, "{} submissions", world.send_count);
+    assert_eq!(world.send_count, 11, "the backlog takes one submission per second of the pause");
     assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
 }
 
@@ -364,11 +364,8 @@ fn retries_have_a_budget_and_writers_spread_again_after_all_nodes_were_down() {
     assert!(preferred_count >= 500, "{preferred_count} writers are on their preferred node");
 }
 
-#[test]
-fn one_reset_per_node_reconnects_all_writers_after_a_power_loss() {
-    let mut world = World::new(2100);
-    world.behaviors = [Behavior::Paused; 7];
-    world.run_load(500, 500, 1);
+/// All nodes restart without their connections, and one writer per node gets a reset.
+fn end_power_loss(world: &mut World) {
     world.behaviors = [Behavior::Honest; 7];
     for (index, Client { writer, calls, .. }) in world.clients.iter_mut().enumerate() {
         calls.values_mut().for_each(|(_, requests)| requests.clear());
@@ -376,8 +373,26 @@ fn one_reset_per_node_reconnects_all_writers_after_a_power_loss() {
             writer.handle_failure(CallId(1), Failure::Connection, world.now);
         }
     }
+}
+
+#[test]
+fn one_reset_per_node_reconnects_all_writers_after_a_power_loss() {
+    let mut world = World::new(2100);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(500, 500, 1);
+    end_power_loss(&mut world);
     assert!(world.wait_for_receipts() <= Duration::from_millis(650));
     assert!((0..7).all(|node_id| world.count_writers_on(node_id) <= 450));
+}
+
+#[test]
+fn writer_with_a_new_entry_reconnects_before_its_probe_timeout() {
+    let mut world = World::new(70);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(5000, 500, 1);
+    end_power_loss(&mut world);
+    world.run_load(1, 1, 1);
+    assert!(world.wait_for_receipts() <= Duration::from_millis(50));
 }
 
 /// A submission holds two such entries.
@@ -424,4 +439,48 @@ fn lasting_overload_rejects_entries_before_any_times_out() {
     assert!(world.rejected_count > 200, "{} rejections", world.rejected_count);
     assert_eq!(world.failed_count, 0);
     assert!(world.clients[0].committed.len() >= 280);
+}
+
+#[test]
+fn backlog_commits_in_submissions_of_one_second_each() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Paused; 7];
+    world.run_load(4500, 5, 1);
+    (world.behaviors, world.send_count) = ([Behavior::Throttled(20 * STEP); 7], 0);
+    while world.send_count == 0 {
+        world.run_step();
+    }
+    assert_eq!(world.send_count, 1, "the rest waits for the receipt");
+    world.wait_for_receipts();
+    assert_eq!(world.send_count, 5);
+}
+
+#[test]
+fn writers_judge_no_node_until_the_backlog_of_an_outage_has_had_time_to_drain() {
+    for outage in [Behavior::Paused, Behavior::Down] {
+        let mut world = World::new(70);
+        world.behaviors = [outage; 7];
+        world.run_load(4000, 50, 1);
+        world.behaviors = [Behavior::Honest; 7];
+        world.behaviors[0] = Behavior::Throttled(Duration::from_millis(600));
+        world.run_load(1100, 50, 1);
+        let (open_count, writer_count) = (world.open_count, world.count_writers_on(0));
+        assert!(writer_count >= 8, "{writer_count} writers");
+        world.run_load(6000, 50, 1);
+        assert_eq!((world.open_count, world.count_writers_on(0)), (open_count, writer_count));
+
+        world.run_load(3000, 50, 1);
+        assert_eq!((world.count_writers_on(0), world.failed_count), (0, 0));
+    }
+}
+
+#[test]
+fn return_is_not_delayed_by_the_interval_of_the_previous_node() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Grouping; 7];
+    world.behaviors[0] = Behavior::Down;
+    world.run_load(1500, 1, 1);
+    world.behaviors[0] = Behavior::Honest;
+    world.run_load(5000, 1, 1);
+    assert_eq!(world.count_writers_on(0), 1);
 }

@@ -1,0 +1,55 @@
+# Draining the backlog of an outage
+
+## Problem
+
+All nodes were killed for 5 s under `uniform.toml`: 150,000 appends a second on 4,000 connections, on one machine of 32 cores.
+Up to 4,068 appends reached their timeout of 10 s. The nodes' metrics, sampled every 100 ms, gave this timeline:
+
+| From the restart | What happens | Minimum |
+|---|---|---|
+| 0 to 0.9 s | The nodes replay their logs and rejoin | About 0.3 s |
+| To 2.5 s | Writers reconnect. All cores are busy, half of the time in the kernel's zeroing of new pages, and 180,000 entries a second commit | 0.1 s for the handshakes |
+| To 6 s | The backlog of 880,000 entries drains at 400,000 a second, while nodes are marked slow and their writers move | 2.5 s at the disk's 500,000 a second |
+
+The rate was thus near its limit, and the order was wrong. Each writer sent its whole backlog as one submission of 110 KB, so the
+last writer's oldest entry waited for everything else. In the order of arrival, no entry waits much longer than the outage.
+
+## Changes
+
+One run each. A p99 is "back" within 1.5 times the healthy one.
+
+| Design | Failed | Longest wait | Writers that move | p99 back after |
+|---|---|---|---|---|
+| Before | 4,068; 195 | Timeout | Not counted | 7 s |
+| At most 1 s of a writer's arrivals in flight | 0 | 9.9 s | Over 6,000, and it did not end | 8 s |
+| Writers judge no node after an outage | 1,977 | Timeout | Not counted | 8 s |
+| **Both** | 0 | 8.0 s | 760 | 5 s |
+
+The last two rows include the two fixes under "A loop of moves".
+
+The limit is a time and not a byte count, so a busy writer gets as far in a round as a small one does. TCP's slow start was rejected
+on paper: the busiest member would need eight rounds of 400 ms to reach its rate. Half a second would double the signatures of the backlog.
+
+A writer infers an outage from two failed or timed-out attempts, which one faulty node cannot cause. A first version excused each
+receipt that shortened the writer's backlog. It failed, because the writers that waited longest did not shorten theirs, and one of
+them sufficed to mark the node for the whole process.
+
+## A loop of moves
+
+Moves continued after the backlog had drained, with commits of 8 ms. A node that writers have left suggests no group interval, so
+its latency is a tenth of the others'. Two such nodes and one that was filling again were the median, against which the next loaded node was
+slow. The reference is now the slowest node that is not among the `f` slowest, the judged one included.
+
+A quarter of the returns to a preferred node also failed their trial of 25 ms, and marked that node again. The writer was still waiting
+out the previous node's group interval, and had sent nothing.
+
+## After a partition
+
+A dial waited 1 s for its first packet, which is also when the kernel repeats it, and then 250 ms more. On separate machines the first commit
+came 1.1 to 1.3 s after the heal. Attempts now overlap, 250 ms apart. Between network namespaces the first commit follows the heal by 0.3 s.
+
+## Wrong guesses
+
+- That handshakes or the retry budget limit the reconnects. All 4,000 writers are connected 1 s after the nodes serve, and
+  handshakes take 5% of the CPU time.
+- That small resent submissions cost much. There is about one per writer.
