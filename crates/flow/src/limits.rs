@@ -16,8 +16,10 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 pub const LISTEN_BACKLOG: u32 = 4096;
 
-pub const DIAL_BACKOFF: Backoff =
-    Backoff::new(Duration::from_millis(10), Duration::from_millis(250));
+/// A dialer starts a TCP handshake this often, also while earlier ones are unanswered: the kernel repeats
+/// one only after a second, which would prolong a partition by that much.
+pub const MAX_DIAL_INTERVAL: Duration = Duration::from_millis(250);
+pub const DIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), MAX_DIAL_INTERVAL);
 pub const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer connection that delivers nothing for this many ping intervals is replaced.

@@ -2,21 +2,25 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::tls::{build_client_config, get_server_name};
 use nuvale_flow::limits::{
-    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_DIAL_INTERVAL, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
 };
 use nuvale_flow::peer::{Channel, Urgency, get_ping_interval};
 use nuvale_types::{NodeIdentity, SigningKey};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::frame::Frame;
@@ -97,9 +101,10 @@ impl Connector {
 
     async fn dial_peer(&self, link: &Link, channel: Channel) -> Connection {
         let tls = build_client_config(&self.host_key, link.host_key, &[ALPN_PROTOCOL]);
-        let mut failure_count = 0u32;
+        let (mut failure_count, mut dialed_at) = (0u32, Instant::now());
         loop {
-            tokio::time::sleep(DIAL_BACKOFF.get_delay(failure_count)).await;
+            sleep_until(dialed_at + DIAL_BACKOFF.get_delay(failure_count)).await;
+            dialed_at = Instant::now();
             match self.open_connection(link, channel, tls.clone().into()).await {
                 Ok(connection) => return connection,
                 Err(error) => link.handshake_log.log_error(link.peer_id, &error),
@@ -118,7 +123,7 @@ impl Connector {
         let peer =
             committee.find_node(link.peer_id).ok_or(io::Error::from(io::ErrorKind::NotFound))?;
         let addresses = resolve_address(&peer.peer_address).await?;
-        let socket = timeout(PEER_CONNECT_TIMEOUT, connect_to_any(&addresses)).await;
+        let socket = timeout(PEER_CONNECT_TIMEOUT, connect_repeatedly(&addresses)).await;
         let socket = buffer_socket(socket.map_err(io::Error::from)??, SOCKET_BUFFER_BYTES)?;
         let handshake = async {
             let mut stream = tls.connect(get_server_name(), socket).await?;
@@ -173,6 +178,17 @@ impl Connector {
             buffer.clear();
             // Catch-up is rare, and every peer would keep a buffer for it.
             buffer.shrink_to(if channel == Channel::CatchUp { 0 } else { MAX_WRITE_BUFFER_BYTES });
+        }
+    }
+}
+
+/// Returns the first result of attempts that start `MAX_DIAL_INTERVAL` apart.
+async fn connect_repeatedly(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(connect_to_any(addresses));
+        if let Ok(Some(result)) = timeout(MAX_DIAL_INTERVAL, attempts.next()).await {
+            return result;
         }
     }
 }

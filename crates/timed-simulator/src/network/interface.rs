@@ -90,7 +90,7 @@ impl Interface {
         self.outbound.packet_count.get()
     }
 
-    pub(super) fn can_reach(&self, other: &Self) -> bool {
+    pub fn can_reach(&self, other: &Self) -> bool {
         let sides = self.partition_side.get().zip(other.partition_side.get());
         self.has_power.get() && other.has_power.get() && sides.is_none_or(|(own, its)| own == its)
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{
-    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
+    DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_DIAL_INTERVAL, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
 };
 use nuvale_flow::peer::{Channel, Outbox, get_ping_interval};
 use nuvale_types::NodeId;
@@ -89,17 +89,25 @@ impl Links {
     async fn dial_peer(&self, peer: NodeId, channel: Channel) -> Connection {
         let Resources { cluster, host, .. } = &*self.resources;
         let threads = self.resources.get_threads(channel);
+        let destination = cluster.get_host(peer);
         let connect = async || {
-            let connecting = cluster
-                .get_host(peer)
-                .peer_port
-                .connect_tcp(&host.interface, (host.node_id, channel));
+            let connecting = async {
+                // An attempt whose first packet is lost would outlast the timeout.
+                while !host.interface.can_reach(&destination.interface) {
+                    sleep_for(MAX_DIAL_INTERVAL).await;
+                }
+                destination.peer_port.connect_tcp(&host.interface, (host.node_id, channel)).await
+            };
             let socket = run_with_timeout(PEER_CONNECT_TIMEOUT, connecting).await??;
             run_with_timeout(HANDSHAKE_TIMEOUT, connect_tls(socket, threads)).await?
         };
-        let mut failure_count = 0;
+        let (mut failure_count, mut dialed_at) = (0, read_time());
         loop {
-            sleep_for(DIAL_BACKOFF.get_delay(failure_count)).await;
+            sleep_for(
+                DIAL_BACKOFF.get_delay(failure_count).saturating_sub(read_time() - dialed_at),
+            )
+            .await;
+            dialed_at = read_time();
             match connect().await {
                 Some(connection) => return connection,
                 None => failure_count += 1,
