@@ -20,6 +20,17 @@ filled. The index alone reaches 46 to 78 TB, so moving only segments would not d
 A table file is uploaded only once every segment that its rows name is archived. Otherwise a node that loses the end of its log
 fetches those blocks again at other offsets, and the archived rows point elsewhere.
 
+A restored node fetches its newest blocks again, at other offsets. It first uploaded them over the objects that newer backups needed,
+and left the auditor a log that changed its layout in the middle.
+
+| Option | Verdict |
+|---|---|
+| A content digest in each name | The manifest would need the digests of 15 million files, and an auditor could not tell which objects form a log |
+| A new prefix at every start | Needs no request, and scatters every log over hundreds of prefixes |
+| A new prefix after `--restored` | The operator can omit that flag |
+| Conditional writes | The library has none for multipart uploads |
+| Read the tags before an upload, and start a branch if they differ | **Chosen.** One request per file. Equal tags show a crash before the manifest was written |
+
 Without credentials the library queries the instance metadata service, so a forgotten variable would look like a slow archive. The node refuses to start instead.
 
 ## Measurements

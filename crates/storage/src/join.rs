@@ -113,22 +113,29 @@ impl LogReader {
     /// Like [`LogReader::open_all`] for each copy in the archive at `url`. A copy ends at a gap.
     pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
         let get_name = |url: &str| url.rsplit_once('-').unwrap_or_default().0.to_owned();
-        let (joined, histories): (Vec<_>, Vec<_>) = (Self::open_archive(url)?.into_iter())
+        let (mut joined, histories): (Vec<_>, Vec<_>) = (Self::open_archive(url)?.into_iter())
             .partition(|(url, _)| get_name(url).ends_with(JOINED_NAME_SUFFIX));
         if histories.is_empty() {
             return Err(StorageError::MissingHistory);
         }
-        let extend_copy = |(url, history): (String, Self)| {
-            for (joined_url, log) in &joined {
-                if get_name(joined_url) == get_name(&url) + JOINED_NAME_SUFFIX
-                    && history.is_continued_by(log)?
-                {
-                    return Ok((url, vec![history, log.clone()]));
+        let mut copies = Vec::new();
+        for (url, history) in histories {
+            let copy_count = copies.len();
+            for (joined_url, log) in std::mem::take(&mut joined) {
+                let is_continued = get_name(&joined_url) == get_name(&url) + JOINED_NAME_SUFFIX
+                    && history.is_continued_by(&log)?;
+                match is_continued {
+                    true => {
+                        copies.push((format!("{url} and {joined_url}"), vec![history.clone(), log]))
+                    }
+                    false => joined.push((joined_url, log)),
                 }
             }
-            Ok((url, vec![history]))
-        };
-        histories.into_iter().map(extend_copy).collect()
+            if copies.len() == copy_count {
+                copies.push((url, vec![history]));
+            }
+        }
+        Ok(copies)
     }
 
     /// Whether this log reaches the height of the parent of the first block of `joined`.

@@ -6,6 +6,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::LedgerId;
 
+use super::Branch;
 use crate::file_id::{FileId, get_file_pages, split_by_file};
 use crate::index::TableId;
 use crate::log::LogId;
@@ -23,10 +24,11 @@ enum Series {
     Snapshots,
 }
 
+/// Files, each with the branch that holds it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FileSet {
-    /// Sorted. Ranges of one series neither overlap nor touch.
-    ranges: Vec<(Series, Range<u64>)>,
+    /// Sorted. Ranges of one series do not overlap, and touch only if their branches differ.
+    ranges: Vec<(Series, Range<u64>, Branch)>,
 }
 
 fn get_numbers(file: FileId) -> (Series, Range<u64>) {
@@ -40,28 +42,43 @@ fn get_numbers(file: FileId) -> (Series, Range<u64>) {
 
 impl FileSet {
     pub fn contains(&self, file: FileId) -> bool {
-        let (series, numbers) = get_numbers(file);
-        let index = (self.ranges)
-            .partition_point(|(other, range)| (*other, range.end) <= (series, numbers.start));
-        let found = self.ranges.get(index);
-        found.is_some_and(|(other, range)| *other == series && range.start <= numbers.start)
+        self.find_branch(file).is_some()
     }
 
-    pub fn insert(&mut self, file: FileId) {
-        self.ranges.push(get_numbers(file));
-        self.ranges.sort_by_key(|(series, range)| (*series, range.start));
+    pub fn find_branch(&self, file: FileId) -> Option<Branch> {
+        let (series, numbers) = get_numbers(file);
+        let index = (self.ranges)
+            .partition_point(|(other, range, _)| (*other, range.end) <= (series, numbers.start));
+        let (other, range, branch) = self.ranges.get(index)?;
+        (*other == series && range.start <= numbers.start).then_some(*branch)
+    }
+
+    /// A file that is in the set keeps its branch.
+    pub fn insert(&mut self, file: FileId, branch: Branch) {
+        if self.contains(file) {
+            return;
+        }
+        let (series, numbers) = get_numbers(file);
+        self.ranges.push((series, numbers, branch));
+        self.ranges.sort_by_key(|(series, range, _)| (*series, range.start));
         self.ranges.dedup_by(|next, previous| {
-            let is_merged = next.0 == previous.0 && next.1.start <= previous.1.end;
+            let is_merged =
+                (next.0, next.1.start, next.2) == (previous.0, previous.1.end, previous.2);
             if is_merged {
-                previous.1.end = previous.1.end.max(next.1.end);
+                previous.1.end = next.1.end;
             }
             is_merged
         });
     }
 
+    pub fn filter_files(&self, is_kept: impl Fn(&FileId) -> bool) -> Self {
+        let add_branch = |file| Some((file, self.find_branch(file)?));
+        self.iter_files().filter(is_kept).filter_map(add_branch).collect()
+    }
+
     /// In ascending order.
     pub fn iter_files(&self) -> impl Iterator<Item = FileId> + '_ {
-        self.ranges.iter().flat_map(|(series, range)| -> Box<dyn Iterator<Item = FileId>> {
+        self.ranges.iter().flat_map(|(series, range, _)| -> Box<dyn Iterator<Item = FileId>> {
             let range = range.clone();
             match *series {
                 Series::Segments => Box::new(range.map(|index| FileId::Segment(index as u32))),
@@ -73,17 +90,23 @@ impl FileSet {
         })
     }
 
+    /// The branch of the highest segment.
+    pub fn get_last_branch(&self) -> Branch {
+        let last = FileId::Segment(self.get_segment_end().saturating_sub(1));
+        self.find_branch(last).unwrap_or(Branch::ROOT)
+    }
+
     /// The index that follows the highest segment.
     pub fn get_segment_end(&self) -> u32 {
-        let last = self.ranges.iter().rfind(|(series, _)| *series == Series::Segments);
-        last.map_or(0, |(_, range)| range.end.try_into().unwrap_or(u32::MAX))
+        let last = self.ranges.iter().rfind(|(series, ..)| *series == Series::Segments);
+        last.map_or(0, |(_, range, _)| range.end.try_into().unwrap_or(u32::MAX))
     }
 }
 
-impl FromIterator<FileId> for FileSet {
-    fn from_iter<Files: IntoIterator<Item = FileId>>(files: Files) -> Self {
+impl FromIterator<(FileId, Branch)> for FileSet {
+    fn from_iter<Files: IntoIterator<Item = (FileId, Branch)>>(files: Files) -> Self {
         let mut set = Self::default();
-        files.into_iter().for_each(|file| set.insert(file));
+        files.into_iter().for_each(|(file, branch)| set.insert(file, branch));
         set
     }
 }
@@ -96,6 +119,8 @@ pub(crate) struct Manifest {
     pub url: String,
     /// The prefix of this log's objects, below the URL.
     pub copy_name: String,
+    /// Receives the files that are not yet archived.
+    pub branch: Branch,
     pub tag_secret: [u8; 32],
     pub files: FileSet,
     pub archived_bytes: u64,
@@ -139,7 +164,7 @@ impl Manifest {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::BTreeMap;
 
     use proptest::prelude::*;
 
@@ -155,19 +180,21 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_file_set_equals_a_plain_set(numbers in prop::collection::vec(0..60u32, 0..60)) {
-            let expected: BTreeSet<_> = numbers.iter().copied().map(build_file).collect();
-            let set: FileSet = numbers.into_iter().map(build_file).collect();
-            prop_assert!(set.iter_files().eq(expected.iter().copied()));
+        fn a_file_set_equals_a_map(numbers in prop::collection::vec((0..60u32, 0..2u32), 0..60)) {
+            let build_entry = |(number, id)| (build_file(number), Branch { id, ..Branch::ROOT });
+            let files = numbers.into_iter().map(build_entry);
+            let expected: BTreeMap<_, _> = files.clone().rev().collect();
+            let set: FileSet = files.collect();
+            prop_assert!(set.iter_files().eq(expected.keys().copied()));
             for file in (0..60).map(build_file) {
-                prop_assert_eq!(set.contains(file), expected.contains(&file));
+                prop_assert_eq!(set.find_branch(file), expected.get(&file).copied());
             }
         }
     }
 
     #[test]
     fn consecutive_files_take_one_range() {
-        let set: FileSet = (0..1000).map(FileId::Segment).collect();
+        let set: FileSet = (0..1000).map(|index| (FileId::Segment(index), Branch::ROOT)).collect();
         assert_eq!((set.ranges.len(), set.get_segment_end()), (1, 1000));
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! An object has exactly the bytes of its file. A second object has the file's tags.
 
+mod branch;
 mod bucket;
+mod discovery;
 mod error;
 mod manifest;
 mod read;
@@ -19,6 +21,7 @@ use nuvale_types::Digest;
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
 
+use branch::Branch;
 use bucket::Bucket;
 pub use error::{ArchiveError, ArchiveFault};
 pub(crate) use manifest::{FileSet, Manifest};
@@ -157,35 +160,6 @@ impl Archive {
         Ok(Self::from_manifest(Bucket::new(&manifest.url, COMMAND_TIMEOUT, None)?, manifest))
     }
 
-    /// The log whose prefix is `url`, or else each log directly below `url`. Reads are unchecked.
-    pub fn discover_copies(url: &str) -> Result<Vec<Arc<Self>>, ArchiveError> {
-        let bucket = Bucket::new(url, COMMAND_TIMEOUT, None)?;
-        let list_children = |name: String| {
-            let owned = bucket.clone();
-            bucket.spawn_request(async move { owned.list_children(&name).await }).wait_for_result()
-        };
-        let mut copy_names = list_children(String::new())?;
-        if copy_names.iter().any(|name| name == LOG_DIRECTORY) {
-            copy_names = vec![String::new()];
-        }
-        copy_names.retain(|name| name != write::LEDGER_ID_OBJECT);
-        copy_names.sort();
-        let mut copies = Vec::new();
-        for copy_name in copy_names {
-            let names = list_children(format!("{copy_name}/{LOG_DIRECTORY}"))?;
-            let indexes: BTreeSet<_> =
-                names.iter().filter_map(|name| FileId::parse_segment_name(name)).collect();
-            if !indexes.is_empty() {
-                let files = indexes.into_iter().map(FileId::Segment).collect();
-                copies.push(Arc::new(Self::new(bucket.clone(), copy_name, files, None)));
-            }
-        }
-        if copies.is_empty() {
-            return Err(bucket.build_error(ArchiveFault::Misconfigured, "", "it has no segment"));
-        }
-        Ok(copies)
-    }
-
     /// One path names different directories on different machines, and different paths may name
     /// one. A directory is therefore identified by the name of its first copy, which is random.
     pub fn compute_store_id(&self) -> Result<Digest, StorageError> {
@@ -200,8 +174,10 @@ impl Archive {
         Ok(Digest::hash_parts(&[name.as_bytes()]))
     }
 
+    /// Of the branch with the last segment.
     pub fn get_url(&self) -> String {
-        self.bucket.get_url(&self.copy_name)
+        let branch = self.get_files().get_last_branch();
+        self.bucket.get_url(&format!("{}/{branch}", self.copy_name))
     }
 
     pub fn contains(&self, file: FileId) -> bool {
@@ -222,8 +198,8 @@ impl Archive {
     }
 
     /// The names of the objects with the bytes and with the tags of `file`.
-    fn get_object_names(&self, file: FileId) -> [String; 2] {
-        let name = format!("{}/{file}", self.copy_name);
+    fn get_object_names(&self, file: FileId, branch: Branch) -> [String; 2] {
+        let name = format!("{}/{branch}/{file}", self.copy_name).replace("//", "/");
         let name = name.trim_start_matches('/');
         [name.into(), format!("{name}.tags")]
     }

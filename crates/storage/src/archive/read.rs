@@ -11,7 +11,7 @@ use quick_cache::sync::Cache;
 
 use super::bucket::{ObjectPart, PendingRequest};
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
-use super::{Archive, ArchiveError, ArchiveFault};
+use super::{Archive, ArchiveError, ArchiveFault, Branch};
 use crate::file_id::FileId;
 
 /// 16 MiB, so that reads of neighboring entries and pages share a request.
@@ -102,7 +102,8 @@ impl Archive {
         file: FileId,
         chunks: Range<u64>,
     ) -> Result<ObjectPart, ArchiveError> {
-        let [name, tags_name] = self.get_object_names(file);
+        let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
+        let [name, tags_name] = self.get_object_names(file, branch);
         let get_range = |unit: usize| chunks.start * unit as u64..chunks.end * unit as u64;
         let request = self.bucket.read_range(&name, get_range(CHUNK_BYTES));
         let Some(key) = &self.tag_key else { return request.await };

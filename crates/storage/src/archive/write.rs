@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nuvale_types::{LedgerId, generate_random_bytes};
 use object_store::ObjectStoreExt;
 use object_store::buffered::BufWriter;
@@ -10,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::bucket::Bucket;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, FileSet, Manifest};
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, Branch, FileSet, Manifest};
 use crate::file_id::FileId;
 use crate::log::LogId;
 use crate::{StorageError, file};
@@ -20,6 +21,8 @@ pub(super) const LEDGER_ID_OBJECT: &str = "ledger-id";
 /// A shorter file is uploaded with one request.
 const UPLOAD_PART_BYTES: usize = 8 << 20;
 const MAX_PENDING_PARTS: usize = 4;
+/// The tags of a file of 4 GiB.
+const MAX_TAGS_BYTES: u64 = 2 << 20;
 
 /// The only handle that changes an archive or its manifest. It blocks, outside any async task.
 pub(crate) struct ArchiveWriter {
@@ -46,6 +49,7 @@ impl ArchiveWriter {
                 log_id,
                 url: String::new(),
                 copy_name: format!("{}-{copy_id:016x}", options.node_name),
+                branch: Branch::ROOT,
                 tag_secret: generate_random_bytes(),
                 files: FileSet::default(),
                 archived_bytes: 0,
@@ -115,14 +119,36 @@ impl ArchiveWriter {
         self.archive.put_object(LEDGER_ID_OBJECT, format!("{expected}\n").into()).await
     }
 
-    /// An existing object is replaced only when the upload finishes.
+    /// An upload replaces an object only to restore a file that is in the manifest.
     pub fn start_upload(&self, file: FileId) -> Result<Upload, ArchiveError> {
         let (archive, bucket) = (self.archive.clone(), &self.archive.bucket);
-        let [name, _] = archive.get_object_names(file);
+        let recorded_branch = self.manifest.files.find_branch(file);
+        let [name, tags_name] =
+            archive.get_object_names(file, recorded_branch.unwrap_or(self.manifest.branch));
+        let existing_tags = match recorded_branch {
+            Some(_) => None,
+            None => archive.run_write(archive.find_tags(&tags_name))?,
+        };
         let (store, path) = (bucket.get_store()?.clone(), bucket.get_path(&name));
-        let writer = BufWriter::with_capacity(store, path, UPLOAD_PART_BYTES);
-        let writer = Some(writer.with_max_concurrency(MAX_PENDING_PARTS));
-        Ok(Upload { archive, file, name, writer, chunk: Vec::new(), tags: Vec::new() })
+        let writer = existing_tags.is_none().then(|| {
+            BufWriter::with_capacity(store, path, UPLOAD_PART_BYTES)
+                .with_max_concurrency(MAX_PENDING_PARTS)
+        });
+        let (chunk, tags) = (Vec::new(), Vec::new());
+        Ok(Upload { archive, file, name, tags_name, existing_tags, writer, chunk, tags })
+    }
+
+    /// Returns the length of the file. If an object of its name has other content, this starts a
+    /// branch for the next upload instead, and returns `None`.
+    pub fn finish_upload(&mut self, upload: Upload) -> Result<Option<u64>, StorageError> {
+        let (name, file_bytes) = (upload.name.clone(), upload.finish()?);
+        if file_bytes.is_none() {
+            let files = &self.manifest.files;
+            let branch = files.get_last_branch().create_child(files.get_segment_end());
+            tracing::warn!(name, %branch, "the archive is newer than this log: starting a branch");
+            self.update_manifest(|manifest| manifest.branch = branch)?;
+        }
+        Ok(file_bytes)
     }
 }
 
@@ -138,17 +164,29 @@ impl Archive {
         self.bucket.get_runtime().block_on(write).inspect_err(|error| self.count_error(error))
     }
 
+    /// The tags are written last, so no manifest lists a file whose upload did not get to them.
+    async fn find_tags(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
+        match self.bucket.read_range(name, 0..MAX_TAGS_BYTES).await {
+            Err(error) if error.fault == ArchiveFault::Missing => Ok(None),
+            part => Ok(Some(part?.bytes)),
+        }
+    }
+
     async fn put_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {
         let (store, path) = (self.bucket.get_store()?, self.bucket.get_path(name));
         self.bucket.run_request(name, store.put(&path, bytes.into())).await.map(drop)
     }
 }
 
-/// Dropping it before [`Upload::finish`] discards the uploaded parts.
+/// Dropping it before [`ArchiveWriter::finish_upload`] discards the uploaded parts.
 pub(crate) struct Upload {
     archive: Arc<Archive>,
     file: FileId,
     name: String,
+    tags_name: String,
+    /// The tags of an object that has this name and is not in the manifest. The file is then only
+    /// compared with them, and `writer` is `None`.
+    existing_tags: Option<Bytes>,
     writer: Option<BufWriter>,
     /// A full chunk stays here until a further byte shows that it is not the last.
     chunk: Vec<u8>,
@@ -177,27 +215,28 @@ impl Upload {
         let key = self.archive.tag_key.as_ref().expect("a manifest has a key");
         let tag = key.compute_tag(self.file, self.get_sent_chunk_count(), is_last, &chunk);
         self.tags.extend_from_slice(tag.as_ref());
-        let writer = self.writer.as_mut().expect("the upload is not finished");
+        let Some(writer) = &mut self.writer else { return Ok(()) };
         self.archive
             .run_write(self.archive.bucket.run_request(&self.name, writer.put(chunk.into())))
     }
 
-    /// Returns the length of the file.
-    pub fn finish(mut self) -> Result<u64, ArchiveError> {
+    /// Returns the length of the file, or `None` if it differs from the existing object.
+    fn finish(mut self) -> Result<Option<u64>, ArchiveError> {
         let file_bytes = self.get_sent_chunk_count() * CHUNK_BYTES as u64 + self.chunk.len() as u64;
         self.send_chunk(true)?;
-        let mut writer = self.writer.take().expect("the upload is not finished");
+        let Some(mut writer) = self.writer.take() else {
+            return Ok((self.existing_tags.as_deref() == Some(&self.tags)).then_some(file_bytes));
+        };
         let (archive, tags) = (&self.archive, std::mem::take(&mut self.tags));
-        let [name, tags_name] = archive.get_object_names(self.file);
-        archive.run_write(archive.bucket.run_request(&name, async {
+        archive.run_write(archive.bucket.run_request(&self.name, async {
             writer.shutdown().await.map_err(|error| object_store::Error::Generic {
                 store: "upload",
                 source: error.into(),
             })
         }))?;
-        archive.run_write(archive.put_object(&tags_name, tags))?;
+        archive.run_write(archive.put_object(&self.tags_name, tags))?;
         archive.status.lock().uploaded_file_total += 1;
-        Ok(file_bytes)
+        Ok(Some(file_bytes))
     }
 }
 

@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use nuvale_storage::{
-    ArchiveFault, ArchiveOptions, ArchiveStatus, LogItem, LogOffset, LogReader, StorageError,
-    StorageOptions,
+    ArchiveFault, ArchiveOptions, ArchiveStatus, LogItem, LogOffset, LogReader, RecordKind,
+    StorageError, StorageOptions, StoredBlock,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -225,6 +225,24 @@ fn a_crash_before_any_request_loses_nothing() {
 }
 
 #[test]
+fn an_upload_that_the_manifest_lacks_starts_no_branch() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(0));
+    let archive_history = |history: &History, min_archived_bytes| {
+        let mut node = tiers.open(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
+        node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
+        wait_until("a file is archived", || get_status(&node).archived_bytes > min_archived_bytes);
+    };
+    history.add_blocks(250);
+    archive_history(&history, 0);
+    let manifest = fs::read(tiers.get_data_path("archive.manifest")).unwrap();
+    history.add_blocks(150);
+    archive_history(&history, 250_000);
+    fs::write(tiers.get_data_path("archive.manifest"), manifest).unwrap();
+    archive_history(&history, 250_000);
+    assert_eq!(LogReader::open_archive(&tiers.get_url()).unwrap().len(), 1);
+}
+
+#[test]
 fn a_failing_archive_evicts_nothing_fails_only_its_reads_and_recovers() {
     let faults = [
         (Response::Error("connection refused"), ArchiveFault::Unavailable),
@@ -368,6 +386,66 @@ fn lost_local_files_are_derived_from_the_archive() {
         assert!(!tiers.get_data_path(FIRST_TABLE_FILE).exists(), "{names:?}");
         node.get_missing(&HISTORY).chunks(50).for_each(|commits| node.commit(commits));
         HISTORY.assert_matches(&node.storage.ledger);
+    }
+}
+
+#[test]
+fn a_restored_backup_replaces_no_object_of_a_newer_one() {
+    let (tiers, mut history) = (Tiers::new(), HISTORY.clone());
+    let written_paths = Arc::new(Mutex::new(Vec::new()));
+    let hook_paths = written_paths.clone();
+    tiers.store.set_hook(move |request, path| {
+        hook_paths.lock().extend((request == Request::Write).then(|| path.to_owned()));
+        Response::Normal
+    });
+    // Another segment length gives the blocks that are fetched again other offsets.
+    let continue_backup = |backup: &TempDir, history: &History, segment_bytes| {
+        let directory = copy_directory(backup.path());
+        let options = StorageOptions { segment_bytes, ..tiers.build_options() };
+        let mut node = TestNode::open(directory.path(), options);
+        let next_segment = node.storage.ledger.get_log_end().segment + 2;
+        node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
+        let path = get_segment_path(directory.path(), next_segment);
+        wait_until("the backlog is archived", || {
+            !path.exists() && get_status(&node).backlog_bytes == 0
+        });
+        directory
+    };
+    let first = continue_backup(&tempfile::tempdir().unwrap(), &history, 64_000);
+    history.add_blocks(400);
+    let original = continue_backup(&first, &history, 64_000);
+    let [restored, restored_again] =
+        [50_000, 40_000].map(|segment_bytes| continue_backup(&first, &history, segment_bytes));
+    let assert_intact = |directory: &TempDir, history: &History| {
+        let node = TestNode::open(directory.path(), build_options());
+        history.assert_matches(&node.storage.ledger);
+    };
+    let earlier_history = history.clone();
+    history.add_blocks(400);
+    let descendants =
+        [50_000, 30_000].map(|segment_bytes| continue_backup(&restored, &history, segment_bytes));
+    descendants.iter().for_each(|directory| assert_intact(directory, &history));
+    for directory in [original, restored, restored_again] {
+        assert_intact(&directory, &earlier_history);
+    }
+
+    let mut paths = written_paths.lock().clone();
+    paths.retain(|path| path.ends_with(".tags"));
+    paths.sort();
+    assert_eq!(paths.windows(2).find(|pair| pair[0] == pair[1]), None);
+    let logs = LogReader::open_archive(&tiers.get_url()).unwrap();
+    assert_eq!(logs.len(), 4);
+    for (url, log) in logs {
+        let decode_header = |item| match item {
+            Ok(LogItem::Record(record)) => (record.kind == RecordKind::Block)
+                .then(|| StoredBlock::decode(record.body).unwrap().block.header),
+            other => panic!("{url}: expected a record, found {other:?}"),
+        };
+        let items = log.scan_existing_segments(LogOffset::START).unwrap();
+        let headers: Vec<_> = items.filter_map(decode_header).collect();
+        let expected = history.iter_blocks().map(|block| block.block.header);
+        assert!(headers.len() > HISTORY.commits.len(), "{url}");
+        assert!(expected.take(headers.len()).eq(headers), "{url}");
     }
 }
 

@@ -215,19 +215,28 @@ impl Archiver {
         if self.ledger.is_repair_pending(file)? {
             return Ok(None);
         }
-        let mut upload = self.writer.start_upload(file)?;
-        let is_intact = self.ledger.check_file(file, &mut |bytes| {
-            upload.write(bytes)?;
-            self.pacer.limit_rate(bytes.len(), &self.stop)
-        })?;
-        Ok(is_intact.then(|| upload.finish()).transpose()?)
+        // The second iteration, if there is one, uploads to a new branch.
+        for _ in 0..2 {
+            let mut upload = self.writer.start_upload(file)?;
+            let is_intact = self.ledger.check_file(file, &mut |bytes| {
+                upload.write(bytes)?;
+                self.pacer.limit_rate(bytes.len(), &self.stop)
+            })?;
+            if !is_intact {
+                return Ok(None);
+            }
+            if let Some(file_bytes) = self.writer.finish_upload(upload)? {
+                return Ok(Some(file_bytes));
+            }
+        }
+        Ok(None)
     }
 
     fn record_upload(&mut self, file: FileId, file_bytes: u64) -> Result<(), StorageError> {
         let first_block_rows = self.ledger.index.read().first_block_rows.clone();
         tracing::debug!(%file, file_bytes, "archived a file");
         self.writer.update_manifest(|manifest| {
-            manifest.files.insert(file);
+            manifest.files.insert(file, manifest.branch);
             manifest.archived_bytes += file_bytes;
             if let FileId::Table { id: id @ TableId::Blocks, first_page } = file {
                 let row_count = self.ledger.get_rows(id).start
@@ -251,6 +260,7 @@ impl Archiver {
         snapshot.index.add_entry_ends(snapshot.state.frontier().size());
         let mut upload = self.writer.start_upload(file)?;
         upload.write(&snapshot.encode(log_id))?;
-        Ok(self.record_upload(file, upload.finish()?)?)
+        let Some(file_bytes) = self.writer.finish_upload(upload)? else { return Ok(()) };
+        Ok(self.record_upload(file, file_bytes)?)
     }
 }

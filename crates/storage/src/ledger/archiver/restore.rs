@@ -57,7 +57,7 @@ impl Archiver {
 
     fn forget_file(&mut self, file: FileId) -> Result<(), StorageError> {
         self.writer.update_manifest(|manifest| {
-            manifest.files = manifest.files.iter_files().filter(|other| *other != file).collect();
+            manifest.files = manifest.files.filter_files(|other| *other != file);
         })
     }
 
