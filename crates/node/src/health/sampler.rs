@@ -107,7 +107,7 @@ impl Sampler {
             removal_epoch: (!sources.membership.is_listed_in(view.committee))
                 .then(|| view.committee.epoch()),
             step_age: get_age(activity.stepped_at),
-            write_age: get_age(activity.oldest_write_at).max(sources.disk_probe.get_call_age()),
+            write_age: activity.write_age.max(sources.disk_probe.get_call_age()),
             is_disk_full: sources.ledger.space().is_exhausted(),
             disk_error: sources.disk_probe.get_last_result().write_error,
             is_enclave_connected: sources.enclave_connected.get() == 1,

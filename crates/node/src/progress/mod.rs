@@ -6,6 +6,7 @@ mod committed_size;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nuvale_consensus::{NodeState, Status, Timestamp};
 use nuvale_types::{Epoch, EpochChain, EvidenceKind, NodeId, VerifiedEvidence};
@@ -40,8 +41,9 @@ impl SharedStatus {
 #[derive(Default)]
 pub struct Activity {
     pub stepped_at: Option<Timestamp>,
-    /// When the oldest log record that is not durable was appended.
-    pub oldest_write_at: Option<Timestamp>,
+    /// Of the oldest log record that was not durable at `stepped_at`. A blocked consensus thread
+    /// does not learn of later completions.
+    pub write_age: Duration,
     /// These two cover the time since the previous [`SharedActivity::take_activity`].
     pub has_committed: bool,
     pub voter_ids: BTreeSet<NodeId>,
@@ -54,7 +56,8 @@ pub struct SharedActivity(Arc<Mutex<Activity>>);
 impl SharedActivity {
     pub fn record_step(&self, now: Timestamp, oldest_write_at: Option<Timestamp>) {
         let mut activity = self.0.lock();
-        (activity.stepped_at, activity.oldest_write_at) = (Some(now), oldest_write_at);
+        activity.stepped_at = Some(now);
+        activity.write_age = now.saturating_sub(oldest_write_at.unwrap_or(now));
     }
 
     pub fn record_vote(&self, voter_id: NodeId) {
@@ -118,5 +121,17 @@ impl SharedEvidence {
                 == find_key(epochs.current().epoch(), evidence.node_id),
         };
         self.list_evidence().iter().map(summarize).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_ages_only_while_the_consensus_thread_runs() {
+        let activity = SharedActivity::default();
+        activity.record_step(Timestamp::from_secs(8), Some(Timestamp::from_secs(7)));
+        assert_eq!(activity.take_activity().write_age, Duration::from_secs(1));
     }
 }
