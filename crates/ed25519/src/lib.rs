@@ -2,7 +2,7 @@
 //! verifier. It needs AVX-512 IFMA, and confirms nothing without it. See `journal/signatures.md`.
 //!
 //! A ledger has few keys and many signatures. With a table of a key's multiples, `[s]B - [k]A` takes
-//! 16 additions and 7 doublings in eight lanes. This crate never rejects a signature: the caller
+//! 96 additions and 7 doublings, eight at a time. This crate never rejects a signature: the caller
 //! passes the unconfirmed ones to `curve25519-dalek`. It handles no secret.
 
 #[cfg(target_arch = "x86_64")]

@@ -13,10 +13,13 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::sync::Cache;
 
 use self::point::Points;
-use self::table::{PASS_COUNT, Signs, Table};
+use self::table::{BasepointTable, KeyTable, PASS_COUNT, Term, convert_to_signs, load_addends};
 use crate::{Equation, MIN_USE_COUNT};
 
 const LANE_COUNT: usize = 8;
+/// A multiple of 4, the most lanes that one equation gets.
+const TERMS_PER_PASS: usize = KeyTable::COMB_COUNT + BasepointTable::COMB_COUNT;
+const TERMS_PER_EQUATION: usize = PASS_COUNT * TERMS_PER_PASS;
 /// Limits the key tables of a process to 48 MiB.
 const MAX_KEY_COUNT: usize = 8192;
 
@@ -24,10 +27,10 @@ const MAX_KEY_COUNT: usize = 8192;
 struct CachedKey {
     use_count: AtomicU32,
     /// Of `-A`. Holds `None` if the key is not a point of prime order.
-    table: OnceLock<Option<Table>>,
+    table: OnceLock<Option<KeyTable>>,
 }
 
-static BASEPOINT_TABLE: OnceLock<Table> = OnceLock::new();
+static BASEPOINT_TABLE: OnceLock<BasepointTable> = OnceLock::new();
 static KEYS: LazyLock<Cache<[u8; 32], Arc<CachedKey>>> =
     LazyLock::new(|| Cache::new(MAX_KEY_COUNT));
 
@@ -46,21 +49,33 @@ pub fn confirm_equations(equations: &[Equation]) -> Vec<bool> {
             tables.extend(group.iter().map(|index| (*index, table)));
         }
     }
-    let evaluate_chunk = |chunk: &[(usize, &Table)]| {
-        // A key's table is rarely in the processor's cache. This overlaps all the misses.
-        for same_key in chunk.chunk_by(|(_, left), (_, right)| std::ptr::eq(*left, *right)) {
-            same_key[0].1.prefetch_entries();
+    let chunks = split_into_chunks(&tables);
+    let mut terms = Vec::with_capacity(LANE_COUNT * TERMS_PER_EQUATION);
+    let mut evaluate_chunk = |chunk: &[(usize, _)]| {
+        terms.clear();
+        for &(index, table) in chunk {
+            push_terms(&equations[index], table, &mut terms);
         }
-        let partial_sums =
-            chunk.iter().map(|(index, table)| compute_partial_sums(&equations[*index], table));
-        Points::sum_lanes(partial_sums.collect())
+        sum_terms(terms.as_chunks().0)
     };
-    let points: Vec<_> = tables.chunks(LANE_COUNT).map(evaluate_chunk).collect();
+    let points: Vec<_> = chunks.iter().map(|chunk| evaluate_chunk(chunk)).collect();
     let mut results = vec![false; equations.len()];
-    for ((index, _), actual) in tables.iter().zip(Points::compress_all(&points).as_flattened()) {
-        results[*index] = *actual == equations[*index].r.0;
+    for (chunk, encodings) in chunks.iter().zip(Points::compress_all(&points)) {
+        for (&(index, _), actual) in chunk.iter().zip(encodings) {
+            results[index] = actual == equations[index].r.0;
+        }
     }
     results
+}
+
+/// A chunk costs as much as one of 2, 4 or 8 equations, so each is at most one short of those.
+fn split_into_chunks<T>(mut items: &[T]) -> Vec<&[T]> {
+    let mut chunks = Vec::new();
+    while !items.is_empty() {
+        let capacity = LANE_COUNT.min(1 << (items.len() + 1).ilog2());
+        chunks.extend(items.split_off(..capacity.min(items.len())));
+    }
+    chunks
 }
 
 /// Builds the key's table at its `MIN_USE_COUNT`-th use.
@@ -69,27 +84,47 @@ fn record_key_uses(key: &CompressedEdwardsY, use_count: usize) -> Arc<CachedKey>
     let Ok(cached) = KEYS.get_or_insert_with(&key.0, || Ok::<_, Infallible>(Arc::default()));
     let record_use = |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == MIN_USE_COUNT;
     if cached.table.get().is_none() && (0..use_count).any(record_use) {
-        cached.table.get_or_init(|| Table::new(-key.decompress()?));
+        cached.table.get_or_init(|| KeyTable::new(-key.decompress()?));
     }
     cached
 }
 
-/// Returns eight points whose sum is `[s]B - [k]A`.
+/// Appends the terms of `[s]B - [k]A`, by pass.
 #[target_feature(enable = "avx512ifma")]
-fn compute_partial_sums(equation: &Equation, key_table: &Table) -> Points {
+fn push_terms<'table>(
+    equation: &Equation,
+    key_table: &'table KeyTable,
+    terms: &mut Vec<Term<'table>>,
+) {
     let basepoint_table = BASEPOINT_TABLE.get_or_init(|| {
-        Table::new(ED25519_BASEPOINT_POINT).expect("the basepoint is of prime order")
+        BasepointTable::new(ED25519_BASEPOINT_POINT).expect("the basepoint is of prime order")
     });
-    let products =
-        [(key_table, Signs::new(&equation.k)), (basepoint_table, Signs::new(&equation.s))];
+    for (k, s) in convert_to_signs(&equation.k).into_iter().zip(convert_to_signs(&equation.s)) {
+        terms.extend(key_table.select_terms(k));
+        terms.extend(basepoint_table.select_terms(s));
+    }
+}
+
+/// Lane `i` of the result is the sum of `equations[i]`, in which pass `j` counts `2^j` times. Fewer
+/// than five equations each spread over several lanes.
+#[target_feature(enable = "avx512ifma")]
+fn sum_terms(equations: &[[Term; TERMS_PER_EQUATION]]) -> Points {
+    let lanes_per_equation = LANE_COUNT / equations.len().next_power_of_two().max(2);
+    let terms_by_lane: [_; LANE_COUNT] = std::array::from_fn(|lane| {
+        &equations[lane / lanes_per_equation % equations.len()][lane % lanes_per_equation..]
+    });
     let mut sums = Points::build_identity();
     for pass_index in (0..PASS_COUNT).rev() {
-        for (table, signs) in &products {
-            sums = sums.add_affine(&table.select_addends(signs, pass_index));
+        for offset in (0..TERMS_PER_PASS).step_by(lanes_per_equation) {
+            let terms = terms_by_lane.map(|terms| terms[pass_index * TERMS_PER_PASS + offset]);
+            sums = sums.add_affine(&load_addends(terms));
         }
         if pass_index > 0 {
             sums = sums.double();
         }
+    }
+    for _ in 0..lanes_per_equation.ilog2() {
+        sums = sums.add_adjacent_lanes();
     }
     sums
 }

@@ -69,30 +69,15 @@ impl Points {
         Self { z: self.z.multiply(&other.z), ..*self }.add_affine(&addends)
     }
 
-    /// Lane `i` of the result is the sum of lanes `2i` and `2i + 1` of the 16 in `self` and `high`.
+    /// Lane `i` of the result is the sum of lanes `2i` and `2i + 1`, for `i` below 4.
     #[target_feature(enable = "avx512ifma")]
-    fn add_adjacent_lanes(&self, high: &Self) -> Self {
-        let (mut even, mut odd) = (*self, *high);
-        [even.x, odd.x] = self.x.deinterleave_lanes(&high.x);
-        [even.y, odd.y] = self.y.deinterleave_lanes(&high.y);
-        [even.z, odd.z] = self.z.deinterleave_lanes(&high.z);
-        [even.t, odd.t] = self.t.deinterleave_lanes(&high.t);
+    pub fn add_adjacent_lanes(&self) -> Self {
+        let (mut even, mut odd) = (*self, *self);
+        [even.x, odd.x] = self.x.deinterleave_lanes(&self.x);
+        [even.y, odd.y] = self.y.deinterleave_lanes(&self.y);
+        [even.z, odd.z] = self.z.deinterleave_lanes(&self.z);
+        [even.t, odd.t] = self.t.deinterleave_lanes(&self.t);
         even.add(&odd)
-    }
-
-    /// Lane `i` of the result is the sum of all lanes of `vectors[i]`, for one to eight `vectors`.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn sum_lanes(mut vectors: Vec<Self>) -> Self {
-        assert!((1..=LANE_COUNT).contains(&vectors.len()));
-        for _ in 0..LANE_COUNT.ilog2() {
-            let pair_count = vectors.len().div_ceil(2);
-            for index in 0..pair_count {
-                let low = &vectors[2 * index];
-                vectors[index] = low.add_adjacent_lanes(vectors.get(2 * index + 1).unwrap_or(low));
-            }
-            vectors.truncate(pair_count);
-        }
-        vectors[0]
     }
 
     /// Compresses all `vectors` with one inversion (Montgomery's trick). No point has `z = 0`.

@@ -1,10 +1,13 @@
 //! Precomputed multiples of one point `P`, as signed combs (Hamburg, ePrint 2012/309, section 3.3).
 //!
-//! Any multiple of `P` is the sum of `±[2^i]H` over all 256 bit indexes `i`, where `H = [1/2]P`. Each
-//! lane covers 32 of them. A comb selects `TOOTH_COUNT` evenly spaced ones, and the table has their sum
-//! for every choice of signs. One pass adds one comb per lane, and a doubling separates two passes.
+//! Any multiple of `P` is the sum of `±[2^i]H` over all 256 bit indexes `i`, where `H = [1/2]P`. A
+//! comb selects `TOOTH_COUNT` evenly spaced ones, and the table has their sum for every choice of
+//! signs. One pass adds one entry per comb, and a doubling separates two passes.
 
-use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+use std::arch::x86_64::{
+    __m256i, _MM_HINT_T1, _mm_prefetch, _mm256_movemask_epi8, _mm256_set1_epi32, _mm256_sllv_epi32,
+};
+use std::hint::select_unpredictable;
 use std::sync::LazyLock;
 
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -22,22 +25,26 @@ const SQRT_MINUS_ONE: Encoding = bytemuck::must_cast([
     0x2b83_2480_4fc1_df0b,
 ]);
 
-/// More teeth cost more in cache misses than they save in additions.
-const TOOTH_COUNT: usize = 4;
 /// Also the distance between two teeth, in bits.
-pub const PASS_COUNT: usize = 32 / TOOTH_COUNT;
-const ENTRIES_PER_LANE: usize = 1 << (TOOTH_COUNT - 1);
+pub const PASS_COUNT: usize = 8;
+const TEETH_PER_PASS: usize = 256 / PASS_COUNT;
 
-/// A scalar as the signs of the powers of two, by lane. A set bit stands for `+`.
-pub struct Signs([u32; LANE_COUNT]);
+/// 6 KiB. With hundreds of keys, more teeth cost more in cache misses than they save in additions.
+pub type KeyTable = Table<4>;
+/// 48 KiB.
+pub type BasepointTable = Table<8>;
 
-impl Signs {
-    pub fn new(scalar: &Scalar) -> Self {
-        /// `(2^256 - 1) / 2`.
-        static OFFSET: LazyLock<Scalar> =
-            LazyLock::new(|| Scalar::from_bytes_mod_order([u8::MAX; 32]).div_by_2());
-        Self(bytemuck::must_cast((scalar + *OFFSET).to_bytes()))
-    }
+/// Returns the signs of the powers of two whose sum is `scalar`, by pass. A set bit stands for `+`.
+#[target_feature(enable = "avx512ifma")]
+pub fn convert_to_signs(scalar: &Scalar) -> [u32; PASS_COUNT] {
+    /// `(2^256 - 1) / 2`.
+    static OFFSET: LazyLock<Scalar> =
+        LazyLock::new(|| Scalar::from_bytes_mod_order([u8::MAX; 32]).div_by_2());
+    let bytes: __m256i = bytemuck::must_cast((scalar + *OFFSET).to_bytes());
+    // Pass `i` has bit `i` of each byte.
+    std::array::from_fn(|index| {
+        _mm256_movemask_epi8(_mm256_sllv_epi32(bytes, _mm256_set1_epi32(7 - index as i32))) as u32
+    })
 }
 
 /// One lane of [`Addends`].
@@ -48,11 +55,21 @@ struct Entry {
     twice_dxy: Encoding,
 }
 
-/// The sums whose highest tooth is positive, by lane and then by the signs of the other teeth: 6 KiB.
-pub struct Table(Vec<Entry>);
+/// An entry with its sign.
+#[derive(Clone, Copy)]
+pub struct Term<'table> {
+    entry: &'table Entry,
+    is_negative: bool,
+}
 
-impl Table {
-    /// Returns `None` unless `point` is of prime order, because [`Signs`] are modulo that order.
+/// The sums whose highest tooth is positive, by comb and then by the signs of the other teeth.
+pub struct Table<const TOOTH_COUNT: usize>(Vec<Entry>);
+
+impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
+    pub const COMB_COUNT: usize = TEETH_PER_PASS / TOOTH_COUNT;
+    const ENTRIES_PER_COMB: usize = 1 << (TOOTH_COUNT - 1);
+
+    /// Returns `None` unless `point` is of prime order, because the signs are modulo that order.
     #[target_feature(enable = "avx512ifma")]
     pub fn new(point: EdwardsPoint) -> Option<Self> {
         if !point.is_torsion_free() {
@@ -61,8 +78,8 @@ impl Table {
         let half = point * Scalar::ONE.div_by_2();
         let powers = std::iter::successors(Some(half), |power| Some(power + power));
         let teeth: Vec<_> = powers.take(256).step_by(PASS_COUNT).collect();
-        let mut sums = Vec::with_capacity(LANE_COUNT * ENTRIES_PER_LANE);
-        for [others @ .., highest] in teeth.as_chunks::<TOOTH_COUNT>().0 {
+        let mut sums = Vec::with_capacity(Self::COMB_COUNT * Self::ENTRIES_PER_COMB);
+        for (highest, others) in teeth.chunks(TOOTH_COUNT).filter_map(<[_]>::split_last) {
             let first_index = sums.len();
             sums.push(highest - others.iter().sum::<EdwardsPoint>());
             for tooth in others {
@@ -75,34 +92,37 @@ impl Table {
         Some(Self(convert_to_entries(&sums)))
     }
 
+    /// One term per comb, for the `signs` of one pass. Each entry is prefetched, because a table is
+    /// rarely in the processor's cache.
     #[target_feature(enable = "avx512ifma")]
-    pub fn prefetch_entries(&self) {
-        for offset in (0..size_of_val(&self.0[..])).step_by(64) {
-            _mm_prefetch::<_MM_HINT_T1>(self.0.as_ptr().cast::<i8>().wrapping_add(offset));
-        }
+    pub fn select_terms(&self, signs: u32) -> impl Iterator<Item = Term<'_>> {
+        (0..Self::COMB_COUNT).map(move |comb_index| {
+            let signs = signs as usize >> (comb_index * TOOTH_COUNT);
+            let is_negative = signs & Self::ENTRIES_PER_COMB == 0;
+            let index = select_unpredictable(is_negative, !signs, signs) % Self::ENTRIES_PER_COMB;
+            let entry = &self.0[comb_index * Self::ENTRIES_PER_COMB + index];
+            _mm_prefetch::<_MM_HINT_T1>(entry.sum_and_difference.as_ptr().cast());
+            _mm_prefetch::<_MM_HINT_T1>(entry.twice_dxy.as_ptr().cast());
+            Term { entry, is_negative }
+        })
     }
+}
 
-    /// The multiple of `P` is the sum of all lanes of all passes, where pass `i` counts `2^i` times.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn select_addends(&self, signs: &Signs, pass_index: usize) -> Addends {
-        let [mut y_plus_x, mut y_minus_x, mut twice_dxy] = [[[0; 32]; LANE_COUNT]; 3];
-        let mut negation_mask = 0;
-        for (lane, signs) in signs.0.into_iter().enumerate() {
-            let get_sign = |tooth| (signs as usize >> (pass_index + tooth * PASS_COUNT)) & 1;
-            let negation_bit = 1 - get_sign(TOOTH_COUNT - 1);
-            let index: usize =
-                (0..TOOTH_COUNT - 1).map(|tooth| (get_sign(tooth) ^ negation_bit) << tooth).sum();
-            let entry = &self.0[lane * ENTRIES_PER_LANE + index];
-            y_plus_x[lane] = entry.sum_and_difference[negation_bit];
-            y_minus_x[lane] = entry.sum_and_difference[1 - negation_bit];
-            twice_dxy[lane] = entry.twice_dxy;
-            negation_mask |= (negation_bit as u8) << lane;
-        }
-        Addends {
-            y_plus_x: Elements::decode(y_plus_x),
-            y_minus_x: Elements::decode(y_minus_x),
-            twice_dxy: Elements::decode(twice_dxy).negate_lanes(negation_mask),
-        }
+#[target_feature(enable = "avx512ifma")]
+#[inline]
+pub fn load_addends(terms: [Term; LANE_COUNT]) -> Addends {
+    let [mut y_plus_x, mut y_minus_x, mut twice_dxy] = [[[0; 32]; LANE_COUNT]; 3];
+    let mut negation_mask = 0;
+    for (lane, Term { entry, is_negative }) in terms.into_iter().enumerate() {
+        y_plus_x[lane] = entry.sum_and_difference[usize::from(is_negative)];
+        y_minus_x[lane] = entry.sum_and_difference[usize::from(!is_negative)];
+        twice_dxy[lane] = entry.twice_dxy;
+        negation_mask |= u8::from(is_negative) << lane;
+    }
+    Addends {
+        y_plus_x: Elements::decode(y_plus_x),
+        y_minus_x: Elements::decode(y_minus_x),
+        twice_dxy: Elements::decode(twice_dxy).negate_lanes(negation_mask),
     }
 }
 
