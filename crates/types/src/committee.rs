@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::votes::check_order;
 use crate::{
-    BlockRef, Checkpoint, ClientIdentity, ClientRole, CommitRule, Configuration,
-    ConfigurationError, Digest, Domain, Epoch, Height, LedgerId, MemberId, NodeId, NodeIdentity,
-    NodeSignature, OperatorId, OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement,
-    VerifyError, View,
+    BlockRef, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError, Digest,
+    Domain, Epoch, Height, LedgerId, MemberId, NodeId, NodeIdentity, NodeSignature, OperatorId,
+    OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement, VerifyError, View,
 };
 
 /// Everything that is needed to verify the signatures of one epoch.
@@ -20,6 +19,8 @@ pub struct Committee {
     genesis_block: BlockRef,
     quorums: Quorums,
     roles: BTreeMap<[u8; 32], ClientRole>,
+    /// Of `configuration.members`, whose long items would cost a search several cache misses.
+    member_ids: Vec<MemberId>,
 }
 
 impl Committee {
@@ -49,6 +50,7 @@ impl Committee {
                 .iter_clients()
                 .map(|(role, key)| (*key.as_bytes(), role))
                 .collect(),
+            member_ids: configuration.members.iter().map(|member| member.id).collect(),
             configuration,
         })
     }
@@ -117,13 +119,13 @@ impl Committee {
     }
 
     pub fn get_member_key(&self, member_id: MemberId) -> Result<&PublicKey, VerifyError> {
-        find_key(&self.configuration.members, member_id)
-            .ok_or(VerifyError::UnknownMember(member_id))
+        let index = self.member_ids.binary_search(&member_id);
+        Ok(&self.configuration.members[index.or(Err(VerifyError::UnknownMember(member_id)))?].key)
     }
 
     pub fn get_operator_key(&self, operator_id: OperatorId) -> Result<&PublicKey, VerifyError> {
-        find_key(&self.configuration.operators, operator_id)
-            .ok_or(VerifyError::UnknownOperator(operator_id))
+        let operator = self.configuration.operators.iter().find(|it| it.id == operator_id);
+        Ok(&operator.ok_or(VerifyError::UnknownOperator(operator_id))?.key)
     }
 
     pub fn find_role(&self, key: &PublicKey) -> Option<ClientRole> {
@@ -188,9 +190,4 @@ impl Committee {
             self.get_operator_key(signed.operator_id)?.verify(message, &signed.signature)
         })
     }
-}
-
-fn find_key<Id: Ord + Copy>(identities: &[ClientIdentity<Id>], id: Id) -> Option<&PublicKey> {
-    let index = identities.binary_search_by_key(&id, |identity| identity.id).ok()?;
-    Some(&identities[index].key)
 }
