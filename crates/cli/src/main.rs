@@ -5,6 +5,7 @@
 mod checkpoint_file;
 mod commands;
 mod exit;
+mod heap;
 mod lines;
 mod logging;
 mod options;
