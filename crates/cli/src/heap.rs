@@ -67,7 +67,8 @@ impl Heap {
 
 /// Where the allocator would place a block of `length` bytes.
 fn find_free_address(length: usize) -> usize {
-    black_box(Vec::<u8>::with_capacity(length)).as_ptr().addr()
+    let block = black_box(Vec::<u8>::with_capacity(length));
+    block.as_ptr().addr()
 }
 
 #[cfg(test)]

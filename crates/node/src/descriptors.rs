@@ -6,14 +6,18 @@ use nuvale_flow::limits::MAX_CONCURRENT_HANDSHAKES;
 use nuvale_types::Committee;
 use nuvale_types::limits::MAX_NODES;
 
+use crate::settings::NodeSettings;
+
 pub const MAX_MONITOR_CONNECTIONS: usize = 16;
 const STORAGE_DESCRIPTORS: usize = 48;
 /// Listeners, runtimes, the enclave's connections and name lookups.
-const PROCESS_DESCRIPTORS: usize = 64;
+const PROCESS_DESCRIPTORS: usize = 60;
+/// Each of `worker_threads` stands for up to two and a half runtimes with four descriptors.
+const DESCRIPTORS_PER_WORKER: usize = 10;
 /// Three connections, their replacements, and two reads of the disk.
 const DESCRIPTORS_PER_NODE: usize = 8;
 /// What is left for handshakes and clients at the lowest limit that a node accepts.
-const MIN_UNRESERVED_DESCRIPTORS: usize = 64;
+const MIN_UNRESERVED_DESCRIPTORS: usize = 32;
 
 /// The most sockets of each kind that may be open at a time.
 #[derive(Clone, Copy, Debug)]
@@ -25,15 +29,18 @@ pub struct SocketLimits {
 
 impl SocketLimits {
     /// Raises the soft limit to the hard one first.
-    pub fn from_process_limit(committee: &Committee) -> anyhow::Result<Self> {
+    pub fn from_process_limit(
+        committee: &Committee,
+        settings: &NodeSettings,
+    ) -> anyhow::Result<Self> {
         let node_count = committee.configuration().iter_all_nodes().count();
-        Self::divide_limit(raise_descriptor_limit(), node_count)
+        Self::divide_limit(raise_descriptor_limit(), node_count, settings.get_worker_thread_count())
     }
 
-    fn divide_limit(limit: usize, node_count: usize) -> anyhow::Result<Self> {
+    fn divide_limit(limit: usize, node_count: usize, worker_count: usize) -> anyhow::Result<Self> {
         let count_reserved = |node_count| {
             let fixed = MAX_MONITOR_CONNECTIONS + STORAGE_DESCRIPTORS + PROCESS_DESCRIPTORS;
-            fixed + DESCRIPTORS_PER_NODE * node_count
+            fixed + DESCRIPTORS_PER_WORKER * worker_count + DESCRIPTORS_PER_NODE * node_count
         };
         let min_limit = count_reserved(node_count) + MIN_UNRESERVED_DESCRIPTORS;
         ensure!(
@@ -58,15 +65,15 @@ mod tests {
     #[test]
     fn every_accepted_limit_has_room_for_each_kind_of_socket() {
         for (limit, node_count) in (0..10_000).flat_map(|limit| [(limit, 4), (limit, MAX_NODES)]) {
-            let Ok(limits) = SocketLimits::divide_limit(limit, node_count) else {
-                assert!(limit < 192 + DESCRIPTORS_PER_NODE * node_count);
+            let Ok(limits) = SocketLimits::divide_limit(limit, node_count, 4) else {
+                assert!(limit < 196 + DESCRIPTORS_PER_NODE * node_count);
                 continue;
             };
             let counts =
                 [limits.peer_handshakes, limits.client_handshakes, limits.client_connections];
-            assert!(counts.iter().all(|count| *count >= 8), "{limits:?}");
+            assert!(counts.iter().all(|count| *count >= 4), "{limits:?}");
             assert!(
-                counts.iter().sum::<usize>() + 128 + DESCRIPTORS_PER_NODE * node_count <= limit
+                counts.iter().sum::<usize>() + 164 + DESCRIPTORS_PER_NODE * node_count <= limit
             );
         }
     }

@@ -1,7 +1,7 @@
 //! Feeds events to the replica and performs its outputs.
 //!
-//! The driver shares the consensus thread with the tasks of the enclave's sockets, so a response
-//! wakes no other thread.
+//! The driver shares the consensus thread with the tasks of the enclave's sockets and of the peers'
+//! control connections, so a proposal or a vote wakes no other thread.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -91,18 +91,23 @@ impl Driver {
                 () = timer.sleep_until(self.clock.to_instant(self.replica.get_deadline())) => {}
             }
             self.follow_wall_clock(&mut wall_offset_ms);
+            let mut has_sent_message = false;
             for event in step_events.drain(..) {
                 if matches!(event, Event::Input(Input::Shutdown)) {
                     stop_at.get_or_insert(self.clock.read_time() + HANDOVER_TIME);
                 }
                 self.handle_event(event)?;
-                self.perform_outputs()?;
+                has_sent_message |= self.perform_outputs()?;
             }
             while let now = self.clock.read_time()
                 && let Some(input) = self.peer_inputs.pop_input(now)
             {
                 self.handle_input(now, input);
-                self.perform_outputs()?;
+                has_sent_message |= self.perform_outputs()?;
+            }
+            if has_sent_message {
+                // A proposal or a vote reaches the sockets before the next block is executed.
+                yield_now().await;
             }
             let now = self.clock.read_time();
             self.replica.advance(now);
@@ -173,11 +178,14 @@ impl Driver {
         self.replica.handle_input(now, input);
     }
 
-    fn perform_outputs(&mut self) -> anyhow::Result<()> {
+    /// Returns whether a message for a peer was among them.
+    fn perform_outputs(&mut self) -> anyhow::Result<bool> {
+        let mut has_sent_message = false;
         while let Some(output) = self.replica.poll_output() {
             self.timings.record_output(&output, self.clock.read_time());
             match output {
                 Output::Send(recipients, envelope) => {
+                    has_sent_message = true;
                     self.peers.send_message(recipients, &envelope)
                 }
                 Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
@@ -208,7 +216,7 @@ impl Driver {
                 Output::StoreStatements(request) => drop(self.store_requests.send(request)),
             }
         }
-        Ok(())
+        Ok(has_sent_message)
     }
 }
 

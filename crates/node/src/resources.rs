@@ -77,7 +77,7 @@ impl Resources {
         extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
         options.check_keys()?;
         // A limit that is too low must not wait for the replay.
-        SocketLimits::from_process_limit(options.known_epochs.current())?;
+        SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 
         health.publish_start_step(StartStep::ReplayLog);
         let storage = options.open_storage(events.clone(), health)?;
@@ -187,7 +187,7 @@ impl NodeOptions {
             Ok,
         );
         Ok(Listeners {
-            limits: SocketLimits::from_process_limit(committee)?,
+            limits: SocketLimits::from_process_limit(committee, &self.settings)?,
             peers: bind_listener(peer_address?)?,
             clients: bind_listener(self.get_client_address(committee)?)?,
         })

@@ -19,6 +19,7 @@ use nuvale_storage::{EvidenceStore, Ledger, LedgerWriter, LogWriter, StatementFi
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::api::{
@@ -44,7 +45,7 @@ use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
 use crate::statements::StatementWriter;
 use crate::stored_blocks::StoredBlocks;
-use crate::threads::{DedicatedRuntime, spawn_runtime_thread, spawn_thread};
+use crate::threads::{ConnectionThreads, DedicatedRuntime, spawn_runtime_thread, spawn_thread};
 use crate::timings::Timings;
 
 /// What the process should do after [`run_node`].
@@ -114,11 +115,12 @@ pub async fn run_node(
         (wiring.start_statement_writer()?, wiring.start_committer(ledger_writer, committee));
     wiring.start_health(&monitor, &enclave)?;
     let driver = wiring.build_driver(replica, log, evidence, enclave, commits, store_requests);
-    let outcome = spawn_runtime_thread("consensus", driver.run(event_receiver))?;
+    let (consensus_runtime, outcome) =
+        spawn_runtime_thread("consensus", driver.run(event_receiver))?;
     wiring.outcomes.push(outcome.boxed());
     wiring.start_batcher();
     let joins = wiring.start_join(join_step);
-    wiring.start_peers(listeners.peers, listeners.limits, joins)?;
+    wiring.start_peers(listeners.peers, listeners.limits, joins, consensus_runtime)?;
     wiring.start_api(listeners.clients, listeners.limits)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     select_all(wiring.outcomes).await.0?;
@@ -307,6 +309,7 @@ impl Wiring {
         listener: TcpListener,
         limits: SocketLimits,
         joins: Arc<JoinService>,
+        consensus_runtime: Handle,
     ) -> anyhow::Result<()> {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
@@ -318,13 +321,17 @@ impl Wiring {
             events: self.events.clone(),
         });
         let node_count = self.membership.get_newest_committee().quorums().node_count;
-        let control_thread_count =
-            count_control_threads(node_count, self.settings.get_worker_thread_count());
+        let worker_count = self.settings.get_worker_thread_count();
+        let control_thread_count = count_control_threads(node_count, worker_count);
         let connector = Connector {
             host_key: self.options.host_key.clone(),
             settings: self.settings.clone(),
             inbound,
-            control_runtime: DedicatedRuntime::start("control", control_thread_count)?,
+            consensus_runtime,
+            control_threads: (control_thread_count > 0)
+                .then(|| ConnectionThreads::start("control", control_thread_count))
+                .transpose()?,
+            payload_threads: ConnectionThreads::start("payload", worker_count)?,
             catch_up_runtime: DedicatedRuntime::start("catch-up", 1)?,
             metrics: self.metrics.clone(),
         };
@@ -373,12 +380,13 @@ impl Wiring {
             peers: self.peers.clone(),
             events: self.events.clone(),
         };
-        let handshake_thread_count = self.settings.get_worker_thread_count().div_ceil(2);
+        let thread_count = self.settings.get_worker_thread_count().div_ceil(2);
         let port = ClientPort {
             listener,
             host_key: self.options.host_key.clone(),
             max_handshakes: limits.client_handshakes,
-            handshake_runtime: DedicatedRuntime::start("handshake", handshake_thread_count)?,
+            handshake_runtime: DedicatedRuntime::start("handshake", thread_count)?,
+            append_threads: ConnectionThreads::start("append", thread_count)?,
             table: ConnectionTable::new(limits.client_connections, &self.metrics),
         };
         let task = tokio::spawn(serve_clients(

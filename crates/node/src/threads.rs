@@ -1,9 +1,12 @@
 //! Threads that are set aside for one kind of work, so that other kinds never wait behind it.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::anyhow;
+use futures::FutureExt;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Dropping it ends its tasks, and does not block.
 pub struct DedicatedRuntime(Option<Runtime>);
@@ -23,6 +26,35 @@ impl DedicatedRuntime {
 impl Drop for DedicatedRuntime {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Threads with one runtime each, so that a connection stays on its thread. Work stealing costs more
+/// in wake-ups and cache misses than it gains: see `journal/latency.md`. Dropping it ends the tasks.
+pub struct ConnectionThreads {
+    handles: Vec<Handle>,
+    next_index: AtomicUsize,
+    _stop: DropGuard,
+}
+
+impl ConnectionThreads {
+    pub fn start(name: &'static str, thread_count: usize) -> io::Result<Self> {
+        let stop = CancellationToken::new();
+        let start_thread =
+            |_| Ok(spawn_runtime_thread(name, stop.clone().cancelled_owned().map(Ok))?.0);
+        let handles = (0..thread_count).map(start_thread).collect::<io::Result<_>>()?;
+        Ok(Self { handles, next_index: AtomicUsize::new(0), _stop: stop.drop_guard() })
+    }
+
+    /// Returns each thread's runtime in turn.
+    pub fn select_runtime(&self) -> &Handle {
+        &self.handles[self.next_index.fetch_add(1, Ordering::Relaxed) % self.handles.len()]
+    }
+
+    pub fn call_on_each_thread(&self, function: fn()) {
+        for handle in &self.handles {
+            handle.spawn(async move { function() });
+        }
     }
 }
 
@@ -46,22 +78,23 @@ where
     }
 }
 
-/// Runs `task` on a new thread with a runtime of its own.
+/// Runs `task` on a new thread with a runtime of its own, which the returned handle adds tasks to.
 /// The future completes when `task` ends, and the other tasks end with it.
 pub fn spawn_runtime_thread<F>(
     name: &'static str,
     task: F,
-) -> io::Result<impl Future<Output = anyhow::Result<()>> + use<F>>
+) -> io::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<F>)>
 where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
     let runtime = Builder::new_current_thread().thread_name(name).enable_all().build()?;
     // Waking the future of `block_on` takes a system call, and waking a task does not.
-    let outcome = runtime.spawn(task);
-    let run_tasks = move || {
+    let (handle, outcome) = (runtime.handle().clone(), runtime.spawn(task));
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
         let outcome = runtime.block_on(outcome);
         runtime.shutdown_background();
-        outcome.map_err(|_| anyhow!("the {name} thread panicked"))?
-    };
-    Ok(spawn_thread(name, run_tasks))
+        sender.send(outcome).ok();
+    })?;
+    Ok((handle, async move { receiver.await?.map_err(|_| anyhow!("the {name} thread panicked"))? }))
 }

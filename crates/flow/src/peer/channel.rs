@@ -21,6 +21,10 @@ impl Channel {
 }
 
 /// A leader writes each proposal to every node, which takes one thread too long in a large cluster.
+/// In a small one the count is 0: the consensus thread serves the connections, which saves wake-ups.
 pub fn count_control_threads(node_count: usize, worker_count: usize) -> usize {
-    node_count.div_ceil(NODES_PER_CONTROL_THREAD).min(worker_count)
+    match node_count.div_ceil(NODES_PER_CONTROL_THREAD) {
+        1 => 0,
+        thread_count => thread_count.min(worker_count),
+    }
 }

@@ -25,8 +25,9 @@ use crate::ingress::Ingress;
 pub async fn serve_framed_append(
     served: Arc<ServedLedger>,
     ingress: Arc<Ingress>,
-    connection: ClientConnection,
+    mut connection: ClientConnection,
 ) -> Result<(), Status> {
+    connection.move_to_current_runtime()?;
     let caller = connection.caller.clone();
     let call = Call::start_for_caller(&served, caller.clone());
     let (reader, mut writer) = tokio::io::split(connection);

@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::thread;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
@@ -14,7 +13,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt};
 use nuvale_api::framing::{Answer, MAX_PIPELINED_READS, MessageCodec, Query};
 use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
-use tokio::sync::mpsc;
 use tokio_util::codec::Framed;
 use tonic::Status;
 
@@ -23,8 +21,8 @@ use super::connection::{Caller, ClientConnection};
 use super::read;
 use super::read_pool::lower_thread_priority;
 use crate::budget::Charge;
+use crate::threads::ConnectionThreads;
 
-/// Each has a runtime of its own, because work stealing costs more in wake-ups than a read does.
 const THREAD_COUNT: usize = 4;
 /// Above the longest encoding of a request.
 const MAX_REQUEST_BYTES: usize = 256;
@@ -33,39 +31,13 @@ const REQUESTS_PER_TURN: usize = 64;
 /// A longer write buffer is released once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
-/// The threads that serve framed reads. Dropping it closes their connections.
-pub struct FramedReadThreads {
-    /// The limit on connections bounds these queues.
-    queues: Vec<mpsc::UnboundedSender<ClientConnection>>,
-    next_index: usize,
+pub fn start_read_threads() -> io::Result<ConnectionThreads> {
+    let threads = ConnectionThreads::start("read-network", THREAD_COUNT)?;
+    threads.call_on_each_thread(lower_thread_priority);
+    Ok(threads)
 }
 
-impl FramedReadThreads {
-    pub fn start(served: &Arc<ServedLedger>) -> io::Result<Self> {
-        let start_thread = |_| {
-            let (served, (queue, mut connections)) = (served.clone(), mpsc::unbounded_channel());
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            thread::Builder::new().name("read-network".into()).spawn(move || {
-                lower_thread_priority();
-                runtime.block_on(async {
-                    while let Some(connection) = connections.recv().await {
-                        tokio::spawn(serve_connection(served.clone(), connection));
-                    }
-                });
-            })?;
-            Ok(queue)
-        };
-        let queues = (0..THREAD_COUNT).map(start_thread).collect::<io::Result<_>>()?;
-        Ok(Self { queues, next_index: 0 })
-    }
-
-    pub fn add_connection(&mut self, connection: ClientConnection) {
-        self.next_index = (self.next_index + 1) % self.queues.len();
-        self.queues[self.next_index].send(connection).ok();
-    }
-}
-
-async fn serve_connection(
+pub async fn serve_framed_reads(
     served: Arc<ServedLedger>,
     mut connection: ClientConnection,
 ) -> io::Result<()> {

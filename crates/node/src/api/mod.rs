@@ -31,14 +31,15 @@ pub use self::admin::Admin;
 use self::call::Call;
 pub use self::call::ServedLedger;
 pub use self::connection::ConnectionTable;
-use self::framed_reads::FramedReadThreads;
+use self::framed::serve_framed_append;
+use self::framed_reads::{serve_framed_reads, start_read_threads};
 use self::grpc::GrpcServer;
 use self::message::MAX_REQUEST_BYTES;
 pub use self::read_pool::ReadPool;
 pub use self::starting::serve_start_status;
 use crate::ingress::Ingress;
 use crate::listener::{accept_connections, accept_tls};
-use crate::threads::DedicatedRuntime;
+use crate::threads::{ConnectionThreads, DedicatedRuntime};
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
@@ -48,17 +49,25 @@ pub struct ClientPort {
     pub host_key: SigningKey,
     pub max_handshakes: usize,
     pub handshake_runtime: DedicatedRuntime,
+    pub append_threads: ConnectionThreads,
     pub table: ConnectionTable,
 }
 
 pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result<()> {
-    let ClientPort { listener, host_key, max_handshakes, handshake_runtime, mut table } = port;
+    let ClientPort {
+        listener,
+        host_key,
+        max_handshakes,
+        handshake_runtime,
+        append_threads,
+        mut table,
+    } = port;
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
     let membership = served.membership.clone();
     let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
     let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
     let tls = build_server_config(&host_key, is_allowed, &protocols);
-    let mut read_threads = FramedReadThreads::start(&served)?;
+    let read_threads = start_read_threads()?;
     let handshake =
         move |socket| accept_tls(tls.clone(), socket, SOCKET_BUFFER_BYTES).map(Result::ok);
     let mut connections =
@@ -68,9 +77,10 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
     while let Some((key, stream)) = connections.next().await {
         let Some(connection) = table.admit(key, stream) else { continue };
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
-            tokio::spawn(framed::serve_framed_append(served.clone(), ingress.clone(), connection));
+            let call = serve_framed_append(served.clone(), ingress.clone(), connection);
+            append_threads.select_runtime().spawn(call);
         } else if connection.get_protocol() == Some(FRAMED_READ_PROTOCOL) {
-            read_threads.add_connection(connection);
+            read_threads.select_runtime().spawn(serve_framed_reads(served.clone(), connection));
         } else {
             tokio::spawn(grpc.clone().serve_connection(connection));
         }

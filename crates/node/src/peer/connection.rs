@@ -31,17 +31,20 @@ use super::origin_tag::TagKeys;
 use crate::listener::{buffer_socket, move_to_current_runtime};
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
-use crate::threads::DedicatedRuntime;
+use crate::threads::{ConnectionThreads, DedicatedRuntime};
 
 const MAX_WRITE_BUFFER_BYTES: usize = 4 * SOCKET_BUFFER_BYTES;
 
-/// What the connections to all peers share. Payloads use the runtime that starts the links.
+/// What the connections to all peers share.
 pub struct Connector {
     pub host_key: SigningKey,
     pub settings: Arc<NodeSettings>,
     pub inbound: Arc<Inbound>,
     pub metrics: Arc<Metrics>,
-    pub control_runtime: DedicatedRuntime,
+    /// Serves the control connections unless there are `control_threads`.
+    pub consensus_runtime: Handle,
+    pub control_threads: Option<ConnectionThreads>,
+    pub payload_threads: ConnectionThreads,
     pub catch_up_runtime: DedicatedRuntime,
 }
 
@@ -52,8 +55,9 @@ impl Connector {
         let (link, accepted) = Link::new(identity, events, dropped_frames);
         for (channel, accepted) in Channel::ALL.into_iter().zip(accepted) {
             let runtime = match channel {
-                Channel::Control => self.control_runtime.get_handle(),
-                Channel::Payload => &Handle::current(),
+                Channel::Control => (self.control_threads.as_ref())
+                    .map_or(&self.consensus_runtime, ConnectionThreads::select_runtime),
+                Channel::Payload => self.payload_threads.select_runtime(),
                 Channel::CatchUp => self.catch_up_runtime.get_handle(),
             };
             let (connector, link) = (self.clone(), link.clone());

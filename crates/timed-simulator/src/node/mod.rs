@@ -46,7 +46,7 @@ const READ_NETWORK_THREAD_COUNT: usize = 4;
 pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
     let (machine, node_id) = (&host.interface.machine, host.node_id);
     let worker_count = cluster.profile.cpu.core_count.min(MAX_DEFAULT_WORKER_THREADS);
-    let control_count = count_control_threads(cluster.hosts.len(), worker_count);
+    let control_count = count_control_threads(cluster.hosts.len(), worker_count).max(1);
     let resources = Rc::new(Resources {
         settings: Settings::derive(cluster.hosts.len(), &cluster.overrides),
         workers: Rc::new(Threads::new(machine, "workers", worker_count)),
