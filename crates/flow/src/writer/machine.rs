@@ -336,7 +336,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     }
 
     fn is_within_span(&self, entry: &QueuedEntry<Recipient>) -> bool {
-        self.get_deadline().is_none_or(|oldest| entry.deadline <= oldest + MAX_IN_FLIGHT_SPAN)
+        self.get_deadline()
+            .is_none_or(|oldest| entry.deadline <= oldest.saturating_add(MAX_IN_FLIGHT_SPAN))
     }
 
     /// Such a group waits for all receipts. Otherwise each would release only as many entries as its
