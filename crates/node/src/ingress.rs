@@ -89,7 +89,8 @@ impl Ingress {
     pub fn resolve_submissions(&self, commit: &Commit, committee: &Arc<Committee>) {
         let now = self.clock.read_time();
         let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
-        for batch in batches.filter(|batch| batch.header().origin == self.node_id) {
+        let own = batches.filter(|batch| batch.header().origin == self.node_id);
+        for batch in own.filter(|batch| !batch.submissions().is_empty()) {
             self.metrics.record_stage(Stage::Commit, now.saturating_sub(get_batch_time(batch)));
         }
         let mut state = self.state.lock();

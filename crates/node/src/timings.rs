@@ -82,6 +82,7 @@ impl Timings {
                 self.blocks.push_back((block.id.height, now));
                 let own =
                     block.batches.iter().filter(|batch| batch.header().origin == self.node_id);
+                let own = own.filter(|batch| !batch.submissions().is_empty());
                 own.for_each(|batch| record(Stage::Order, get_batch_time(batch)));
             }
             Output::Commit(commit) => {

@@ -25,7 +25,7 @@ const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer gap between commits counts only this much toward `LOSS_TIMEOUT`.
 const MAX_COMMIT_GAP: Duration = Duration::from_millis(100);
 
-/// When its origin formed `batch`, which its nonce records.
+/// When its origin formed `batch`, which its nonce records if it has submissions.
 pub fn get_batch_time(batch: &Batch) -> Timestamp {
     Timestamp::from_micros(batch.header().nonce)
 }
