@@ -47,6 +47,7 @@ pub struct Metrics {
     pub dropped_frames: Counter,
     pub forwarded_frames: Counter,
     pub unauthenticated_batches: Counter,
+    pub certified_batches: Counter,
     pub enclave_connected: Gauge,
     pub enclave_key_exposed: Gauge,
     pub client_connections: Gauge,
@@ -127,6 +128,10 @@ impl Metrics {
             unauthenticated_batches: register_counter(
                 "peer_unauthenticated_batches",
                 "Relayed batches without a valid tag of their origin",
+            ),
+            certified_batches: register_counter(
+                "peer_certified_batches",
+                "Batches that catch-up verified by a certificate, without their members' signatures",
             ),
             budget_refusals: register_counter(
                 "budget_refusals",

@@ -317,6 +317,7 @@ impl Wiring {
             repairs: Box::new(self.build_stored_blocks()),
             joins: Box::new(joins),
             forwarded_frames: self.metrics.forwarded_frames.clone(),
+            certified_batches: self.metrics.certified_batches.clone(),
             unauthenticated_batches: self.metrics.unauthenticated_batches.clone(),
             events: self.events.clone(),
         });

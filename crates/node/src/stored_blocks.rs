@@ -7,6 +7,7 @@ use nuvale_consensus::{Envelope, MAX_PAGE_BYTES, Message, Recipients};
 use nuvale_execution::FullBlock;
 use nuvale_flow::peer::Channel;
 use nuvale_storage::{BlockPage, Ledger, StorageError};
+use nuvale_types::encoding::encode;
 use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
 
 use crate::events::{Event, EventSender};
@@ -55,6 +56,13 @@ impl StoredBlocks {
             let send = |message| {
                 reader.peers.send_message(Recipients::One(peer), &Envelope { epoch, message })
             };
+            if let Some(proof) = reader.ledger.prove_batches(&page) {
+                reader.peers.send_frame(
+                    peer,
+                    Channel::CatchUp,
+                    Frame::BatchProof(encode(&proof).into()),
+                );
+            }
             for stored in page.blocks {
                 send(Message::CommittedBlock(stored.block));
                 for batch in stored.batches {

@@ -11,7 +11,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{NodeId, Position};
 use tokio::task::JoinSet;
 
-use crate::support::{Load, TIMEOUT, TestCluster};
+use crate::support::{Load, TIMEOUT, TestCluster, wait_until};
 
 const PART_COMBINATIONS: [&[StatePart]; 3] =
     [&[StatePart::Data], &[StatePart::Counter], &StatePart::ALL];
@@ -42,6 +42,21 @@ async fn leader_returns_with_empty_data_or_counter_or_both() {
         rejoined_nodes.push(leader);
     }
     check_with_minimal_quorum(cluster, load, &rejoined_nodes).await;
+}
+
+#[tokio::test]
+async fn catch_up_verifies_batches_by_their_certificates() {
+    let mut cluster = TestCluster::start(7).await;
+    let (load, node_id) = (Load::start(&cluster).await, cluster.find_followers().await[0]);
+    let peer = NodeId((node_id.0 + 1) % 7);
+    cluster.kill_nodes(&[node_id]).unwrap();
+    let count_blocks = async || cluster.read_metric(peer, "nuvale_committed_blocks_total").await;
+    // The last page has no descendant with a justification.
+    let min_block_count = count_blocks().await + 2.0 * nuvale_consensus::MAX_PAGE_BLOCKS as f64;
+    wait_until("two pages are committed", async || count_blocks().await > min_block_count).await;
+    cluster.start_and_wait().await;
+    assert!(cluster.read_metric(node_id, "nuvale_peer_certified_batches_total").await > 0.0);
+    check_with_minimal_quorum(cluster, load, &[node_id]).await;
 }
 
 /// Backs up `parts` of each node, lets the nodes vote again, then stops them and restores the backups.

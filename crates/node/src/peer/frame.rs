@@ -30,6 +30,8 @@ pub enum Frame {
     BatchToRelay(Vec<(NodeId, OriginTag)>, Bytes),
     /// Another node's batch.
     RelayedBatch(OriginTag, Bytes),
+    /// A `BatchProof` for the page of committed blocks that follows.
+    BatchProof(Bytes),
     /// The epochs and heights of damaged blocks.
     RepairRequest(Bytes),
     /// A [`RepairBlock`].
@@ -62,7 +64,8 @@ impl Frame {
             Self::Batch(_) | Self::BatchToRelay(..) | Self::RelayedBatch(..) => {
                 channel != Channel::Control
             }
-            Self::RepairRequest(_)
+            Self::BatchProof(_)
+            | Self::RepairRequest(_)
             | Self::RepairReply(_)
             | Self::JoinRequest(_)
             | Self::JoinReply(_) => channel == Channel::CatchUp,
@@ -83,6 +86,7 @@ impl Frame {
             Self::RepairReply(body) => (5, body),
             Self::JoinRequest(body) => (12, body),
             Self::JoinReply(body) => (13, body),
+            Self::BatchProof(body) => (14, body),
             Self::RelayedBatch(_, body) => (6, body),
             Self::Health(body) => (HEALTH_KIND, body),
         }
@@ -122,6 +126,7 @@ impl Frame {
             Some(5) => Ok(Self::RepairReply(body)),
             Some(12) => Ok(Self::JoinRequest(body)),
             Some(13) => Ok(Self::JoinReply(body)),
+            Some(14) => Ok(Self::BatchProof(body)),
             Some(6) => split_tags(body).map(|(tag, batch)| Self::RelayedBatch(tag, batch)),
             Some(HEALTH_KIND) => {
                 VerifyError::check_limit("the report's length", body.len(), MAX_HEALTH_REPORT_BYTES)

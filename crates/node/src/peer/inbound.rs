@@ -14,7 +14,7 @@ use nuvale_flow::limits::{
 use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
-    Batch, Committee, Epoch, Height, NodeId, PublicKey, VerifiedBatch, VerifyError,
+    Batch, BatchProof, Committee, Epoch, Height, NodeId, PublicKey, VerifiedBatch, VerifyError,
 };
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::AsyncRead;
@@ -52,6 +52,7 @@ pub struct Inbound {
     pub events: EventSender,
     pub forwarded_frames: Counter,
     pub unauthenticated_batches: Counter,
+    pub certified_batches: Counter,
 }
 
 #[derive(Default)]
@@ -77,10 +78,12 @@ pub async fn read_frames(
                 && chunk.frames.iter().any(|frame| !matches!(frame, Frame::Ping));
         let inputs = if must_block {
             let (inbound, link) = (inbound.clone(), link.clone());
-            tokio::task::spawn_blocking(move || process_frames(&inbound, &link, chunk.frames))
-                .await?
+            tokio::task::spawn_blocking(move || {
+                process_frames(&inbound, &link, channel, chunk.frames)
+            })
+            .await?
         } else {
-            process_frames(&inbound, &link, chunk.frames)
+            process_frames(&inbound, &link, channel, chunk.frames)
         };
         anyhow::Ok((inputs?, chunk.cost_bytes))
     };
@@ -119,9 +122,9 @@ fn read_chunks(reader: impl AsyncRead + Unpin) -> impl Stream<Item = anyhow::Res
     })
 }
 
-/// An input whose signatures, if it is a batch, are not verified yet.
+/// An input for the replica, or a batch whose signatures are not verified yet.
 enum Decoded {
-    Message(Input),
+    Input(Input),
     Batch { sender: NodeId, batch: Arc<Batch> },
 }
 
@@ -130,6 +133,7 @@ enum Decoded {
 fn process_frames(
     inbound: &Inbound,
     link: &Link,
+    channel: Channel,
     frames: Vec<Frame>,
 ) -> Result<Vec<Input>, VerifyError> {
     if link.is_retired() {
@@ -156,7 +160,16 @@ fn process_frames(
         if batch.header().epoch == committee.epoch().next() {
             link.early_batches.lock().push(sender, batch.clone());
         }
-        (batch.header().epoch == committee.epoch()).then_some(Decoded::Batch { sender, batch })
+        (batch.header().epoch == committee.epoch()).then_some(())?;
+        let certified = (channel == Channel::CatchUp)
+            .then(|| link.certified_batches.lock().verify_batch(&batch));
+        Some(match certified.flatten() {
+            Some(batch) => {
+                inbound.certified_batches.inc();
+                Decoded::Input(Input::Batch { sender, batch })
+            }
+            None => Decoded::Batch { sender, batch },
+        })
     };
     for frame in frames {
         match frame {
@@ -167,12 +180,17 @@ fn process_frames(
                 if let Message::BatchReceived(acknowledgement) = envelope.message {
                     inbound.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
                 }
-                decoded.push(Decoded::Message(Input::Message { sender, envelope }))
+                decoded.push(Decoded::Input(Input::Message { sender, envelope }))
             }
             Frame::Batch(encoded) | Frame::BatchToRelay(_, encoded) => {
                 decoded.extend(decode_batch(encoded, None))
             }
             Frame::RelayedBatch(tag, encoded) => decoded.extend(decode_batch(encoded, Some(tag))),
+            Frame::BatchProof(body) => {
+                // The page's later chunks wait for this lock. An honest proof fails in another epoch.
+                let mut certified = link.certified_batches.lock();
+                *certified = decode::<BatchProof>(&body)?.verify(&committee).unwrap_or_default();
+            }
             Frame::RepairRequest(body) => inbound.repairs.serve_repairs(sender, decode(&body)?),
             Frame::RepairReply(body) => inbound.repairs.apply_repair(decode(&body)?)?,
             Frame::JoinRequest(body) => inbound.joins.serve_request(sender, decode(&body)?),
@@ -183,7 +201,7 @@ fn process_frames(
     }
     let mut verified = verify_batches(&decoded, &committee).into_iter();
     let to_input = |item| match item {
-        Decoded::Message(input) => Some(input),
+        Decoded::Input(input) => Some(input),
         Decoded::Batch { sender, .. } => {
             verified.next().flatten().map(|batch| Input::Batch { sender, batch })
         }
@@ -196,7 +214,7 @@ fn verify_batches(decoded: &[Decoded], committee: &Committee) -> Vec<Option<Veri
     let batches = || {
         decoded.iter().filter_map(|item| match item {
             Decoded::Batch { batch, .. } => Some(batch.clone()),
-            Decoded::Message(_) => None,
+            Decoded::Input(_) => None,
         })
     };
     match VerifiedBatch::verify_all(batches().collect(), committee) {

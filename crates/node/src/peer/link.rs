@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nuvale_consensus::Input;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::{Channel, Urgency};
-use nuvale_types::{NodeId, NodeIdentity, PublicKey};
+use nuvale_types::{CertifiedBatches, NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -40,6 +40,8 @@ pub struct Link {
     pub peer_id: NodeId,
     pub host_key: PublicKey,
     pub early_batches: Mutex<EarlyBatches>,
+    /// The batches of the page that the peer is sending.
+    pub certified_batches: Mutex<CertifiedBatches>,
     /// Of the latest connection for payloads.
     pub tag_keys: Mutex<Option<TagKeys>>,
     /// Held while the replica is told about the connection, so that no input follows that of `retire`.
@@ -77,6 +79,7 @@ impl Link {
             peer_id: identity.id,
             host_key: identity.host_key,
             early_batches: Mutex::default(),
+            certified_batches: Mutex::default(),
             tag_keys: Mutex::default(),
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use nuvale_types::encoding::decode_prefix;
-use nuvale_types::{Certificate, Epoch, Header, Height};
+use nuvale_types::{BatchProof, Certificate, Epoch, Header, Height};
 
 use super::Ledger;
 use super::entries::count_within;
@@ -18,6 +19,8 @@ pub const MAX_READ_BLOCKS: u64 = 1024;
 /// Reading over the rest of a shorter block costs less than a separate read of the next header.
 const MIN_SKIPPED_BLOCK_BYTES: u32 = 32 << 10;
 const MAX_HEADER_READ_BYTES: usize = 1 << 20;
+/// Holds a header, a justification of 100 nodes and 300 batch digests.
+const BLOCK_PREFIX_BYTES: usize = 16 << 10;
 
 /// Consecutive committed blocks of one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -94,14 +97,36 @@ impl Ledger {
         epoch: Epoch,
         height: Height,
     ) -> Result<Option<Header>, StorageError> {
-        if let Some(history) = self.find_history_of(epoch, height) {
-            return history.read_header(epoch, height);
+        match self.find_history_of(epoch, height) {
+            Some(history) => history.read_header(epoch, height),
+            None => self.read_block_prefix(epoch, height, size_of::<Header>()),
         }
+    }
+
+    /// Returns `None` near the tip, and for history that precedes this node's snapshot. The result
+    /// may be damaged, as that of [`Ledger::read_header`] may.
+    pub fn prove_batches(&self, page: &BlockPage) -> Option<BatchProof> {
+        let Header { epoch, height, .. } = page.blocks.last()?.block.header;
+        let descendants = (height.0 + 1..).map(Height).map_while(|height| {
+            self.find_history_of(epoch, height).is_none().then_some(())?;
+            self.read_block_prefix(epoch, height, BLOCK_PREFIX_BYTES).ok()?
+        });
+        let blocks = page.blocks.iter().map(|stored| stored.block.clone());
+        BatchProof::build(page.blocks.len(), blocks.chain(descendants))
+    }
+
+    /// Returns `None` unless the record's body starts with a value of at most `max_bytes`.
+    fn read_block_prefix<T: BorshDeserialize>(
+        &self,
+        epoch: Epoch,
+        height: Height,
+        max_bytes: usize,
+    ) -> Result<Option<T>, StorageError> {
         let mut epoch_rows = self.index.read().get_block_rows(epoch).unwrap_or_default();
         let row_index = height.0.checked_sub(1).and_then(|offset| epoch_rows.nth(offset as usize));
         let Some(row_index) = row_index else { return Ok(None) };
         let extent = self.get_reader().read_row::<BlockRow>(TableId::Blocks, row_index)?.extent;
-        let length = extent.length.min((RECORD_HEADER_BYTES + size_of::<Header>()) as u32);
+        let length = extent.length.min((RECORD_HEADER_BYTES + max_bytes) as u32);
         let bytes = self.log.read_extent(Extent { length, ..extent })?;
         Ok(bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok()))
     }

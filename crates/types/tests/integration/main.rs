@@ -1,5 +1,6 @@
 //! Tests of the public API, in one binary to keep link time low.
 
+mod batch_proofs;
 mod certificates;
 mod decoders;
 mod epochs;
