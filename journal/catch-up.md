@@ -40,10 +40,28 @@ were those of the verifier without per-key tables.
 | `lan` | 96 MB/s | 213 MB/s | 621 MB/s |
 | `measured`, before its calibration | 80 MB/s | 124 MB/s | 140 MB/s |
 
-Catch-up outruns the peak either way, so it was not built. A page's blocks are certified only by later blocks, so the serving peer
-would have to add the linking headers and a certificate, and batches would have to reach consensus unverified.
+Catch-up outran the peak either way, so at first it was not built. On separate machines of 4 cores it then gained only 45,000 entries
+a second on 150,000.
 
-## Open
+| Option | Why it lost |
+|---|---|
+| A page keeps its batches unverified until a later page has a justification | Half of the eight pages would wait for that, and the last ones would be verified on the consensus thread |
+| A page is one frame with its certificate | Each peer's read buffer grows to 2 MB and stays there |
+| **The serving peer sends a proof ahead of the page** | Chosen. Consensus is unchanged, and a page without a valid proof has its signatures verified |
 
-On one machine, two nodes that catch up raise everyone's p99 from 30 to between 72 and 92 ms for 2 to 3 s, probably because they
-share its cores and its disk. Simulated separate machines show no such rise. Pacing the pages was not tried.
+The first two were only argued. The proof has the headers up to the next justification that covers the page. That costs the peer about a
+dozen reads of 16 KiB while blocks commit in one round. A quorum's votes suffice, whether or not they commit the page.
+
+## The rate
+
+Two nodes were down for 4 s under `peak.toml`, on one machine with a healthy p99 of 23 to 30 ms. One run each.
+
+| Design | A node fetches | A log write takes | p99 of each second until both are current |
+|---|---|---|---|
+| With member signatures, down for 5 s | 440 MB/s | 11 ms | 73, 81, 107 ms |
+| Without | 350 MB/s | 14 ms | 74, 93, 108 ms |
+| **Without, and 100 MB/s above the ledger's growth** | 190 MB/s | 4 ms | 63, 46, 45, 62 ms |
+
+The signatures do not matter there: all nodes share one disk, and catch-up saturated it. The first and last seconds have the start of the
+processes and a leader change. The limit costs time where nothing is shared: an hour of the peak takes 53 minutes, and a day at the
+average rate 25 minutes. It is therefore a setting. It does not apply while no batches arrive, because the quorum may then be waiting for this node.

@@ -23,6 +23,7 @@ pub struct SettingsOverrides {
     pub block_interval: Option<Duration>,
     pub pipeline_depth: Option<u64>,
     pub min_view_timeout: Option<Duration>,
+    pub catch_up_bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +49,8 @@ pub struct Settings {
     pub retry_interval: Duration,
     /// R3: `REJOIN_TIMEOUT`.
     pub rejoin_timeout: Duration,
+    /// How much faster than the ledger grows a node catches up.
+    pub catch_up_bytes_per_second: u64,
 }
 
 impl Settings {
@@ -76,6 +79,7 @@ impl Settings {
             fetch_delay: Duration::from_millis(4) + 2 * batch_interval,
             retry_interval: min_view_timeout / 2,
             rejoin_timeout: Duration::from_secs(1),
+            catch_up_bytes_per_second: overrides.catch_up_bytes_per_second.unwrap_or(100_000_000),
         }
     }
 

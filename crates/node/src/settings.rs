@@ -20,6 +20,8 @@ pub struct NodeSettings {
     /// Serves metrics. By default, the port after the client port, on loopback.
     pub monitor_listen_address: Option<SocketAddr>,
     pub worker_threads: Option<NonZeroUsize>,
+    /// How much faster than the ledger grows this node catches up.
+    pub catch_up_bytes_per_second: Option<NonZeroU64>,
     #[serde(default)]
     pub storage: StorageSettings,
     /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
@@ -132,6 +134,7 @@ impl NodeSettings {
             min_view_timeout: tuning
                 .min_view_timeout_ms
                 .map(|timeout| Duration::from_millis(timeout.get().into())),
+            catch_up_bytes_per_second: self.catch_up_bytes_per_second.map(u64::from),
         }
     }
 

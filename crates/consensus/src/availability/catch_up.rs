@@ -14,12 +14,13 @@ use nuvale_types::limits::MAX_BLOCK_BYTES;
 use nuvale_types::{Batch, Block, Digest, Height, NodeId};
 
 use super::Demand;
+use super::page_rate::PageRate;
 use crate::core::{BlockKey, Chain, get_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::ranking::find_ranked;
 use crate::timers::Timer;
-use crate::{MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Timestamp};
+use crate::{MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Settings, Timestamp};
 
 const MAX_REQUESTS: usize = 6;
 /// How many pages may be requested or waiting for an earlier one.
@@ -56,6 +57,7 @@ pub(super) struct CatchUp {
     page_durations: BTreeMap<NodeId, Duration>,
     request_count: usize,
     retry_at: Timestamp,
+    rate: PageRate,
     average_block_bytes: MovingAverage<16>,
     /// Since when the highest certificate has been ahead without any commit.
     stalled_since: Option<Timestamp>,
@@ -123,7 +125,7 @@ impl CatchUp {
             && environment.timers.is_due(Timer::PageRetry, self.retry_at)
         {
             let target_height = demand.recovered_height.unwrap_or(chain.get_certified_height());
-            while self.request_next_page(target_height, chain, environment) {}
+            while self.request_next_page(target_height, settings, chain, environment) {}
         }
     }
 
@@ -182,6 +184,7 @@ impl CatchUp {
     fn request_next_page(
         &mut self,
         target_height: Height,
+        settings: &Settings,
         chain: &Chain,
         environment: &mut Environment,
     ) -> bool {
@@ -204,9 +207,14 @@ impl CatchUp {
         } else {
             None
         };
-        let Some(peer) = peer else { return false };
+        let is_due =
+            |_: &_| environment.timers.is_due(Timer::PageRetry, self.rate.get_request_time());
+        let Some(peer) = peer.filter(is_due) else { return false };
         self.request_count += 1;
         let requested_at = environment.now();
+        let expected_count = block_count.min(target_height.next().0.saturating_sub(from_height.0));
+        let expected_bytes = expected_count * self.average_block_bytes.get_value();
+        self.rate.record_request(expected_bytes as usize, settings, requested_at);
         let page = Page {
             peer,
             block_count,
@@ -237,7 +245,13 @@ impl CatchUp {
     }
 
     /// Keeps `batch` with the page that `sender` is sending, if that page's last block names it.
-    pub fn accept_batch(&mut self, sender: NodeId, batch: &Arc<Batch>) {
+    pub fn accept_batch(
+        &mut self,
+        sender: NodeId,
+        batch: &Arc<Batch>,
+        settings: &Settings,
+        now: Timestamp,
+    ) {
         if let Some((_, page)) = self.find_open_page(sender)
             && page
                 .last_block
@@ -247,7 +261,14 @@ impl CatchUp {
             && page.batches.insert(batch.digest(), batch.clone()).is_none()
         {
             page.batch_bytes += batch.encoded().len();
+        } else {
+            self.rate.record_new_batch(batch.encoded().len(), settings, now);
         }
+    }
+
+    #[cfg(test)]
+    pub fn clear_pages(&mut self) {
+        self.pages.clear();
     }
 
     pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod fetch;
+mod page_rate;
 mod pool;
 mod serve;
 mod stale;
@@ -99,7 +100,7 @@ impl Availability {
                 self.unproposed_batches.insert_batch(batch.digest(), environment.now());
             }
         }
-        self.catch_up.accept_batch(sender, batch);
+        self.catch_up.accept_batch(sender, batch, &self.config.settings, environment.now());
         self.insert_batch(sender, batch.clone(), environment);
     }
 

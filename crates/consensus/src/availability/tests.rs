@@ -235,6 +235,23 @@ fn a_page_that_holds_up_all_others_is_requested_from_another_peer() {
 }
 
 #[test]
+fn pages_are_requested_at_the_rate_of_new_batches_plus_the_surplus() {
+    // Each page has 1 MB, and takes 10 ms.
+    for (batch_bytes, expected_count) in [(Some(1), 100), (Some(500_000), 150), (None, 600)] {
+        let ((mut availability, mut environment), mut page_count) = (start_node(), 0usize);
+        availability.catch_up.record_committed_block(1_000_000);
+        let batch = batch_bytes.map(|bytes| build_batch(PEER, 0, &sign_stream::<1>(0, bytes)));
+        for _ in 0..100 {
+            batch.iter().for_each(|batch| availability.handle_batch(PEER, batch, &mut environment));
+            page_count += request_pages(&mut availability, &mut environment).len();
+            environment.advance_time(Duration::from_millis(10));
+            availability.catch_up.clear_pages();
+        }
+        assert!(page_count.abs_diff(expected_count) <= 4, "{page_count} of {expected_count} pages");
+    }
+}
+
+#[test]
 fn a_node_that_stays_one_block_behind_requests_pages_and_pauses_when_they_fail() {
     let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
     let mut builder = ChainBuilder::new(build_committee(7, 1));
