@@ -6,19 +6,17 @@ mod checkpoint_file;
 mod commands;
 mod exit;
 mod heap;
-mod lines;
+mod input_file;
 mod logging;
 mod options;
 mod output;
 mod proof_file;
 mod proof_printer;
 mod public_part;
-mod read_lines;
 mod runtime;
 mod session;
 mod stderr;
 mod time_options;
-mod verdict_tally;
 
 use std::process::ExitCode;
 

@@ -5,9 +5,9 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::Context;
-use nuvale_client::{Line, MAX_DOCUMENT_BYTES, read_document_group};
+use nuvale_client::{Line, LineReader, MAX_DOCUMENT_BYTES, read_document_group};
 
-use crate::lines::{LineReader, open_input};
+use crate::input_file::open_input;
 
 /// Yields the documents of the file `path` in groups. Another thread reads one group ahead.
 pub fn read_document_groups(

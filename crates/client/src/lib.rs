@@ -27,15 +27,18 @@ mod connection;
 mod documents;
 mod error;
 mod line_formatter;
+mod line_reader;
 mod proof_documents;
 mod proofs;
 mod queries;
 mod read;
 mod read_channel;
 mod read_confirmation;
+mod read_lines;
 mod read_stream;
 mod receipt_reader;
 mod retry;
+mod time_bound;
 mod times;
 mod writer;
 
@@ -48,13 +51,14 @@ pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
 pub use documents::{
-    CertifiedLine, FileVerifier, Line, LineResult, MAX_DOCUMENT_BYTES, ProvedFact, Verdict,
-    read_document_group, verify_lines, verify_receipt,
+    CertifiedLine, FileVerifier, InvalidLine, Line, LineResult, MAX_DOCUMENT_BYTES, ProvedFact,
+    Verdict, VerdictTally, read_document_group, verify_lines, verify_receipt,
 };
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{
     format_line, format_receipts, format_receipts_in_parallel, format_self_contained_line,
 };
+pub use line_reader::{LineError, LineReader};
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
@@ -63,6 +67,8 @@ pub use nuvale_types::{
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};
+pub use read_lines::{CheckpointLine, format_leaves};
 pub use receipt_reader::ReceiptReader;
+pub use time_bound::TimeBound;
 pub use times::TimeRange;
 pub use writer::{Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter};

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use nuvale_client::{Page, Reader};
+use nuvale_client::{CheckpointLine, Page, Reader, format_leaves};
 use nuvale_types::{Digest, Position, VerifiedCertificate};
 
 use crate::options::ClientOptions;
@@ -10,7 +10,6 @@ use crate::output::{
     is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
     wait_until_stdout_closes,
 };
-use crate::read_lines::{CheckpointLine, format_leaves};
 use crate::runtime::listen_for_shutdown;
 use crate::session::Session;
 use crate::time_options::TimeOptions;

@@ -4,14 +4,13 @@ use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
 use nuvale_api::epoch_file::read_epochs_from;
-use nuvale_client::{FileVerifier, ProvedFact, Verdict};
+use nuvale_client::{FileVerifier, InvalidLine, ProvedFact, Verdict, VerdictTally};
 use nuvale_types::{Entry, EpochChain};
 
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
 use crate::output::{print_line, print_progress, start_progress_counter};
 use crate::proof_file::read_document_groups;
-use crate::verdict_tally::{InvalidLine, VerdictTally};
 
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]

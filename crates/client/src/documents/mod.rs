@@ -4,6 +4,7 @@
 mod check;
 mod claim;
 mod groups;
+mod tally;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use nuvale_types::merkle::{LeafRun, RangeProof};
@@ -15,6 +16,7 @@ use nuvale_types::{
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
+pub use self::tally::{InvalidLine, VerdictTally};
 
 /// What a valid receipt or proof shows.
 #[derive(Clone)]

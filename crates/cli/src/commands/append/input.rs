@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use nuvale_client::LineReader;
 
 use crate::exit::ClassifyError;
-use crate::lines::{LineReader, is_stdin, open_input};
+use crate::input_file::{is_stdin, open_input};
 
 pub type Payloads = Box<dyn Iterator<Item = anyhow::Result<Bytes>> + Send>;
 

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use nuvale_client::Client;
+use nuvale_gateway::SaveCheckpoint;
 use parking_lot::Mutex;
 
 use crate::checkpoint_file::CheckpointFile;
@@ -32,9 +33,10 @@ impl CheckpointSaver {
             }
         }))
     }
+}
 
-    /// Call it before a response that depends on the client's highest checkpoint.
-    pub fn save_checkpoint(&self) -> anyhow::Result<()> {
+impl SaveCheckpoint for CheckpointSaver {
+    fn save_checkpoint(&self) -> anyhow::Result<()> {
         let mut saved_size = self.saved_size.lock();
         if let Some(certificate) = self.client.get_trusted_checkpoint().certificate
             && certificate.checkpoint().size > *saved_size

@@ -1,27 +1,16 @@
 //! `nuvale gateway`: the Rust SDK behind HTTP and JSON, for applications in any language.
 
-mod appends;
-mod body;
 mod checkpoint_saver;
-mod error;
-mod reads;
-mod routes;
-mod server;
-mod token;
-mod verification;
-mod writers;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
+use nuvale_gateway::{Gateway, Token, build_router, load_tls_acceptor, serve_connections};
 use tokio::net::TcpListener;
 
 use self::checkpoint_saver::CheckpointSaver;
-use self::routes::{Gateway, build_router};
-use self::server::{load_tls_acceptor, serve_connections};
-use self::token::Token;
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
 use crate::output::{print_line, print_progress};
@@ -75,7 +64,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let ledger_client = session.client.clone();
     let (checkpoint_saver, saving) = CheckpointSaver::new(session)?;
-    let gateway = Gateway::new(ledger_client, checkpoint_saver, token, client.timeout.duration);
+    let gateway =
+        Gateway::new(ledger_client, Box::new(checkpoint_saver), token, client.timeout.duration);
     let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
     let scheme = if tls.is_some() { "https" } else { "http" };
     print_progress(format_args!("listening on {scheme}://{}", listener.local_addr()?));

@@ -6,16 +6,17 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use nuvale_client::{ReceiptReader, TimeRange, format_line, format_receipts};
+use nuvale_client::{
+    CheckpointLine, ReceiptReader, TimeBound, TimeRange, format_leaves, format_line,
+    format_receipts,
+};
 use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::body::stream_lines;
-use super::error::{ApiError, ErrorCode};
-use super::routes::{Gateway, Parsed};
-use crate::read_lines::{CheckpointLine, format_leaves};
-use crate::time_options::{TimeBound, TimeOptions};
+use crate::body::stream_lines;
+use crate::error::{ApiError, ErrorCode};
+use crate::routes::{Gateway, Parsed};
 
 /// Each holds up to three pages of about 2 MiB.
 pub const MAX_RANGE_READS: usize = 64;
@@ -61,8 +62,7 @@ fn build_time_range(
     since: Option<TimeBound>,
     until: Option<TimeBound>,
 ) -> Result<TimeRange, ApiError> {
-    TimeOptions { since, until }
-        .get_range()
+    TimeRange::from_bounds(since, until)
         .map_err(|error| ErrorCode::InvalidRequest.with_message(error))
 }
 

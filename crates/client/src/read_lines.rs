@@ -1,10 +1,11 @@
 //! The lines of a read by position: its leaves, then the checkpoint that proves them.
 
-use nuvale_client::{Leaf, format_line};
 use nuvale_types::{
     Certificate, Checkpoint, ConfigurationRecord, Digest, Entry, Position, VerifiedCertificate,
 };
 use serde::Serialize;
+
+use crate::{Leaf, format_line};
 
 #[derive(Serialize)]
 struct LeafLine<'page> {

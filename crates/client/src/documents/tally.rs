@@ -1,8 +1,9 @@
 //! Counts the verdicts of a verification, and selects the errors to report.
 
 use anyhow::ensure;
-use nuvale_client::Verdict;
 use serde::Serialize;
+
+use super::Verdict;
 
 /// Further invalid lines are only counted.
 const MAX_REPORTED_ERRORS: u64 = 20;

@@ -14,7 +14,7 @@ use nuvale_types::StreamId;
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::error::{ApiError, ErrorCode};
+use crate::error::{ApiError, ErrorCode};
 
 /// How long a request waits for a predecessor that it has overtaken on another connection.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);

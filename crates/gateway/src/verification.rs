@@ -6,15 +6,15 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
-use nuvale_client::{FileVerifier, read_document_group};
+use nuvale_client::{
+    FileVerifier, InvalidLine, LineError, LineReader, VerdictTally, read_document_group,
+};
 use nuvale_types::EpochChain;
 use serde::Serialize;
 
-use super::body::{Reservation, read_body};
-use super::error::{ApiError, ErrorCode};
-use super::routes::Gateway;
-use crate::lines::{LineError, LineReader};
-use crate::verdict_tally::{InvalidLine, VerdictTally};
+use crate::body::{Reservation, read_body};
+use crate::error::{ApiError, ErrorCode};
+use crate::routes::Gateway;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::error::{ApiError, ErrorCode};
+use crate::error::{ApiError, ErrorCode};
 
 /// Shared by all requests with a body, from their first byte to their response's last.
 pub const MEMORY_BUDGET_BYTES: usize = 256 << 20;

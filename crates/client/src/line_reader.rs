@@ -1,17 +1,13 @@
-//! Splits a file or stdin into lines, in bounded memory.
+//! Splits a byte stream into lines, in bounded memory.
 //!
 //! A line ends with LF or CRLF. A leading UTF-8 byte order mark and empty lines are skipped. All
 //! other bytes are preserved. A line with a NUL byte is not text, and is refused.
 
-use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
 
-use anyhow::Context;
 use bytes::Bytes;
-use nuvale_client::Line;
 
-use crate::exit::ClassifyError;
+use crate::Line;
 
 const READ_BUFFER_BYTES: usize = 1 << 20;
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -34,20 +30,6 @@ pub enum LineError {
     CarriageReturnLineEnds,
     #[error(transparent)]
     Io(#[from] io::Error),
-}
-
-pub fn is_stdin(path: &Path) -> bool {
-    path == Path::new("-")
-}
-
-/// Opens `path`, or stdin if `path` is `-`.
-pub fn open_input(path: &Path) -> anyhow::Result<Box<dyn Read + Send>> {
-    if is_stdin(path) {
-        return Ok(Box::new(io::stdin()));
-    }
-    let file =
-        File::open(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
-    Ok(Box::new(file))
 }
 
 /// Yields each line as soon as its line end has been read. Lines share the read buffers.

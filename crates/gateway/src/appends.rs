@@ -8,15 +8,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use nuvale_client::{CommittedEntry, format_receipts};
+use nuvale_client::{CommittedEntry, LineReader, format_receipts};
 use nuvale_types::encoding::base64_bytes;
 use nuvale_types::{Receipt, StreamId};
 use serde::Deserialize;
 
-use super::body::{Reservation, read_body, stream_lines};
-use super::error::{ApiError, ErrorCode};
-use super::routes::{Gateway, Parsed};
-use crate::lines::LineReader;
+use crate::body::{Reservation, read_body, stream_lines};
+use crate::error::{ApiError, ErrorCode};
+use crate::routes::{Gateway, Parsed};
 
 const MAX_BODY_BYTES: usize = 32 << 20;
 const MAX_ENTRIES_PER_REQUEST: usize = 50_000;

@@ -12,30 +12,35 @@ use axum::{Extension, Router};
 use nuvale_client::Client;
 use tokio::sync::Semaphore;
 
-use super::body::MEMORY_BUDGET_BYTES;
-use super::checkpoint_saver::CheckpointSaver;
-use super::error::{ApiError, ErrorCode};
-use super::server::ConnectionState;
-use super::token::Token;
-use super::writers::Writers;
-use super::{appends, reads, verification};
+use crate::body::MEMORY_BUDGET_BYTES;
+use crate::error::{ApiError, ErrorCode};
+use crate::server::ConnectionState;
+use crate::token::Token;
+use crate::writers::Writers;
+use crate::{appends, reads, verification};
 
 /// An extractor whose handler turns a rejection into an [`ApiError`].
 pub type Parsed<T> = Result<T, <T as FromRequestParts<()>>::Rejection>;
 
+/// Persists the client's highest checkpoint, so that reads include it after a restart (P3).
+pub trait SaveCheckpoint: Send + Sync {
+    /// Runs before each response that depends on that checkpoint.
+    fn save_checkpoint(&self) -> anyhow::Result<()>;
+}
+
 pub struct Gateway {
-    pub client: Client,
-    pub writers: Writers,
-    pub checkpoint_saver: CheckpointSaver,
-    pub memory_budget: Arc<Semaphore>,
-    pub range_read_permits: Arc<Semaphore>,
+    pub(crate) client: Client,
+    pub(crate) writers: Writers,
+    pub(crate) checkpoint_saver: Box<dyn SaveCheckpoint>,
+    pub(crate) memory_budget: Arc<Semaphore>,
+    pub(crate) range_read_permits: Arc<Semaphore>,
     token: Token,
 }
 
 impl Gateway {
     pub fn new(
         client: Client,
-        checkpoint_saver: CheckpointSaver,
+        checkpoint_saver: Box<dyn SaveCheckpoint>,
         token: Token,
         timeout: Duration,
     ) -> Self {

@@ -1,0 +1,15 @@
+//! The Rust SDK behind HTTP and JSON, for applications in any language. `nuvale gateway` runs it.
+
+mod appends;
+mod body;
+mod error;
+mod reads;
+mod routes;
+mod server;
+mod token;
+mod verification;
+mod writers;
+
+pub use routes::{Gateway, SaveCheckpoint, build_router};
+pub use server::{load_tls_acceptor, serve_connections};
+pub use token::Token;
