@@ -3,6 +3,7 @@
 
 mod convert;
 pub mod framing;
+pub mod link_proxy;
 pub mod resolver;
 pub mod sockets;
 #[cfg(target_os = "linux")]

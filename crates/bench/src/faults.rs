@@ -14,6 +14,7 @@ use crate::workload::{MAX_DURATION_S, MAX_LIST_LENGTH, WorkloadError, check_rang
 
 const MAX_SLOWDOWN_FACTOR: f64 = 1000.0;
 const MAX_EXTRA_DELAY_MS: f64 = 60_000.0;
+const LINK_MBIT_PER_S: std::ops::RangeInclusive<f64> = 0.1..=100_000.0;
 /// The behavior of a node that follows the protocol.
 const HONEST_BEHAVIOR: &str = "none";
 
@@ -68,11 +69,19 @@ pub struct Slowdown {
     pub disk_factor: f64,
     /// Delays every packet that the node sends.
     pub delay_ms: f64,
+    /// Limits the node's link in each direction.
+    pub link_mbit_per_s: Option<f64>,
+}
+
+impl Slowdown {
+    pub fn get_link_bytes_per_second(&self) -> Option<f64> {
+        self.link_mbit_per_s.map(|rate| rate * 1e6 / 8.0)
+    }
 }
 
 impl Default for Slowdown {
     fn default() -> Self {
-        Self { cpu_factor: 1.0, disk_factor: 1.0, delay_ms: 0.0 }
+        Self { cpu_factor: 1.0, disk_factor: 1.0, delay_ms: 0.0, link_mbit_per_s: None }
     }
 }
 
@@ -139,8 +148,10 @@ impl fmt::Display for FaultAction {
             Self::Partition {} => write!(formatter, "partition"),
             Self::Heal {} => write!(formatter, "heal"),
             Self::PowerLoss {} => write!(formatter, "power-loss"),
-            Self::Slow(Slowdown { cpu_factor, disk_factor, delay_ms }) => {
-                write!(formatter, "slow (CPU x{cpu_factor}, disk x{disk_factor}, +{delay_ms} ms)")
+            Self::Slow(Slowdown { cpu_factor, disk_factor, delay_ms, link_mbit_per_s }) => {
+                write!(formatter, "slow (CPU x{cpu_factor}, disk x{disk_factor}, +{delay_ms} ms")?;
+                link_mbit_per_s.iter().try_for_each(|rate| write!(formatter, ", {rate} Mbit/s"))?;
+                write!(formatter, ")")
             }
         }
     }
@@ -177,6 +188,9 @@ impl FaultStep {
             check_range(name("cpu_factor"), slowdown.cpu_factor, 1.0..=MAX_SLOWDOWN_FACTOR)?;
             check_range(name("disk_factor"), slowdown.disk_factor, 1.0..=MAX_SLOWDOWN_FACTOR)?;
             check_range(name("delay_ms"), slowdown.delay_ms, 0.0..=MAX_EXTRA_DELAY_MS)?;
+            if let Some(rate) = slowdown.link_mbit_per_s {
+                check_range(name("link_mbit_per_s"), rate, LINK_MBIT_PER_S)?;
+            }
         }
         Ok(())
     }

@@ -18,16 +18,21 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 #[group(skip)]
 #[command(after_help = "\
 Prints `ready` when all nodes are active, and stops them on SIGINT or SIGTERM. Each node is its own
-process and logs to D/nodes/I/node.log. If the cluster exists, only --state-dir applies.
+process and logs to D/nodes/I/node.log. If the cluster exists, only --state-dir and --shape-links
+apply.
 
 Example:
   nuvale dev --cluster-dir ledger --test-ledger")]
 pub struct Arguments {
     #[command(flatten)]
     init: init::Arguments,
+    /// Connect the nodes through a proxy, so that `bench --faults` can partition and slow their links.
+    /// Needs a test ledger
+    #[arg(long)]
+    shape_links: bool,
 }
 
-pub async fn run(Arguments { init }: Arguments) -> anyhow::Result<()> {
+pub async fn run(Arguments { init, shape_links }: Arguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
     let directory = init.cluster_directory.get_directory();
     if directory.get_cluster_file().exists() {
@@ -42,6 +47,9 @@ pub async fn run(Arguments { init }: Arguments) -> anyhow::Result<()> {
     let mut cluster =
         LocalCluster::open(std::env::current_exe()?, directory, init.state_directory)?;
     check_counters_exist(&cluster).or_usage_error()?;
+    if shape_links {
+        cluster.shape_links().or_usage_error()?;
+    }
     let outcome = tokio::select! {
         outcome = supervise_nodes(&mut cluster) => outcome,
         () = shutdown => Ok(()),

@@ -157,6 +157,43 @@ async fn a_fault_schedule_runs_on_the_processes_and_is_marked_in_the_report() {
 }
 
 #[tokio::test]
+async fn partitions_and_slow_links_delay_appends_and_fail_none() {
+    let mut cluster = TestCluster::start_with_shaped_links(4).await;
+    let steps = r#"
+        { at_s = 0, action = "slow", delay_ms = 20, link_mbit_per_s = 200 },
+        { at_s = 0.6, action = "partition", nodes = [0, 1], duration_s = 1.2 }"#;
+    let bench = invoke_bench_with_faults(&cluster, WORKLOAD, steps);
+    supervise_during(&mut cluster, bench.run()).await.expect_exit_code(0);
+
+    let report = read_report(&cluster, "run");
+    let actions: Vec<_> =
+        report["faults"].as_array().unwrap().iter().map(|mark| &mark["action"]).collect();
+    assert_eq!(actions, ["slow (CPU x1, disk x1, +20 ms, 200 Mbit/s)", "partition", "heal"]);
+    assert_eq!(report["total"]["failed_count"], 0);
+    let check = cluster.invoke_in_directory("check");
+    check.with_arguments([get_path(&cluster, "run.history")]).run().await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn no_side_of_an_even_partition_commits() {
+    let cluster = TestCluster::start_with_shaped_links(4).await;
+    let links = cluster.get_links().unwrap();
+    links.set_partition(&cluster.list_nodes()[..2]);
+    let append = |options| cluster.invoke_as_member(0, options).with_input("entry");
+    append("append --timeout 1s --lines -").run().await.expect_exit_code(3);
+    links.restore_links();
+    assert_eq!(append("append --stream 1 --timeout 60s --lines -").read_json().await.len(), 1);
+}
+
+#[tokio::test]
+async fn link_faults_are_refused_without_shaped_links() {
+    let mut cluster = TestCluster::create(4).await;
+    let steps = r#"{ at_s = 1, action = "partition", nodes = [0] }"#;
+    let bench = invoke_bench_with_faults(&cluster, WORKLOAD, steps);
+    supervise_during(&mut cluster, bench.expect_error(2, "--shape-links")).await;
+}
+
+#[tokio::test]
 async fn no_node_stays_paused_after_bench_is_killed() {
     let mut cluster = TestCluster::start(4).await;
     let workload = WORKLOAD.replace("duration_s = 1.5", "duration_s = 600");
@@ -181,7 +218,8 @@ async fn no_node_stays_paused_after_bench_is_killed() {
 async fn a_fault_schedule_that_cannot_run_is_refused_before_the_load() {
     let cluster = TestCluster::create(4).await;
     for (steps, message) in [
-        (r#"{ at_s = 1, action = "partition", nodes = [0] }"#, "only in the timed simulation"),
+        (r#"{ at_s = 1, action = "power-loss" }"#, "only in the timed simulation"),
+        (r#"{ at_s = 1, action = "slow", cpu_factor = 2 }"#, "only in the timed simulation"),
         (r#"{ at_s = 1, action = "behavior", behavior = "lie" }"#, "unknown behavior"),
         (r#"{ at_s = 3, action = "kill" }"#, "is 3, expected 0 to 2"),
         (r#"{ at_s = 1, action = "kill" }"#, "`nuvale dev` must run this cluster"),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nuvale_api::link_proxy::{PROXY_VARIABLE, format_preamble};
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::tls::{build_client_config, get_server_name};
 use nuvale_flow::limits::{
@@ -126,9 +127,19 @@ impl Connector {
         let committee = self.inbound.membership.get_newest_committee();
         let peer =
             committee.find_node(link.peer_id).ok_or(io::Error::from(io::ErrorKind::NotFound))?;
-        let addresses = resolve_address(&peer.peer_address).await?;
+        let proxy_address =
+            std::env::var(PROXY_VARIABLE).ok().filter(|_| committee.configuration().test_ledger);
+        let addresses =
+            resolve_address(proxy_address.as_ref().unwrap_or(&peer.peer_address)).await?;
         let socket = timeout(PEER_CONNECT_TIMEOUT, connect_repeatedly(&addresses)).await;
-        let socket = buffer_socket(socket.map_err(io::Error::from)??, SOCKET_BUFFER_BYTES)?;
+        let mut socket = socket.map_err(io::Error::from)??;
+        if proxy_address.is_some() {
+            let node_id = self.inbound.membership.node_id;
+            socket
+                .write_all(format_preamble(node_id, peer.id, &peer.peer_address).as_bytes())
+                .await?;
+        }
+        let socket = buffer_socket(socket, SOCKET_BUFFER_BYTES)?;
         let handshake = async {
             let mut stream = tls.connect(get_server_name(), socket).await?;
             write_hello(&mut stream, committee.ledger_id(), channel).await?;

@@ -1,6 +1,6 @@
 //! The socket through which another process asks a cluster's supervisor to kill, restart, pause or
-//! resume nodes. The supervisor resumes every node when that connection closes, so not even a
-//! SIGKILL of the other process leaves a node paused.
+//! resume nodes, or to shape their links. The supervisor resumes every node and restores every link
+//! when that connection closes, even by a SIGKILL of the other process.
 //!
 //! A request is one line of JSON, and so is its response.
 
@@ -16,22 +16,31 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{UnixListener, UnixStream};
 use tokio_util::codec::{Framed, LinesCodec};
 
-use super::{LocalCluster, NodeExit};
+use super::{LinkShape, LocalCluster, NodeExit};
 
 /// Above the length of a request that names `MAX_NODES` nodes.
 const MAX_LINE_BYTES: usize = 16 << 10;
 
 type Connection = Framed<UnixStream, LinesCodec>;
-type Request = (ProcessAction, Vec<NodeId>);
+type Request = (NodeAction, Vec<NodeId>);
 type Response = Result<(), String>;
 
-/// `Restart` applies to the named nodes that are down, and the others to those that run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProcessAction {
+/// `Restart` applies to the named nodes that are down, and the signals to those that run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeAction {
     Kill,
     Restart,
     Pause,
     Resume,
+    Partition,
+    Heal,
+    ShapeLink(LinkShape),
+}
+
+impl NodeAction {
+    pub fn needs_link_proxy(self) -> bool {
+        matches!(self, Self::Partition | Self::Heal | Self::ShapeLink(_))
+    }
 }
 
 fn get_socket_path(directory: &ClusterDirectory) -> PathBuf {
@@ -80,7 +89,8 @@ impl ControlServer {
         let (Some(line), Some(connection)) = (line, &mut self.connection) else {
             self.connection = None;
             // A signal to a child that has not been reaped cannot fail.
-            apply_request(cluster, (ProcessAction::Resume, cluster.list_running_nodes())).ok();
+            apply_request(cluster, (NodeAction::Resume, cluster.list_running_nodes())).ok();
+            cluster.link_proxy.iter().for_each(|links| links.restore_links());
             return;
         };
         let request = serde_json::from_str(&line).map_err(anyhow::Error::from);
@@ -101,16 +111,21 @@ impl Drop for ControlServer {
 
 fn apply_request(cluster: &mut LocalCluster, (action, node_ids): Request) -> anyhow::Result<()> {
     let (running, down): (Vec<_>, Vec<_>) =
-        node_ids.into_iter().partition(|node_id| cluster.processes.contains_key(node_id));
+        node_ids.iter().copied().partition(|node_id| cluster.processes.contains_key(node_id));
     match action {
-        ProcessAction::Kill => cluster.kill_nodes(&running),
-        ProcessAction::Restart => down.into_iter().try_for_each(|id| cluster.start_node(id)),
-        ProcessAction::Pause => running.into_iter().try_for_each(|id| cluster.pause_node(id)),
-        ProcessAction::Resume => running.into_iter().try_for_each(|id| cluster.resume_node(id)),
+        NodeAction::Kill => cluster.kill_nodes(&running),
+        NodeAction::Restart => down.into_iter().try_for_each(|id| cluster.start_node(id)),
+        NodeAction::Pause => running.into_iter().try_for_each(|id| cluster.pause_node(id)),
+        NodeAction::Resume => running.into_iter().try_for_each(|id| cluster.resume_node(id)),
+        NodeAction::Partition => cluster.get_links().map(|links| links.set_partition(&node_ids)),
+        NodeAction::Heal => cluster.get_links().map(|links| links.set_partition(&[])),
+        NodeAction::ShapeLink(shape) => node_ids
+            .into_iter()
+            .try_for_each(|id| cluster.get_links().map(|links| links.set_shape(id, shape))),
     }
 }
 
-/// Dropping it resumes all nodes.
+/// Dropping it resumes all nodes and restores all links.
 pub struct ControlClient(Connection);
 
 impl ControlClient {
@@ -120,13 +135,13 @@ impl ControlClient {
             format!("cannot connect to {path:?}: `nuvale dev` must run this cluster")
         })?;
         let mut client = Self(frame_lines(stream));
-        let result = client.apply_action(ProcessAction::Resume, &[]).await;
+        let result = client.apply_action(NodeAction::Resume, &[]).await;
         result.context("another process controls the nodes of this cluster").map(|()| client)
     }
 
     pub async fn apply_action(
         &mut self,
-        action: ProcessAction,
+        action: NodeAction,
         node_ids: &[NodeId],
     ) -> anyhow::Result<()> {
         self.0.send(serde_json::to_string(&(action, node_ids))?).await?;

@@ -2,6 +2,7 @@
 
 mod clients;
 mod control;
+mod links;
 mod ports;
 mod process;
 mod state;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, read_cluster_file};
+use nuvale_api::link_proxy::PROXY_VARIABLE;
 use nuvale_client::{Client, ClientOptions, Cluster};
 pub use nuvale_setup::ClusterSpecification;
 use nuvale_types::{Configuration, NodeId};
@@ -22,7 +24,8 @@ use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
 
 pub use self::clients::WaitError;
-pub use self::control::{ControlClient, ControlServer, ProcessAction};
+pub use self::control::{ControlClient, ControlServer, NodeAction};
+pub use self::links::{LinkProxy, LinkShape};
 pub use self::ports::PortReservation;
 use self::process::NodeProcess;
 pub use self::process::exit_with_supervisor;
@@ -46,6 +49,7 @@ pub struct LocalCluster {
     _directory_lock: File,
     _temporary_resources: Option<(TempDir, PortReservation)>,
     added_ports: Vec<PortReservation>,
+    link_proxy: Option<LinkProxy>,
     /// Set, or removed if `None`, in the environment of each node that starts from now on.
     pub node_variables: Vec<(String, Option<String>)>,
 }
@@ -85,6 +89,7 @@ impl LocalCluster {
             _directory_lock: lock,
             _temporary_resources: None,
             added_ports: Vec::new(),
+            link_proxy: None,
             node_variables: Vec::new(),
         })
     }
@@ -102,6 +107,19 @@ impl LocalCluster {
         specification.generate(&directory)?.write(None)?;
         let cluster = Self::open(executable, directory, None)?;
         Ok(Self { _temporary_resources: Some((temporary_directory, ports)), ..cluster })
+    }
+
+    /// Makes the nodes that start from now on dial each other through a [`LinkProxy`].
+    pub fn shape_links(&mut self) -> anyhow::Result<()> {
+        ensure!(self.genesis.test_ledger, "only a test ledger can shape its links");
+        let proxy = self.link_proxy.insert(LinkProxy::start()?);
+        self.node_variables.push((PROXY_VARIABLE.into(), Some(proxy.get_address().to_string())));
+        Ok(())
+    }
+
+    pub fn get_links(&self) -> anyhow::Result<&LinkProxy> {
+        (self.link_proxy.as_ref())
+            .context("link faults need a cluster from `nuvale dev --test-ledger --shape-links`")
     }
 
     pub fn get_directory(&self) -> &ClusterDirectory {

@@ -168,7 +168,9 @@ impl Interface {
         sleep_until(end_time).await;
         direction.byte_count.update(|count| count + bytes);
         direction.packet_count.update(|count| count + packet_count);
-        let transfer_time = Duration::from_nanos((1e9 * bytes as f64 / network.bytes_per_s) as u64);
+        let slowed_rate = self.machine.slowdown.get().get_link_bytes_per_second();
+        let bytes_per_s = slowed_rate.unwrap_or(network.bytes_per_s);
+        let transfer_time = Duration::from_nanos((1e9 * bytes as f64 / bytes_per_s) as u64);
         let start = direction.link_idle_at.get().max(read_time());
         direction.link_idle_at.set(start + transfer_time);
         sleep_until(start - MAX_LINK_BACKLOG).await;

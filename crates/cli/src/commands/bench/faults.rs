@@ -10,7 +10,7 @@ use nuvale_bench::faults::{FaultAction, FaultEvent, FaultQueue, FaultSchedule};
 use nuvale_bench::statistics::FaultMark;
 use nuvale_client::{Client, ClientOptions, Cluster, find_newest_status};
 use nuvale_testkit::faults::BehaviorSet;
-use nuvale_testkit::local_cluster::{ControlClient, ProcessAction};
+use nuvale_testkit::local_cluster::{ControlClient, LinkShape, NodeAction};
 use nuvale_types::{Committee, NodeId};
 
 use crate::output::print_progress;
@@ -28,13 +28,22 @@ pub struct FaultRunner {
     leader_id: NodeId,
 }
 
-fn find_process_action(action: &FaultAction) -> Option<ProcessAction> {
+fn find_node_action(action: &FaultAction) -> Option<NodeAction> {
     match action {
-        FaultAction::Kill {} => Some(ProcessAction::Kill),
-        FaultAction::Restart {} => Some(ProcessAction::Restart),
-        FaultAction::Pause {} => Some(ProcessAction::Pause),
-        FaultAction::Resume {} => Some(ProcessAction::Resume),
-        _ => None,
+        FaultAction::Kill {} => Some(NodeAction::Kill),
+        FaultAction::Restart {} => Some(NodeAction::Restart),
+        FaultAction::Pause {} => Some(NodeAction::Pause),
+        FaultAction::Resume {} => Some(NodeAction::Resume),
+        FaultAction::Partition {} => Some(NodeAction::Partition),
+        FaultAction::Heal {} => Some(NodeAction::Heal),
+        FaultAction::Slow(slowdown) => (slowdown.cpu_factor == 1.0 && slowdown.disk_factor == 1.0)
+            .then(|| {
+                NodeAction::ShapeLink(LinkShape {
+                    delay: Duration::from_secs_f64(slowdown.delay_ms / 1e3),
+                    bytes_per_second: slowdown.get_link_bytes_per_second(),
+                })
+            }),
+        FaultAction::Behavior { .. } | FaultAction::PowerLoss {} => None,
     }
 }
 
@@ -47,7 +56,7 @@ fn check_action(action: &FaultAction, committee: &Committee) -> anyhow::Result<(
                 "behaviors need a test ledger; create one with `nuvale dev --test-ledger`"
             );
         }
-        _ if find_process_action(action).is_some() => {}
+        _ if find_node_action(action).is_some() => {}
         _ => bail!("action \"{action}\" runs only in the timed simulation"),
     }
     Ok(())
@@ -71,12 +80,16 @@ impl FaultRunner {
         let nodes = &committee.configuration().nodes;
         let node_ids = nodes.iter().map(|node| node.id).collect();
         let queue = FaultQueue::new(&schedule, node_ids, duration_s).with_context(describe)?;
-        let needs_control =
-            schedule.steps.iter().any(|step| find_process_action(&step.action).is_some());
-        let control = match needs_control {
-            true => Some(ControlClient::connect(directory).await.with_context(describe)?),
-            false => None,
-        };
+        let actions =
+            Vec::from_iter(schedule.steps.iter().filter_map(|step| find_node_action(&step.action)));
+        let mut control = None;
+        if !actions.is_empty() {
+            let client =
+                control.insert(ControlClient::connect(directory).await.with_context(describe)?);
+            if actions.into_iter().any(NodeAction::needs_link_proxy) {
+                client.apply_action(NodeAction::Heal, &[]).await.with_context(describe)?;
+            }
+        }
         let key = directory.read_operator_key(&committee)?;
         let status_options = ClientOptions { timeout: STATUS_TIMEOUT, ..Default::default() };
         let mut runner = Self {
@@ -124,7 +137,7 @@ impl FaultRunner {
             try_join_all(event.node_ids.iter().map(set_fault)).await?;
             return Ok(());
         }
-        let action = find_process_action(&event.action).expect("prepare checked each action");
+        let action = find_node_action(&event.action).expect("prepare checked each action");
         let control = self.control.as_mut().expect("prepare connected for this step");
         control.apply_action(action, &event.node_ids).await
     }

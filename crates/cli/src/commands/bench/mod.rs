@@ -33,7 +33,7 @@ pub struct Arguments {
     /// The workload, as in workloads/
     #[arg(long, value_name = "FILE")]
     workload: PathBuf,
-    /// Kill, restart, pause or break nodes of a `nuvale dev` cluster on this schedule
+    /// Kill, pause, partition, slow or break nodes of a `nuvale dev` cluster on this schedule
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
     /// Multiply the append rate of every phase by X
@@ -110,7 +110,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         _ => Ok(()),
     };
     let RunResult { mut measurements, history } = load.await?.map_err(classify_error)?;
-    // Resumes the paused nodes.
+    // Resumes the paused nodes, and restores the links.
     drop(runner);
     measurements.faults = marks;
     let report = measurements.into();

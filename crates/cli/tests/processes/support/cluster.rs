@@ -78,6 +78,14 @@ impl TestCluster {
         cluster
     }
 
+    /// Like [`Self::start`], with links that `get_links` can partition and slow.
+    pub async fn start_with_shaped_links(node_count: u16) -> Self {
+        let mut cluster = Self::create(node_count).await;
+        cluster.shape_links().unwrap();
+        cluster.start_and_wait().await;
+        cluster
+    }
+
     /// Starts the nodes that are down, and waits until all are active.
     pub async fn start_and_wait(&mut self) {
         self.start_all_nodes().unwrap();
