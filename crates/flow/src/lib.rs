@@ -30,7 +30,7 @@ mod writer;
 pub use average::MovingAverage;
 pub use backoff::Backoff;
 pub use health::{ClusterHealth, Failure};
-pub use ingress::{Answers, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, get_batch_time};
+pub use ingress::{Answers, Ingress, MAX_ORIGIN_CREDIT_BYTES, Outcome, find_batch_time};
 pub use latency::LatencyEstimator;
 pub use refusal::{Refusal, RefusalReason};
 pub use request::{Request, RequestAction, RequestError, RequestOptions, Target};

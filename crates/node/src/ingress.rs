@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use nuvale_consensus::{Input, Timestamp};
 use nuvale_execution::{Commit, CommittedState};
-use nuvale_flow::{Answers, CallId, get_batch_time};
+use nuvale_flow::{Answers, CallId, find_batch_time};
 use nuvale_types::{Batch, Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::mpsc;
@@ -90,8 +90,8 @@ impl Ingress {
         let now = self.clock.read_time();
         let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
         let own = batches.filter(|batch| batch.header().origin == self.node_id);
-        for batch in own.filter(|batch| !batch.submissions().is_empty()) {
-            self.metrics.record_stage(Stage::Commit, now.saturating_sub(get_batch_time(batch)));
+        for sent_at in own.filter_map(|batch| find_batch_time(batch)) {
+            self.metrics.record_stage(Stage::Commit, now.saturating_sub(sent_at));
         }
         let mut state = self.state.lock();
         if commit.ends_epoch() {

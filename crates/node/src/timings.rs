@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nuvale_consensus::{EnclaveChannel, Envelope, Input, Message, Output, Timestamp};
 use nuvale_execution::LogRecord;
-use nuvale_flow::get_batch_time;
+use nuvale_flow::find_batch_time;
 use nuvale_types::{Epoch, Height, NodeId, View};
 
 use crate::metrics::{Metrics, Stage};
@@ -82,8 +82,8 @@ impl Timings {
                 self.blocks.push_back((block.id.height, now));
                 let own =
                     block.batches.iter().filter(|batch| batch.header().origin == self.node_id);
-                let own = own.filter(|batch| !batch.submissions().is_empty());
-                own.for_each(|batch| record(Stage::Order, get_batch_time(batch)));
+                let times = own.filter_map(|batch| find_batch_time(batch));
+                times.for_each(|sent_at| record(Stage::Order, sent_at));
             }
             Output::Commit(commit) => {
                 let (header, votes) = (&commit.certificate.header, &commit.certificate.votes);

@@ -123,17 +123,22 @@ impl Availability {
         }
     }
 
-    /// The state does not show that a batch of control records is committed, so a node that has
-    /// restarted may keep offering one. The leader calls this to commit it again.
-    pub fn reopen_control_batches(
+    /// Makes the offered batches proposable again, if they were retired and are useful. The state does
+    /// not show that a batch of control records is committed, so a node that has restarted may keep
+    /// offering one. Only the leader reopens that, to commit it again.
+    pub fn reopen_batches(
         &mut self,
         peer: NodeId,
         digests: &[Digest],
+        is_proposing: bool,
+        chain: &Chain,
         environment: &mut Environment,
     ) {
         for digest in digests.iter().take(MAX_LISTED_DIGESTS) {
-            if let Some(batch) =
-                self.pool.find_batch(digest).filter(|batch| batch.submissions().is_empty())
+            if self.pool.find_uncommitted(digest).is_none()
+                && let Some(batch) = self.pool.find_batch(digest)
+                && (is_proposing || !batch.submissions().is_empty())
+                && chain.state().measure_batch(batch).is_useful()
             {
                 self.pool_batch(peer, batch.clone(), environment);
             }
@@ -182,7 +187,7 @@ impl Availability {
     /// Call it after the commit's output, so that the ingress sees the commit before any discard.
     pub fn apply_commit(&mut self, commit: &Commit, chain: &Chain, environment: &mut Environment) {
         for block in &commit.blocks {
-            self.pool.commit_batches(&block.full_block.batches);
+            self.pool.retire_batches(&block.full_block.batches);
             self.catch_up.record_committed_block(block.full_block.get_batch_bytes());
         }
         let own_source = Source::from_origin(self.config.node_id);
@@ -208,10 +213,13 @@ impl Availability {
             if effect.is_useful() {
                 return Some((oldest.clone(), effect));
             }
-            if !is_own && (effect.has_gap && age < gap_timeout || chain.is_batch_awaited(&digest)) {
+            if !is_own && effect.has_gap && age < gap_timeout {
                 return None;
             }
-            self.discard_batch(&digest, &mut environment.outbox);
+            match !is_own && chain.is_batch_awaited(&digest) {
+                true => self.pool.retire_batches(&[Arc::clone(&oldest.batch)]),
+                false => self.discard_batch(&digest, &mut environment.outbox),
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Verified batches: the uncommitted ones by source, and the most recently committed.
+//! Verified batches: the uncommitted ones by source, and the most recently retired.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,8 +11,9 @@ use crate::Timestamp;
 /// Twice an origin's credit, because a peer learns of a commit later than the origin may.
 const MAX_SOURCE_BYTES: usize = 16 << 20;
 const MAX_UNCOMMITTED_BYTES: usize = 192 << 20;
-/// Committed batches stay available to peers that received the proposal before the batch.
-const MAX_COMMITTED_BYTES: usize = 24 << 20;
+/// Committed batches stay available to peers that received the proposal before the batch, and useless
+/// ones to the pending blocks that name them.
+const MAX_RETIRED_BYTES: usize = 24 << 20;
 /// The memory that a batch occupies besides its encoding.
 const BATCH_OVERHEAD_BYTES: usize = 512;
 
@@ -60,9 +61,9 @@ pub(crate) struct Pool {
     sources: BTreeMap<Source, SourceQueue>,
     arrival_count: u64,
     uncommitted_bytes: usize,
-    committed: HashMap<Digest, Arc<Batch>>,
-    commit_order: VecDeque<Digest>,
-    committed_bytes: usize,
+    retired: HashMap<Digest, Arc<Batch>>,
+    retirement_order: VecDeque<Digest>,
+    retired_bytes: usize,
 }
 
 fn get_memory_bytes(batch: &Batch) -> usize {
@@ -77,7 +78,7 @@ impl Pool {
     pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
         self.find_uncommitted(digest)
             .map(|pooled| &pooled.batch)
-            .or_else(|| self.committed.get(digest))
+            .or_else(|| self.retired.get(digest))
     }
 
     pub fn find_uncommitted(&self, digest: &Digest) -> Option<&PooledBatch> {
@@ -155,18 +156,19 @@ impl Pool {
         Some(pooled)
     }
 
-    pub fn commit_batches(&mut self, batches: &[Arc<Batch>]) {
+    /// Keeps `batches` available to blocks and peers, and no longer to the proposer.
+    pub fn retire_batches(&mut self, batches: &[Arc<Batch>]) {
         for batch in batches {
             self.remove(&batch.digest());
-            if self.committed.insert(batch.digest(), batch.clone()).is_none() {
-                self.commit_order.push_back(batch.digest());
-                self.committed_bytes += get_memory_bytes(batch);
+            if self.retired.insert(batch.digest(), batch.clone()).is_none() {
+                self.retirement_order.push_back(batch.digest());
+                self.retired_bytes += get_memory_bytes(batch);
             }
         }
-        while self.committed_bytes > MAX_COMMITTED_BYTES {
+        while self.retired_bytes > MAX_RETIRED_BYTES {
             let oldest =
-                self.commit_order.pop_front().and_then(|digest| self.committed.remove(&digest));
-            self.committed_bytes -=
+                self.retirement_order.pop_front().and_then(|digest| self.retired.remove(&digest));
+            self.retired_bytes -=
                 get_memory_bytes(&oldest.expect("bytes are counted for stored batches"));
         }
     }

@@ -161,10 +161,6 @@ impl Pacemaker {
         self.failed_view_count.saturating_sub(TOLERATED_VIEW_COUNT)
     }
 
-    pub fn get_commit_limit(&self, now: Timestamp) -> Duration {
-        self.get_limit(Duration::ZERO, now)
-    }
-
     pub fn get_view_timeout(&self, now: Timestamp) -> Duration {
         self.get_limit(self.config.settings.min_view_timeout, now)
     }
@@ -210,10 +206,12 @@ impl Pacemaker {
         self.commit_latency.record_duration(self.watchdog.get_delay(batch_arrived_at, now));
     }
 
-    /// Detects a leader that stays just within the view timeout. Only this node's own batches count,
-    /// because it knows that it sent those to all nodes.
+    /// Detects a leader that stays just within the view timeout. `sent_at` is when this node first sent
+    /// the oldest of its submissions that were uncommitted until now. Only its own count, because it
+    /// knows that it sent those to all nodes.
     pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
-        let (delay, limit) = (self.watchdog.get_delay(sent_at, now), self.get_commit_limit(now));
+        let delay = self.watchdog.get_delay(sent_at, now);
+        let limit = self.get_limit(Duration::ZERO, now);
         self.watchdog.record_commit_delay(delay, limit, now);
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use nuvale_execution::{Commit, FullBlock};
+use nuvale_flow::find_batch_time;
 use nuvale_types::{Block, BlockId, Certificate, Digest, NodeId, VerifiedCertificate, VerifyError};
 
 use super::Replica;
@@ -286,16 +287,17 @@ impl Replica {
             let pooled =
                 digests.filter_map(|digest| self.availability.pool().find_uncommitted(digest));
             // An origin that withholds batches cannot inflate the age of the block's newest batch.
-            if let Some(arrived_at) = pooled.clone().map(|pooled| pooled.arrived_at).max() {
+            if let Some(arrived_at) = pooled.map(|pooled| pooled.arrived_at).max() {
                 self.pacemaker.record_commit(arrived_at, now);
             }
-            // A node that lags has delayed the commit itself.
-            let own = pooled.filter(|pooled| pooled.source == own_source);
-            if let Some(sent_at) = own.map(|pooled| pooled.arrived_at).min()
-                && self.core.has_committed_in_view()
-            {
-                self.pacemaker.record_own_commit(sent_at, now);
-            }
+        }
+        // Whichever batches have committed: a leader can commit copies of this node's submissions.
+        let own_batches = self.availability.pool().iter_source(own_source);
+        // A node that lags has delayed the commit itself.
+        if let Some(sent_at) = own_batches.filter_map(|own| find_batch_time(&own.batch)).min()
+            && self.core.has_committed_in_view()
+        {
+            self.pacemaker.record_own_commit(sent_at, now);
         }
     }
 }

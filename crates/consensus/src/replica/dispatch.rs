@@ -164,9 +164,14 @@ impl Replica {
     }
 
     fn handle_offer(&mut self, peer: NodeId, digests: Vec<Digest>) {
-        if self.proposer.is_some() {
-            self.availability.reopen_control_batches(peer, &digests, &mut self.environment);
-        }
+        let (is_proposing, chain) = (self.proposer.is_some(), self.core.chain());
+        self.availability.reopen_batches(
+            peer,
+            &digests,
+            is_proposing,
+            chain,
+            &mut self.environment,
+        );
         let held = self.availability.handle_offer(
             peer,
             digests,

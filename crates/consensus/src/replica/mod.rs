@@ -10,8 +10,6 @@ mod evidence;
 mod leading;
 mod rejoin;
 
-use std::time::Duration;
-
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
@@ -141,11 +139,6 @@ impl Replica {
 
     pub fn settings(&self) -> &Settings {
         &self.config.settings
-    }
-
-    /// V1: the time within which this node expects its batches to commit.
-    pub fn get_commit_limit(&self) -> Duration {
-        self.pacemaker.get_commit_limit(self.environment.now())
     }
 
     pub fn committed_state(&self) -> &CommittedState {

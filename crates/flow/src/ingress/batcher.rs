@@ -25,9 +25,19 @@ const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer gap between commits counts only this much toward `LOSS_TIMEOUT`.
 const MAX_COMMIT_GAP: Duration = Duration::from_millis(100);
 
-/// When its origin formed `batch`, which its nonce records if it has submissions.
-pub fn get_batch_time(batch: &Batch) -> Timestamp {
-    Timestamp::from_micros(batch.header().nonce)
+/// When its origin first batched the submissions of `batch`, which the nonce records. V1 times the
+/// leader from then, so submissions that need another batch get one of their own, with the old time.
+pub fn find_batch_time(batch: &Batch) -> Option<Timestamp> {
+    (!batch.submissions().is_empty()).then(|| Timestamp::from_micros(batch.header().nonce))
+}
+
+#[derive(Clone)]
+struct Unbatched {
+    submission: Submission,
+    admission: Admission,
+    arrived_at: Timestamp,
+    /// Of the batch that did not append it.
+    previous_nonce: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -41,10 +51,11 @@ struct UncommittedBatch {
 #[derive(Clone, Default)]
 pub struct Batcher {
     pub min_interval: Duration,
-    /// In the order of their admission, each with the time of its arrival.
-    queued: VecDeque<(Submission, Admission, Timestamp)>,
+    /// In the order of their admission.
+    queued: VecDeque<Unbatched>,
     /// The submissions that the driver is verifying, with their costs.
     unverified: Vec<(Admission, usize)>,
+    unverified_previous_nonce: Option<u64>,
     next_batch_time: Timestamp,
     last_nonce: u64,
     /// By nonce.
@@ -61,7 +72,23 @@ impl Batcher {
         admission: Admission,
         arrived_at: Timestamp,
     ) {
-        self.queued.push_back((submission, admission, arrived_at));
+        self.queued.push_back(Unbatched {
+            submission,
+            admission,
+            arrived_at,
+            previous_nonce: None,
+        });
+    }
+
+    fn choose_nonce(&mut self, now: Timestamp) -> u64 {
+        let lowest = match self.unverified_previous_nonce {
+            Some(previous_nonce) => previous_nonce + 1,
+            None => (now.as_micros() as u64).max(self.last_nonce + 1),
+        };
+        let is_unused = |nonce: &u64| !self.uncommitted.contains_key(nonce);
+        let nonce = (lowest..).find(is_unused).expect("few nonces are in use");
+        self.last_nonce = self.last_nonce.max(nonce);
+        nonce
     }
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
@@ -75,11 +102,13 @@ impl Ingress {
     pub fn poll_batch(&mut self, now: Timestamp) -> Option<(Vec<Submission>, Timestamp)> {
         let batcher = &mut self.batcher;
         batcher.get_wake_time().filter(|time| *time <= now)?;
-        let (.., arrived_at) = *batcher.queued.front()?;
+        let Unbatched { arrived_at, previous_nonce, .. } = *batcher.queued.front()?;
+        batcher.unverified_previous_nonce = previous_nonce;
         let (mut submissions, mut bytes) = (Vec::with_capacity(batcher.queued.len()), 0);
-        while let Some((submission, admission, queued_at)) =
-            (batcher.queued).pop_front_if(|(next, ..)| {
-                bytes + next.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
+        while let Some(Unbatched { submission, admission, arrived_at: queued_at, .. }) =
+            (batcher.queued).pop_front_if(|next| {
+                next.previous_nonce == previous_nonce
+                    && bytes + next.submission.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
             })
         {
             bytes += submission.encoded().len();
@@ -88,7 +117,7 @@ impl Ingress {
             submissions.push(submission);
         }
         // Waiting would not make a large batch any cheaper.
-        if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 {
+        if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 && previous_nonce.is_none() {
             let stretched =
                 (self.credit.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
             let scaled = SendInterval::Batch
@@ -127,8 +156,7 @@ impl Ingress {
         }
         self.admit_submissions(now);
         submissions.first()?;
-        let nonce = (now.as_micros() as u64).max(self.batcher.last_nonce + 1);
-        self.batcher.last_nonce = nonce;
+        let nonce = self.batcher.choose_nonce(now);
         self.batcher.uncommitted.insert(nonce, batch);
         Some((nonce, submissions))
     }
@@ -149,7 +177,7 @@ impl Ingress {
             let Some(own) = self.take_own_batch(batch) else { continue };
             self.credit.record_commit(
                 own.cost_bytes,
-                get_batch_time(batch),
+                Timestamp::from_micros(batch.header().nonce),
                 !self.queue.is_empty(),
                 now,
             );
@@ -161,7 +189,7 @@ impl Ingress {
                         (appended.batch_index, appended.submission_index)
                     });
                 if search.is_err() {
-                    self.retry_submission(submission, admission, now);
+                    self.retry_submission(batch, submission, admission, now);
                 }
             }
         }
@@ -172,14 +200,20 @@ impl Ingress {
         let Some(own) = self.take_own_batch(batch) else { return };
         self.credit.return_bytes(own.cost_bytes);
         for (submission, admission) in batch.submissions().iter().zip(own.admissions) {
-            self.retry_submission(submission, admission, now);
+            self.retry_submission(batch, submission, admission, now);
         }
         self.admit_submissions(now);
     }
 
     /// Charges the member for a submission that its batch did not append, and batches it again if it
     /// can still be appended.
-    fn retry_submission(&mut self, submission: &Submission, admission: Admission, now: Timestamp) {
+    fn retry_submission(
+        &mut self,
+        batch: &Batch,
+        submission: &Submission,
+        admission: Admission,
+        now: Timestamp,
+    ) {
         let member_id = admission.stream.member_id;
         self.skips.record_skipped(member_id, get_cost(submission), now);
         if self.skips.is_over_limit(member_id, now)
@@ -189,8 +223,12 @@ impl Ingress {
         } else if self.pending.is_pending(admission) {
             self.credit.take_bytes(get_cost(submission));
             let queued = &mut self.batcher.queued;
-            let index = queued.partition_point(|(_, other, _)| other.index < admission.index);
-            queued.insert(index, (submission.clone(), admission, now));
+            let index = queued.partition_point(|other| other.admission.index < admission.index);
+            let (submission, previous_nonce) = (submission.clone(), Some(batch.header().nonce));
+            queued.insert(
+                index,
+                Unbatched { submission, admission, arrived_at: now, previous_nonce },
+            );
         }
     }
 

@@ -23,7 +23,7 @@ use nuvale_execution::{Commit, StreamTable};
 use nuvale_types::{Committee, MemberId, NodeId, Submission, VerifiedCertificate, VerifyError};
 
 use self::batcher::Batcher;
-pub use self::batcher::get_batch_time;
+pub use self::batcher::find_batch_time;
 pub use self::credit::MAX_ORIGIN_CREDIT_BYTES;
 use self::credit::{Credit, get_cost};
 use self::grouping::GroupInterval;

@@ -124,12 +124,12 @@ impl World {
             allowance = if in_flight.is_empty() { 0 } else { allowance + 2 * bytes_per_ms };
             while let Some(batch) = in_flight.pop_front_if(|batch| {
                 batch.encoded().len() <= allowance
-                    && self.now >= get_batch_time(batch) + base_latency
+                    && self.now >= find_batch_time(batch).unwrap() + base_latency
             }) {
                 allowance -= batch.encoded().len();
                 if step_index >= duration_ms * 9 / 10 {
                     bytes += batch.encoded().len();
-                    max_latency = max_latency.max(self.now - get_batch_time(&batch));
+                    max_latency = max_latency.max(self.now - find_batch_time(&batch).unwrap());
                 }
                 self.commit_batches(vec![batch]);
             }
@@ -220,7 +220,7 @@ fn latency_that_other_origins_cause_does_not_limit_a_steady_rate() {
         world.send_next(0, LARGE_BYTES);
         in_flight.extend(world.take_batches());
         while let Some(batch) =
-            in_flight.pop_front_if(|batch| world.now >= get_batch_time(batch) + latency)
+            in_flight.pop_front_if(|batch| world.now >= find_batch_time(batch).unwrap() + latency)
         {
             world.commit_batches(vec![batch]);
         }
@@ -272,7 +272,9 @@ fn discarded_batch_returns_its_credit_and_what_can_still_commit_is_batched_again
     world.commit_through_other_node(&duplicate);
     world.ingress.handle_discard(&discarded, world.now);
     let batches = world.take_batches();
-    assert_eq!(batches[0].submissions(), [other, successor]);
+    let contents: Vec<_> = batches.iter().map(|batch| batch.submissions()).collect();
+    assert_eq!(contents, [[other], [successor]]);
+    assert_eq!(batches[0].header().nonce, discarded.header().nonce + 1);
 
     world.commit_batches([vec![discarded], batches].concat());
     assert_eq!(world.outcomes.len(), 3);
