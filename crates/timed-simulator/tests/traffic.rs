@@ -17,5 +17,5 @@ fn many_small_writers_group_until_the_signatures_fit() {
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     // Without suggested intervals, these are 200 ms and 1.2 s.
     let latency = &report.clients.seconds[2].latency;
-    assert!(latency.p50_ms < 120.0 && latency.p99_ms < 300.0, "{report}");
+    assert!(latency.p50_ms < 120.0 && latency.p99_ms < 150.0, "{report}");
 }

@@ -32,8 +32,6 @@ pub(super) struct FaultPlan {
     /// The keys of each step of the schedule.
     pub steps: Vec<String>,
     pub hostile_member_count: usize,
-    /// A client learns of a faulty node only by using it, so nearly idle ones need more than 2 s.
-    pub min_load_fraction: f64,
     pub requirements: Requirements,
     /// Of the whole run.
     pub duration_s: usize,
@@ -53,11 +51,9 @@ impl FaultPlan {
                 (vec![draw_outage(duration_s, random)], requirements, 2)
             }
         };
-        let has_faulty_nodes = matches!(class, FaultClass::Crash | FaultClass::Byzantine);
         let may_be_hostile = class != FaultClass::Outage;
         Self {
             steps,
-            min_load_fraction: if has_faulty_nodes { 0.3 } else { 0.0 },
             hostile_member_count: choose_value(&[0, 0, 0, 1, 2], random)
                 * usize::from(may_be_hostile),
             duration_s: requirements.first_recovered_second + checked_second_count,

@@ -36,7 +36,7 @@ pub(super) fn draw_workload(
     let format_range =
         |(min, max, weight): &_| format!("min_bytes = {min}, max_bytes = {max}, weight = {weight}");
     let load_fraction: f64 = choose_value(&[1.0, 1.0, 1.0, 0.3, 0.02], random);
-    let rate = (peak_rate * rate_fraction * load_fraction.max(plan.min_load_fraction)).ceil();
+    let rate = (peak_rate * rate_fraction * load_fraction).ceil();
     let text = [
         format!("name = \"search-{seed}\"\nseed = {}\n", random.random::<u32>()),
         draw_members(scale, random),
