@@ -148,7 +148,7 @@ impl Proposer {
 
     /// Sends the leader's messages other than proposals.
     pub fn send_announcements(&mut self, inputs: ProposerInputs, environment: &mut Environment) {
-        self.query_deferred_batches(environment);
+        self.query_deferred_batches(inputs.pool, environment);
         self.announce_certificate(&inputs, environment);
         self.send_heartbeat(&inputs, environment);
     }
@@ -178,13 +178,14 @@ impl Proposer {
     }
 
     /// Asks the other nodes which batches of the late sources they hold.
-    fn query_deferred_batches(&mut self, environment: &mut Environment) {
+    fn query_deferred_batches(&mut self, pool: &Pool, environment: &mut Environment) {
         let (now, due_at) =
             (environment.now(), self.queried_at + 2 * self.config.settings.block_interval);
         if self.selector.has_deferred_batch(now)
             && environment.timers.is_due(Timer::BatchQuery, due_at)
         {
             self.queried_at = now;
+            self.selector.remove_unpooled_batches(pool);
             environment
                 .outbox
                 .broadcast(Message::QueryBatches(self.selector.list_deferred_batches(now)));

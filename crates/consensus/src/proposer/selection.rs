@@ -319,6 +319,13 @@ impl BatchSelector {
         }
     }
 
+    /// Forgets the batches that have left the pool, which no node would ever acknowledge.
+    pub fn remove_unpooled_batches(&mut self, pool: &Pool) {
+        for queue in self.queues.values_mut() {
+            queue.batches.retain(|queued| pool.find_uncommitted(&queued.digest).is_some());
+        }
+    }
+
     pub fn has_deferred_batch(&self, now: Timestamp) -> bool {
         self.queues.values().any(|queue| queue.is_late(now) && !queue.batches.is_empty())
     }
