@@ -49,7 +49,19 @@ impl Audit {
     }
 
     /// Blocks until the audit ends, so an async task must not call it.
-    pub fn run(mut self, show_progress: impl FnMut(Progress)) -> Result<Report, AuditError> {
+    pub fn run(self, show_progress: impl FnMut(Progress)) -> Result<Report, AuditError> {
+        self.run_resumably(show_progress, drop)
+    }
+
+    /// Like [`Audit::run`]. Before it returns an error, it passes what it has verified beyond the
+    /// earlier audit to `save_progress`.
+    pub fn run_resumably(
+        mut self,
+        show_progress: impl FnMut(Progress),
+        save_progress: impl FnOnce(AuditCheckpoint),
+    ) -> Result<Report, AuditError> {
+        let earlier_size =
+            self.earlier.as_ref().map_or(0, |earlier| earlier.totals.checkpoint.size);
         let (start, all_items) = self.open_sources()?;
         let (pool, source_count) = (build_thread_pool()?, self.sources.len());
         let start_copy = |(source, items): (&Source, Items)| {
@@ -67,9 +79,19 @@ impl Audit {
             backward_time_positions: Vec::new(),
         };
         let outcome = match comparison.run(show_progress) {
-            Ok(()) => Ok(comparison.build_checkpoint(&self.sources)),
+            Ok(()) => Ok(comparison.build_checkpoint(comparison.get_longest_copy(), &self.sources)),
             Err(Interruption::Finding(finding)) => Err(finding),
-            Err(Interruption::Error(error)) => return Err(error),
+            Err(Interruption::Error(error)) => {
+                // Other copies than the failed one may have blocks that are not compared yet.
+                let compared = comparison.copies.iter().filter(|copy| !copy.has_pending_block());
+                if let Some(copy) = compared.max_by_key(|copy| copy.get_size())
+                    && copy.state().tip().checkpoint == comparison.totals.checkpoint
+                    && copy.get_size() > earlier_size
+                {
+                    save_progress(comparison.build_checkpoint(copy, &self.sources));
+                }
+                return Err(error);
+            }
         };
         Ok(Report {
             verified: comparison.totals,
@@ -162,13 +184,21 @@ impl Comparison {
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
         }
-        let shortest = self.copies.iter().min_by_key(|copy| copy.get_size());
+        // An archive lacks the newest segments, and its node may be long gone, so a longer copy
+        // shows no defect of it.
+        let longest_size = self.get_longest_copy().get_size();
+        let shortest = (self.copies.iter())
+            .filter(|copy| !copy.is_archive || copy.get_size() == longest_size)
+            .min_by_key(|copy| copy.get_size());
         match highest.zip(shortest) {
             Some((expected, copy)) if copy.get_size() < expected.certificate.checkpoint().size => {
                 let (name, size, origin) = (&copy.name, copy.get_size(), &expected.origin);
                 let expected_size = expected.certificate.checkpoint().size;
-                let description =
+                let mut description =
                     format!("{name} has {size} entries, and {origin} proves {expected_size}");
+                if copy.is_archive {
+                    description += ": if those are too recent to be archived, add a node's copy";
+                }
                 Err(Finding::new(FindingKind::Truncated, size, description).into())
             }
             _ => Ok(()),
@@ -249,12 +279,12 @@ impl Comparison {
         self.copies.iter().min_by_key(get_rank).expect("an audit has a source")
     }
 
-    fn build_checkpoint(&self, sources: &[Source]) -> AuditCheckpoint {
+    fn build_checkpoint(&self, last_copy: &LedgerCopy, sources: &[Source]) -> AuditCheckpoint {
         let offsets = sources.iter().zip(&self.copies);
         let offsets = offsets
             .filter_map(|(source, copy)| source.find_log_id().zip(copy.find_committed_offset()));
         AuditCheckpoint {
-            state: self.get_longest_copy().state().clone(),
+            state: last_copy.state().clone(),
             totals: self.totals,
             block_offsets: offsets.collect(),
         }

@@ -33,7 +33,7 @@ pub(crate) enum Interruption {
 pub(crate) struct LedgerCopy {
     pub name: String,
     pub fraction: f64,
-    is_archive: bool,
+    pub is_archive: bool,
     pipeline: Pipeline,
     failover: Option<Failover>,
     replay: Replay,
@@ -190,6 +190,10 @@ impl LedgerCopy {
                 self.committed_blocks.extend(commit.blocks);
             }
         }
+    }
+
+    pub fn has_pending_block(&self) -> bool {
+        !self.committed_blocks.is_empty()
     }
 
     pub fn skip_block(&mut self) {

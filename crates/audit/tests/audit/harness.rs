@@ -183,6 +183,13 @@ impl DataDirectory {
         Source::Directory(source.unwrap())
     }
 
+    /// A node's prefix in an archive has the layout of its data directory.
+    pub fn open_as_archive(&self) -> Source {
+        let url = format!("file://{}", self.directory.path().display());
+        let sources = DirectorySource::open_archive(&url, self.genesis.ledger_id());
+        Source::Directory(sources.unwrap().remove(0))
+    }
+
     pub fn prepare_audit(&self) -> Audit {
         Audit::new(self.genesis.clone(), vec![self.open_source()])
     }

@@ -1,5 +1,6 @@
 //! Audits of data directories that the tests write, damage and fork.
 
+mod archives;
 mod forks;
 mod harness;
 mod resume;

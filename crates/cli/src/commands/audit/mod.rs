@@ -77,18 +77,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let start = Instant::now();
     let genesis = Committee::clone(arguments.cluster.load_epochs()?.get_committee(Epoch(0))?);
     let audit = prepare_audit(&arguments, &genesis).await?;
-    let sources = audit.sources.clone();
+    let (sources, resume_file) = (audit.sources.clone(), arguments.resume_file.clone());
+    let save_progress = move |checkpoint: AuditCheckpoint| {
+        let (Some(path), size) = (resume_file, checkpoint.totals.checkpoint.size) else { return };
+        match save_checkpoint(&path, &checkpoint) {
+            Ok(()) => print_progress(format_args!("the next audit resumes after {size} entries")),
+            Err(error) => print_progress(format_args!("error: {error:#}")),
+        }
+    };
     let run_audit = move || {
         let display = ProgressDisplay::start();
-        audit.run(|progress| display.update(progress))
+        audit.run_resumably(|progress| display.update(progress), save_progress)
     };
     let report = tokio::task::spawn_blocking(run_audit).await?.map_err(classify_error)?;
     print_summary(&report, start.elapsed(), arguments.is_json)?;
     let Report { outcome, epochs, .. } = report;
     match (outcome, &arguments.resume_file) {
         (Ok(_), None) => Ok(()),
-        (Ok(checkpoint), Some(path)) => replace_file(path, &checkpoint.encode())
-            .with_context(|| format!("cannot save the audit checkpoint in {path:?}")),
+        (Ok(checkpoint), Some(path)) => save_checkpoint(path, &checkpoint),
         (Err(finding), _) => {
             if !finding.evidence.is_empty() {
                 let saved = save_evidence(&arguments.evidence_file, &finding.evidence, &epochs);
@@ -172,6 +178,11 @@ fn load_checkpoint(path: &Path, genesis: &Committee) -> anyhow::Result<Option<Au
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         bytes => Ok(Some(AuditCheckpoint::decode(genesis.clone(), &bytes?)?)),
     }
+}
+
+fn save_checkpoint(path: &Path, checkpoint: &AuditCheckpoint) -> anyhow::Result<()> {
+    replace_file(path, &checkpoint.encode())
+        .with_context(|| format!("cannot save the audit checkpoint in {path:?}"))
 }
 
 fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
