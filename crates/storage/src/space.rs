@@ -89,10 +89,15 @@ impl DiskSpace {
 
     /// How much must be deleted to have `reserve_count` times the reserve free.
     pub(crate) fn measure_shortfall_bytes(&self, reserve_count: u64) -> u64 {
+        self.measure_spare_bytes(reserve_count).min(0).unsigned_abs()
+    }
+
+    /// How much is free beyond `reserve_count` times the reserve.
+    pub(crate) fn measure_spare_bytes(&self, reserve_count: u64) -> i64 {
         // Without a measurement, a failed write still shows that the disk is full.
         let Ok(usage) = self.io.measure_usage(&self.directory) else { return 0 };
         let reserved_bytes = MAX_RESERVED_BYTES.min(usage.total_bytes / RESERVE_DIVISOR);
-        (reserve_count * reserved_bytes).saturating_sub(usage.free_bytes)
+        usage.free_bytes.checked_signed_diff(reserve_count * reserved_bytes).unwrap_or(i64::MAX)
     }
 
     /// Makes waiting writes fail, so that their threads can be joined.

@@ -1,36 +1,37 @@
 //! Requests to the object store at one URL, with timeouts and classified errors.
 
 use std::fmt::{self, Display};
+use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    GetOptions, GetResult, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt,
+};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use url::Url;
 
+use super::s3::build_s3_store;
 use super::{ArchiveError, ArchiveFault};
 
 const RUNTIME_THREAD_COUNT: usize = 4;
-/// The callers retry too: a client on another node, and the archiver in its next round.
-const MAX_RETRIES: usize = 3;
+/// A directory's file is read in steps of this length, each of which counts as progress.
+const FILE_READ_BYTES: u64 = 1 << 20;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-/// One of these must be set. Without any, the library would query the instance metadata service,
-/// which outside a cloud turns a forgotten variable into timeouts.
-const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
-    AmazonS3ConfigKey::AccessKeyId,
-    AmazonS3ConfigKey::WebIdentityTokenFile,
-    AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
-    AmazonS3ConfigKey::ContainerCredentialsFullUri,
-    AmazonS3ConfigKey::MetadataEndpoint,
-];
+/// A store, and its S3 interface if it has one.
+type Stores = (Arc<dyn ObjectStore>, Option<Arc<AmazonS3>>);
 
 /// Consecutive bytes of an object.
 pub(crate) struct ObjectPart {
@@ -41,9 +42,10 @@ pub(crate) struct ObjectPart {
 pub(crate) struct Bucket {
     url: Url,
     prefix: Path,
-    timeout: Duration,
+    /// The longest wait for a response, or for its next bytes.
+    pub timeout: Duration,
     /// Built on first use, so that reading local files needs no credentials.
-    store: OnceLock<Result<Arc<dyn ObjectStore>, String>>,
+    store: OnceLock<Result<Stores, String>>,
     runtime: OnceLock<Runtime>,
 }
 
@@ -59,7 +61,7 @@ impl Bucket {
             url: "URL".into(),
             detail: "expected s3://bucket/prefix or file:///directory, without credentials".into(),
         })?;
-        let store = store.map_or_else(OnceLock::new, |store| Ok(store).into());
+        let store = store.map_or_else(OnceLock::new, |store| Ok((store, None)).into());
         Ok(Arc::new(Self { url, prefix, timeout, store, runtime: OnceLock::new() }))
     }
 
@@ -82,11 +84,21 @@ impl Bucket {
     }
 
     pub fn get_store(&self) -> Result<&Arc<dyn ObjectStore>, ArchiveError> {
-        let store = self.store.get_or_init(|| match self.find_directory() {
-            Some(_) => Ok(Arc::new(LocalFileSystem::new().with_fsync(true))),
-            None => build_s3_store(AmazonS3Builder::from_env().with_url(self.url.as_str())),
+        let stores = self.store.get_or_init(|| {
+            if self.find_directory().is_some() {
+                return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), None));
+            }
+            let variables = std::env::vars_os()
+                .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+            let store = Arc::new(build_s3_store(self.url.as_str(), variables)?);
+            Ok((store.clone(), Some(store)))
         });
-        store.as_ref().map_err(|detail| self.build_error(ArchiveFault::Misconfigured, "", detail))
+        let build_error = |detail| self.build_error(ArchiveFault::Misconfigured, "", detail);
+        Ok(&stores.as_ref().map_err(build_error)?.0)
+    }
+
+    pub fn find_s3_store(&self) -> Option<&Arc<AmazonS3>> {
+        self.store.get()?.as_ref().ok()?.1.as_ref()
     }
 
     pub fn build_error(
@@ -122,8 +134,17 @@ impl Bucket {
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, ArchiveError> {
-        let Ok(result) = tokio::time::timeout(self.timeout, request).await else {
-            let detail = format!("no complete response within {:?}", self.timeout);
+        self.run_request_within(self.timeout, name, request).await
+    }
+
+    pub async fn run_request_within<T>(
+        &self,
+        timeout: Duration,
+        name: &str,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, ArchiveError> {
+        let Ok(result) = tokio::time::timeout(timeout, request).await else {
+            let detail = format!("no progress within {timeout:?}");
             return Err(self.build_error(ArchiveFault::Slow, name, detail));
         };
         result.map_err(|error| {
@@ -138,33 +159,123 @@ impl Bucket {
         name: &str,
         range: Range<u64>,
     ) -> Result<ObjectPart, ArchiveError> {
-        let (store, path, start) = (self.get_store()?, self.get_path(name), range.start);
-        let request = async {
-            match store.get_opts(&path, GetOptions::new().with_range(Some(range))).await {
-                Ok(response) => {
-                    let object_bytes = response.meta.size;
-                    Ok(ObjectPart { bytes: response.bytes().await?, object_bytes })
-                }
-                // The library has no error variant for a range that starts beyond the object.
-                Err(error) if error.to_string().to_lowercase().contains("range") => {
-                    let object_bytes = store.head(&path).await?.size;
-                    let part = ObjectPart { bytes: Bytes::new(), object_bytes };
-                    if object_bytes <= start { Ok(part) } else { Err(error) }
-                }
-                Err(error) => Err(error),
+        let (store, path) = (self.get_store()?, self.get_path(name));
+        let request = store.get_opts(&path, GetOptions::new().with_range(Some(range.clone())));
+        match self.run_request(name, request).await {
+            // The library has no error variant for a range that starts beyond the object.
+            Err(error) if error.detail.to_lowercase().contains("range") => {
+                let object_bytes = self.run_request(name, store.head(&path)).await?.size;
+                let part = ObjectPart { bytes: Bytes::new(), object_bytes };
+                if object_bytes <= range.start { Ok(part) } else { Err(error) }
             }
-        };
-        self.run_request(name, request).await
+            Err(error) => Err(error),
+            Ok(response) => {
+                let object_bytes = response.meta.size;
+                Ok(ObjectPart { bytes: self.read_body(name, response).await?, object_bytes })
+            }
+        }
+    }
+
+    /// Applies the timeout to each step, so that it does not limit the length.
+    async fn read_body(&self, name: &str, response: GetResult) -> Result<Bytes, ArchiveError> {
+        let Range { start, end } = response.range;
+        let length = (end - start) as usize;
+        let mut body = Vec::with_capacity(length);
+        match response.payload {
+            GetResultPayload::Stream(mut stream) => {
+                while body.len() <= length
+                    && let Some(bytes) = self.run_request(name, stream.try_next()).await?
+                {
+                    body.extend_from_slice(&bytes);
+                }
+            }
+            // The library's stream of a file has steps of only 8 KiB.
+            GetResultPayload::File(mut file, _) => {
+                for offset in (start..end).step_by(FILE_READ_BYTES as usize) {
+                    let step = tokio::task::spawn_blocking(move || {
+                        file.seek(SeekFrom::Start(offset))?;
+                        (&file).take(FILE_READ_BYTES.min(end - offset)).read_to_end(&mut body)?;
+                        Ok((file, body))
+                    });
+                    let to_error = |source| object_store::Error::Generic { store: "file", source };
+                    let step = async { step.await?.map_err(to_error) };
+                    (file, body) = self.run_request(name, step).await?;
+                }
+            }
+        }
+        if body.len() != length {
+            let detail = format!("the response has {} bytes, expected {length}", body.len());
+            return Err(self.build_error(ArchiveFault::Unavailable, name, detail));
+        }
+        Ok(body.into())
+    }
+
+    /// The first `max_bytes` of the object, if it exists.
+    pub async fn find_object(
+        &self,
+        name: &str,
+        max_bytes: u64,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        match self.read_range(name, 0..max_bytes).await {
+            Err(error) if error.fault == ArchiveFault::Missing => Ok(None),
+            part => Ok(Some(part?.bytes)),
+        }
     }
 
     /// The names of the objects and prefixes directly below the prefix `name`.
-    pub async fn list_children(&self, name: &str) -> Result<Vec<String>, ArchiveError> {
-        // A listing takes one request per 1,000 objects, and the library limits the time of each.
-        let listing = self.get_store()?.list_with_delimiter(Some(&self.get_path(name))).await;
-        let listing = self.run_request(name, async { listing }).await?;
-        let objects = listing.objects.iter().map(|object| &object.location);
-        let paths = objects.chain(&listing.common_prefixes);
-        Ok(paths.filter_map(|path| path.filename().map(String::from)).collect())
+    pub async fn list_children(
+        &self,
+        name: &str,
+        retry_duration: Duration,
+    ) -> Result<Vec<String>, ArchiveError> {
+        let (store, path) = (self.get_store()?, self.get_path(name));
+        let list_names = |listing: ListResult| {
+            let objects = listing.objects.into_iter().map(|object| object.location);
+            objects.chain(listing.common_prefixes).filter_map(|it| it.filename().map(String::from))
+        };
+        let Some(store) = self.find_s3_store() else {
+            // A directory is listed in one step of any length, which therefore has no timeout.
+            let listing = store.list_with_delimiter(Some(&path)).await;
+            return Ok(list_names(self.run_request(name, async { listing }).await?).collect());
+        };
+        let prefix = Some(format!("{path}/")).filter(|prefix| prefix != "/");
+        let (mut names, mut page_token) = (Vec::new(), None);
+        loop {
+            let options = PaginatedListOptions {
+                delimiter: Some("/".into()),
+                page_token,
+                ..Default::default()
+            };
+            let list_page =
+                || self.run_request(name, store.list_paginated(prefix.as_deref(), options.clone()));
+            let page = retry_request(retry_duration, list_page, |_| {}).await?;
+            names.extend(list_names(page.result));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(names);
+            }
+        }
+    }
+}
+
+/// Repeats `send` after a transient fault, until `max_duration` has passed since the first one.
+pub(super) async fn retry_request<T, Request: Future<Output = Result<T, ArchiveError>>>(
+    max_duration: Duration,
+    send: impl Fn() -> Request,
+    on_retry: impl Fn(&ArchiveError),
+) -> Result<T, ArchiveError> {
+    let mut first_failure_time = None;
+    loop {
+        let error = match send().await {
+            Err(error) if error.fault.is_transient() => error,
+            result => return result,
+        };
+        let duration = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+        if duration >= max_duration {
+            return Err(error);
+        }
+        on_retry(&error);
+        tokio::time::sleep(duration.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
     }
 }
 
@@ -211,19 +322,6 @@ fn parse_url(text: &str) -> Option<(Url, Path)> {
     is_valid.then_some((url, prefix))
 }
 
-/// Sends no request.
-fn build_s3_store(builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>, String> {
-    if CREDENTIAL_SOURCES.iter().all(|key| builder.get_config_value(key).is_none()) {
-        return Err("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
-                    or AWS_METADATA_ENDPOINT for an instance role"
-            .into());
-    }
-    let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
-    // Only an endpoint that the operator sets can be HTTP. The tags authenticate the payload.
-    let builder = builder.with_retry(retry).with_allow_http(true).with_unsigned_payload(true);
-    Ok(Arc::new(builder.build().map_err(|error| error.to_string())?))
-}
-
 /// Keeps only the code of an XML response, whose other fields can repeat the request's credentials.
 fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     let text = error.to_string();
@@ -264,12 +362,6 @@ mod tests {
         }
         assert_eq!(open("s3://b/p/").unwrap().get_path("log/1").as_ref(), "p/log/1");
         assert_eq!(open("file:///a%20b").unwrap().find_directory().unwrap().as_os_str(), "/a b");
-    }
-
-    #[test]
-    fn missing_credentials_are_an_error_before_any_request() {
-        let builder = AmazonS3Builder::new().with_url("s3://b").with_endpoint("http://127.0.0.1");
-        assert!(build_s3_store(builder).unwrap_err().contains("AWS_ACCESS_KEY_ID"));
     }
 
     #[test]

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::bucket::Bucket;
-use super::write::LEDGER_ID_OBJECT;
-use super::{Archive, ArchiveError, ArchiveFault, Branch, COMMAND_TIMEOUT, FileSet};
+use super::identity::LEDGER_ID_OBJECT;
+use super::{
+    Archive, ArchiveError, ArchiveFault, Branch, COMMAND_RETRY_DURATION, COMMAND_TIMEOUT, FileSet,
+};
 use crate::file_id::{FileId, LOG_DIRECTORY};
 
 impl Archive {
@@ -64,5 +67,8 @@ fn list_branch_segments(
 
 fn list_children(bucket: &Arc<Bucket>, name: String) -> Result<Vec<String>, ArchiveError> {
     let owned = bucket.clone();
-    bucket.spawn_request(async move { owned.list_children(&name).await }).wait_for_result()
+    // The first request shows a wrong endpoint at once.
+    let retry_duration = if name.is_empty() { Duration::ZERO } else { COMMAND_RETRY_DURATION };
+    let request = async move { owned.list_children(&name, retry_duration).await };
+    bucket.spawn_request(request).wait_for_result()
 }

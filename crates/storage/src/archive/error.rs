@@ -43,6 +43,11 @@ impl ArchiveFault {
         Self::Foreign,
     ];
 
+    /// Whether the same request may succeed later without anyone's help.
+    pub(crate) fn is_transient(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Slow | Self::Throttled)
+    }
+
     /// Whether the object has to be restored. The other faults say nothing about its content.
     pub fn is_damage(self) -> bool {
         matches!(self, Self::Missing | Self::Truncated | Self::Altered)

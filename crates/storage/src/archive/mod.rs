@@ -6,19 +6,23 @@ mod branch;
 mod bucket;
 mod discovery;
 mod error;
+mod identity;
 mod manifest;
+mod object_upload;
 mod read;
+mod s3;
 mod sequential;
 mod tags;
 mod write;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
 
 use nuvale_types::Digest;
-use object_store::ObjectStore;
+use object_store::{MultipartId, ObjectStore};
 use parking_lot::{Mutex, RwLock};
 
 use branch::Branch;
@@ -37,7 +41,9 @@ use crate::{StorageError, file};
 /// The scrubber finds further damaged files again.
 const MAX_DAMAGED_FILES: usize = 1 << 16;
 /// Of a request by a command, which has no other node to try.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a command repeats a failed request.
+const COMMAND_RETRY_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct ArchiveOptions {
@@ -47,13 +53,15 @@ pub struct ArchiveOptions {
     pub node_name: String,
     /// The oldest archived files are deleted to keep the local log and index below this size.
     pub max_local_bytes: u64,
+    /// Applies until the first call of [`crate::Ledger::retain_blocks_after`].
+    pub min_voter_size: u64,
     /// The archiver's rate of uploading, and that of reading back.
     pub max_bytes_per_second: u64,
     /// Like the option of the data directory, for the scrubber of the archive.
     pub scrub_bytes_per_second: Option<u64>,
-    /// Of one request, which transfers up to 16 MiB, with its retries.
+    /// How long a request may make no progress.
     pub timeout: Duration,
-    /// The pause after a failure, and between the checks of a file that is being restored.
+    /// The longest pause between the archiver's rounds, each of which checks the archive.
     pub retry_interval: Duration,
     /// Replaces the store that `url` selects. Tests inject faults through it.
     pub store: Option<Arc<dyn ObjectStore>>,
@@ -65,6 +73,7 @@ impl ArchiveOptions {
             url,
             node_name,
             max_local_bytes: 1_000_000_000_000,
+            min_voter_size: u64::MAX,
             max_bytes_per_second: 250_000_000,
             scrub_bytes_per_second: None,
             timeout: Duration::from_secs(10),
@@ -85,6 +94,8 @@ pub struct ArchiveStatus {
     pub max_local_bytes: u64,
     /// Of the sealed files that are not yet uploaded.
     pub backlog_bytes: u64,
+    /// Of the files beyond `max_local_bytes` that stay local for a voter that lacks their blocks.
+    pub retained_bytes: u64,
     /// Archived files that await their restoration.
     pub damaged_file_count: u64,
     pub uploaded_file_total: u64,
@@ -108,6 +119,7 @@ impl ArchiveStatus {
         self.local_bytes += history.local_bytes;
         self.max_local_bytes += history.max_local_bytes;
         self.backlog_bytes += history.backlog_bytes;
+        self.retained_bytes += history.retained_bytes;
         self.damaged_file_count += history.damaged_file_count;
         self.uploaded_file_total += history.uploaded_file_total;
         self.evicted_file_total += history.evicted_file_total;
@@ -131,7 +143,16 @@ pub(crate) struct Archive {
     files: RwLock<Arc<FileSet>>,
     chunk_cache: ChunkCache,
     read_gate: ReadGate,
-    pub damaged_files: Mutex<BTreeSet<FileId>>,
+    /// How long a failed read is repeated.
+    read_retry_duration: Mutex<Duration>,
+    /// Replaces the bucket's timeout until the instant.
+    raised_write_timeout: Mutex<Option<(Duration, Instant)>>,
+    /// By object name.
+    unfinished_uploads: Mutex<Vec<(String, MultipartId)>>,
+    /// The size of the ledger on the voter that is furthest behind.
+    pub min_voter_size: AtomicU64,
+    /// With the offset at which a read has failed.
+    pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
     /// Without `damaged_file_count`.
     pub status: Mutex<ArchiveStatus>,
 }
@@ -145,6 +166,10 @@ impl Archive {
             files: RwLock::new(Arc::new(files)),
             chunk_cache: read::build_chunk_cache(),
             read_gate: ReadGate::default(),
+            read_retry_duration: Mutex::new(COMMAND_RETRY_DURATION),
+            raised_write_timeout: Mutex::default(),
+            unfinished_uploads: Mutex::default(),
+            min_voter_size: AtomicU64::default(),
             damaged_files: Mutex::default(),
             status: Mutex::default(),
         }
@@ -208,11 +233,27 @@ impl Archive {
         self.status.lock().error_totals[error.fault as usize] += 1;
     }
 
-    /// Counts `error`, from a read of `file`, and queues a damaged file for restoration.
-    fn report_read_error(&self, file: FileId, error: &ArchiveError) {
+    fn report_retry(&self, error: &ArchiveError) {
+        tracing::warn!(%error, "repeating a request");
         self.count_error(error);
+    }
+
+    /// Call it after the replay: from then on, a client can ask another node instead of waiting.
+    pub fn disable_read_retries(&self) {
+        *self.read_retry_duration.lock() = Duration::ZERO;
+    }
+
+    /// Counts `error`, from a read of `file` at `offset`, and queues a damaged file.
+    fn report_read_error(&self, file: FileId, offset: u64, error: &ArchiveError) {
+        self.count_error(error);
+        if error.fault.is_damage() {
+            self.queue_restoration(file, offset, error);
+        }
+    }
+
+    pub fn queue_restoration(&self, file: FileId, offset: u64, error: &ArchiveError) {
         let mut damaged = self.damaged_files.lock();
-        if error.fault.is_damage() && damaged.len() < MAX_DAMAGED_FILES && damaged.insert(file) {
+        if damaged.len() < MAX_DAMAGED_FILES && damaged.insert(file, offset).is_none() {
             tracing::warn!(%error, "found damage");
         }
     }

@@ -9,13 +9,15 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
 use quick_cache::sync::Cache;
 
-use super::bucket::{ObjectPart, PendingRequest};
+use super::bucket::{ObjectPart, PendingRequest, retry_request};
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, Branch};
 use crate::file_id::FileId;
 
 /// 16 MiB, so that reads of neighboring entries and pages share a request.
 const CACHED_CHUNK_COUNT: usize = 256;
+/// A short read can cross one boundary.
+const MAX_CACHED_READ_CHUNKS: u64 = 2;
 /// After a read that fails or takes longer than this, the archive counts as degraded.
 const SLOW_READ_DURATION: Duration = Duration::from_secs(1);
 const MAX_DEGRADED_READS: usize = 4;
@@ -59,13 +61,15 @@ impl Archive {
     ) -> Result<Bytes, ArchiveError> {
         let end = offset + length.max(1) as u64;
         let chunks = offset / CHUNK_BYTES as u64..end.div_ceil(CHUNK_BYTES as u64);
-        let cache_key = (chunks.end == chunks.start + 1).then_some((file, chunks.start));
-        let bytes = match cache_key.and_then(|key| self.chunk_cache.get(&key)) {
-            Some(bytes) => bytes,
-            None => self.read_chunks(file, chunks).inspect(|bytes| {
-                if let Some(key) = cache_key {
-                    // A copy, because the response may be a slice of a longer network buffer.
-                    self.chunk_cache.insert(key, Bytes::copy_from_slice(bytes));
+        let is_cacheable = chunks.end - chunks.start <= MAX_CACHED_READ_CHUNKS;
+        let cached = chunks.clone().map(|index| self.chunk_cache.get(&(file, index)));
+        let bytes = match cached.collect::<Option<Vec<_>>>().as_deref() {
+            Some([chunk]) => chunk.clone(),
+            Some(chunks) => chunks.concat().into(),
+            None => self.read_chunks(file, chunks.clone()).inspect(|bytes| {
+                for (index, chunk) in chunks.zip(bytes.chunks(CHUNK_BYTES)).filter(|_| is_cacheable)
+                {
+                    self.chunk_cache.insert((file, index), Bytes::copy_from_slice(chunk));
                 }
             })?,
         };
@@ -78,12 +82,13 @@ impl Archive {
         file: FileId,
         chunks: Range<u64>,
     ) -> Result<Bytes, ArchiveError> {
+        let offset = chunks.start * CHUNK_BYTES as u64;
         let read = || self.request_chunks(file, chunks).wait_for_result();
         let result = self.read_gate.run_read(read).unwrap_or_else(|| {
             let detail = format!("{MAX_DEGRADED_READS} reads are already waiting for it");
             Err(self.bucket.build_error(ArchiveFault::Slow, &self.copy_name, detail))
         });
-        Ok(result.inspect_err(|error| self.report_read_error(file, error))?.bytes)
+        Ok(result.inspect_err(|error| self.report_read_error(file, offset, error))?.bytes)
     }
 
     /// The caller reports an error that it uses.
@@ -92,12 +97,15 @@ impl Archive {
         file: FileId,
         chunks: Range<u64>,
     ) -> PendingChunks {
-        let archive = self.clone();
-        self.bucket.spawn_request(async move { archive.fetch_chunks(file, chunks).await })
+        let (archive, max_duration) = (self.clone(), *self.read_retry_duration.lock());
+        self.bucket.spawn_request(async move {
+            let fetch_chunks = || archive.fetch_chunks(file, chunks.clone());
+            retry_request(max_duration, fetch_chunks, |error| archive.report_retry(error)).await
+        })
     }
 
     /// With a key, the result has all of `chunks`, or ends with the file's true last chunk.
-    async fn fetch_chunks(
+    pub(super) async fn fetch_chunks(
         &self,
         file: FileId,
         chunks: Range<u64>,
@@ -128,13 +136,7 @@ impl Archive {
                 return Err(self.bucket.build_error(fault, &name, detail));
             }
         }
-        match contents.next() {
-            None => Ok(part),
-            Some(_) => {
-                let detail = "the response is longer than the requested range";
-                Err(self.bucket.build_error(ArchiveFault::Unavailable, &name, detail))
-            }
-        }
+        Ok(part)
     }
 }
 

@@ -100,8 +100,9 @@ impl SequentialReader {
             self.pending.clear();
         }
         let request = self.pending.pop_front().unwrap_or_else(|| self.request_part(index));
+        let offset = index * self.part_bytes;
         let part = (request.wait_for_result())
-            .inspect_err(|error| self.archive.report_read_error(self.file, error))?;
+            .inspect_err(|error| self.archive.report_read_error(self.file, offset, error))?;
         let later_indexes = index + 1..part.object_bytes.div_ceil(self.part_bytes);
         for later_index in later_indexes.take(self.max_pending_count).skip(self.pending.len()) {
             self.pending.push_back(self.request_part(later_index));

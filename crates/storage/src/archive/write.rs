@@ -1,26 +1,26 @@
 //! Uploads files, and records them in the manifest.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
+use crossbeam_channel::{Receiver, TryRecvError};
 use nuvale_types::{LedgerId, generate_random_bytes};
-use object_store::ObjectStoreExt;
-use object_store::buffered::BufWriter;
-use tokio::io::AsyncWriteExt;
 
 use super::bucket::Bucket;
+use super::object_upload::ObjectUpload;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, Branch, FileSet, Manifest};
+use crate::StorageError;
 use crate::file_id::FileId;
 use crate::log::LogId;
-use crate::{StorageError, file};
 
-/// Holds the ledger ID as text, directly below the URL.
-pub(super) const LEDGER_ID_OBJECT: &str = "ledger-id";
-/// A shorter file is uploaded with one request.
-const UPLOAD_PART_BYTES: usize = 8 << 20;
-const MAX_PENDING_PARTS: usize = 4;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a node that stops waits for the abort of an upload.
+const FINAL_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tags of a file of 4 GiB.
 const MAX_TAGS_BYTES: u64 = 2 << 20;
 
@@ -29,6 +29,24 @@ pub(crate) struct ArchiveWriter {
     pub archive: Arc<Archive>,
     data_directory: PathBuf,
     manifest: Manifest,
+    /// The manifest gets it once it is known to name this log's archive.
+    pub(super) url: String,
+    /// Whether this process has seen the marker.
+    pub(super) is_confirmed: bool,
+    /// Closing it cancels the request in progress.
+    pub stop: Receiver<Infallible>,
+}
+
+impl Drop for ArchiveWriter {
+    fn drop(&mut self) {
+        let archive = self.archive.clone();
+        if !archive.unfinished_uploads.lock().is_empty() {
+            let abort = async move {
+                tokio::time::timeout(FINAL_ABORT_TIMEOUT, archive.abort_uploads()).await
+            };
+            self.archive.bucket.spawn_request(abort).wait_for_result().ok();
+        }
+    }
 }
 
 impl ArchiveWriter {
@@ -41,13 +59,19 @@ impl ArchiveWriter {
     ) -> Result<Self, StorageError> {
         let bucket = Bucket::new(&options.url, options.timeout, options.store.clone())?;
         bucket.get_store()?;
-        let mut manifest = stored_manifest.unwrap_or_else(|| {
+        let is_own = |manifest: &Manifest| {
+            manifest.copy_name.rsplit_once('-').unzip().0 == Some(&options.node_name)
+        };
+        // A restart before the first upload must not leave a prefix with only a marker.
+        let find_empty_manifest =
+            || Manifest::read(data_directory).ok()?.filter(|it| it.log_id == log_id && is_own(it));
+        let manifest = stored_manifest.or_else(find_empty_manifest).unwrap_or_else(|| {
             // Not the log ID, which a restored backup shares with its original.
             let copy_id = u64::from_le_bytes(generate_random_bytes());
             Manifest {
                 ledger_id,
                 log_id,
-                url: String::new(),
+                url: options.url.clone(),
                 copy_name: format!("{}-{copy_id:016x}", options.node_name),
                 branch: Branch::ROOT,
                 tag_secret: generate_random_bytes(),
@@ -56,15 +80,19 @@ impl ArchiveWriter {
                 first_block_rows: Vec::new(),
             }
         });
-        if manifest.copy_name.rsplit_once('-').unzip().0 != Some(&options.node_name) {
+        if !is_own(&manifest) {
             let detail = format!("it is not {}'s: use this node's own backup", options.node_name);
             return Err(bucket.build_error(ArchiveFault::Foreign, &manifest.copy_name, detail))?;
         }
-        manifest.url.clone_from(&options.url);
         let archive = Archive::from_manifest(bucket, &manifest);
         archive.status.lock().max_local_bytes = options.max_local_bytes;
         archive.status.lock().archived_bytes = manifest.archived_bytes;
-        Ok(Self { archive, data_directory: data_directory.into(), manifest })
+        archive.min_voter_size.store(options.min_voter_size, Ordering::Relaxed);
+        // A start that needs the archive waits for it, and so keeps what it has replayed.
+        *archive.read_retry_duration.lock() = Duration::MAX;
+        let (data_directory, url) = (data_directory.into(), options.url.clone());
+        let stop = crossbeam_channel::never();
+        Ok(Self { archive, data_directory, manifest, url, is_confirmed: false, stop })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -85,115 +113,72 @@ impl ArchiveWriter {
         Ok(())
     }
 
-    /// Fails unless the URL names the archive of this ledger. Claims an archive that has no ledger.
-    pub fn check_identity(&self) -> Result<(), StorageError> {
+    /// Blocks until `request` ends or `stop` is closed, and counts an error.
+    pub(super) fn run_request<T>(
+        &self,
+        request: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
         let bucket = &self.archive.bucket;
-        if let Some(directory) = bucket.find_directory()
-            && self.manifest.archived_bytes == 0
-        {
-            file::create_directory(&directory)?;
-        }
-        Ok(self.archive.run_write(self.claim_bucket())?)
+        let wait_for_stop = async {
+            while self.stop.try_recv() == Err(TryRecvError::Empty) {
+                tokio::time::sleep(STOP_POLL_INTERVAL).await;
+            }
+            Err(bucket.build_error(ArchiveFault::Unavailable, "", "the node is stopping"))
+        };
+        bucket.get_runtime().block_on(async {
+            tokio::select! {
+                biased;
+                result = request => result.inspect_err(|error| self.archive.count_error(error)),
+                result = wait_for_stop => result,
+            }
+        })
     }
 
-    async fn claim_bucket(&self) -> Result<(), ArchiveError> {
-        let (bucket, expected) = (&self.archive.bucket, self.manifest.ledger_id.to_string());
-        let build_error = |detail: String| bucket.build_error(ArchiveFault::Foreign, "", detail);
-        match bucket.read_range(LEDGER_ID_OBJECT, 0..expected.len() as u64).await {
-            Ok(part) if part.bytes == expected => return Ok(()),
-            Ok(part) if part.bytes.len() == expected.len() && is_hexadecimal(&part.bytes) => {
-                let actual = part.bytes.escape_ascii();
-                return Err(build_error(format!("it holds ledger {actual}, expected {expected}")));
-            }
-            Err(error) if error.fault != ArchiveFault::Missing => return Err(error),
-            _ => {}
-        }
-        // An unmounted directory or a mistyped prefix must not be taken for lost objects.
-        let copy_name = &self.manifest.copy_name;
-        if self.manifest.archived_bytes > 0 && bucket.list_children(copy_name).await?.is_empty() {
-            return Err(build_error(format!(
-                "it has no {copy_name}/, to which this node has archived {} bytes",
-                self.manifest.archived_bytes
-            )));
-        }
-        self.archive.put_object(LEDGER_ID_OBJECT, format!("{expected}\n").into()).await
+    pub(super) fn put_object(&self, name: String, bytes: Bytes) -> Result<(), ArchiveError> {
+        let mut object = ObjectUpload::new(self.archive.clone(), name);
+        self.run_request(object.write(bytes))?;
+        self.run_request(object.finish())
     }
 
     /// An upload replaces an object only to restore a file that is in the manifest.
-    pub fn start_upload(&self, file: FileId) -> Result<Upload, ArchiveError> {
-        let (archive, bucket) = (self.archive.clone(), &self.archive.bucket);
+    pub fn start_upload(&mut self, file: FileId) -> Result<Upload<'_>, ArchiveError> {
         let recorded_branch = self.manifest.files.find_branch(file);
         let [name, tags_name] =
-            archive.get_object_names(file, recorded_branch.unwrap_or(self.manifest.branch));
-        let existing_tags = match recorded_branch {
-            Some(_) => None,
-            None => archive.run_write(archive.find_tags(&tags_name))?,
+            self.archive.get_object_names(file, recorded_branch.unwrap_or(self.manifest.branch));
+        let existing_tags = self.run_request(async {
+            self.archive.abort_uploads().await;
+            // The tags are written last, so no manifest lists a file that has none.
+            match recorded_branch {
+                Some(_) => Ok(None),
+                None => self.archive.bucket.find_object(&tags_name, MAX_TAGS_BYTES).await,
+            }
+        })?;
+        let target = match existing_tags {
+            Some(tags) => Target::ExistingTags(tags),
+            None => Target::Object(ObjectUpload::new(self.archive.clone(), name)),
         };
-        let (store, path) = (bucket.get_store()?.clone(), bucket.get_path(&name));
-        let writer = existing_tags.is_none().then(|| {
-            BufWriter::with_capacity(store, path, UPLOAD_PART_BYTES)
-                .with_max_concurrency(MAX_PENDING_PARTS)
-        });
-        let (chunk, tags) = (Vec::new(), Vec::new());
-        Ok(Upload { archive, file, name, tags_name, existing_tags, writer, chunk, tags })
-    }
-
-    /// Returns the length of the file. If an object of its name has other content, this starts a
-    /// branch for the next upload instead, and returns `None`.
-    pub fn finish_upload(&mut self, upload: Upload) -> Result<Option<u64>, StorageError> {
-        let (name, file_bytes) = (upload.name.clone(), upload.finish()?);
-        if file_bytes.is_none() {
-            let files = &self.manifest.files;
-            let branch = files.get_last_branch().create_child(files.get_segment_end());
-            tracing::warn!(name, %branch, "the archive is newer than this log: starting a branch");
-            self.update_manifest(|manifest| manifest.branch = branch)?;
-        }
-        Ok(file_bytes)
+        Ok(Upload { writer: self, file, tags_name, target, chunk: Vec::new(), tags: Vec::new() })
     }
 }
 
-fn is_hexadecimal(bytes: &[u8]) -> bool {
-    bytes.iter().all(u8::is_ascii_hexdigit)
+enum Target {
+    Object(ObjectUpload),
+    /// Of an object that has this name and is not in the manifest. The file is only compared.
+    ExistingTags(Bytes),
 }
 
-impl Archive {
-    fn run_write<T>(
-        &self,
-        write: impl Future<Output = Result<T, ArchiveError>>,
-    ) -> Result<T, ArchiveError> {
-        self.bucket.get_runtime().block_on(write).inspect_err(|error| self.count_error(error))
-    }
-
-    /// The tags are written last, so no manifest lists a file whose upload did not get to them.
-    async fn find_tags(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
-        match self.bucket.read_range(name, 0..MAX_TAGS_BYTES).await {
-            Err(error) if error.fault == ArchiveFault::Missing => Ok(None),
-            part => Ok(Some(part?.bytes)),
-        }
-    }
-
-    async fn put_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {
-        let (store, path) = (self.bucket.get_store()?, self.bucket.get_path(name));
-        self.bucket.run_request(name, store.put(&path, bytes.into())).await.map(drop)
-    }
-}
-
-/// Dropping it before [`ArchiveWriter::finish_upload`] discards the uploaded parts.
-pub(crate) struct Upload {
-    archive: Arc<Archive>,
+/// Writes a file's object and its tags.
+pub(crate) struct Upload<'writer> {
+    writer: &'writer mut ArchiveWriter,
     file: FileId,
-    name: String,
     tags_name: String,
-    /// The tags of an object that has this name and is not in the manifest. The file is then only
-    /// compared with them, and `writer` is `None`.
-    existing_tags: Option<Bytes>,
-    writer: Option<BufWriter>,
+    target: Target,
     /// A full chunk stays here until a further byte shows that it is not the last.
     chunk: Vec<u8>,
     tags: Vec<u8>,
 }
 
-impl Upload {
+impl Upload<'_> {
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), ArchiveError> {
         while !bytes.is_empty() {
             if self.chunk.len() == CHUNK_BYTES {
@@ -212,39 +197,35 @@ impl Upload {
 
     fn send_chunk(&mut self, is_last: bool) -> Result<(), ArchiveError> {
         let chunk = std::mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK_BYTES));
-        let key = self.archive.tag_key.as_ref().expect("a manifest has a key");
+        let key = self.writer.archive.tag_key.as_ref().expect("a manifest has a key");
         let tag = key.compute_tag(self.file, self.get_sent_chunk_count(), is_last, &chunk);
         self.tags.extend_from_slice(tag.as_ref());
-        let Some(writer) = &mut self.writer else { return Ok(()) };
-        self.archive
-            .run_write(self.archive.bucket.run_request(&self.name, writer.put(chunk.into())))
+        let Target::Object(object) = &mut self.target else { return Ok(()) };
+        self.writer.run_request(object.write(chunk.into()))
     }
 
-    /// Returns the length of the file, or `None` if it differs from the existing object.
-    fn finish(mut self) -> Result<Option<u64>, ArchiveError> {
+    /// Returns the length of the file, which is then in this log's own archive. If an object of its
+    /// name has other content, this starts a branch for the next upload instead, and returns `None`.
+    pub fn finish(mut self) -> Result<Option<u64>, StorageError> {
         let file_bytes = self.get_sent_chunk_count() * CHUNK_BYTES as u64 + self.chunk.len() as u64;
         self.send_chunk(true)?;
-        let Some(mut writer) = self.writer.take() else {
-            return Ok((self.existing_tags.as_deref() == Some(&self.tags)).then_some(file_bytes));
+        let Self { writer, file, tags_name, target, tags, .. } = self;
+        let is_stored = match target {
+            Target::ExistingTags(existing_tags) => existing_tags == tags,
+            Target::Object(object) => {
+                writer.run_request(object.finish())?;
+                writer.put_object(tags_name, tags.into())?;
+                writer.archive.status.lock().uploaded_file_total += 1;
+                true
+            }
         };
-        let (archive, tags) = (&self.archive, std::mem::take(&mut self.tags));
-        archive.run_write(archive.bucket.run_request(&self.name, async {
-            writer.shutdown().await.map_err(|error| object_store::Error::Generic {
-                store: "upload",
-                source: error.into(),
-            })
-        }))?;
-        archive.run_write(archive.put_object(&self.tags_name, tags))?;
-        archive.status.lock().uploaded_file_total += 1;
-        Ok(Some(file_bytes))
-    }
-}
-
-impl Drop for Upload {
-    fn drop(&mut self) {
-        let Some(mut writer) = self.writer.take() else { return };
-        let bucket = &self.archive.bucket;
-        // After a failure the parts remain until the bucket's lifecycle rule removes them.
-        bucket.get_runtime().block_on(bucket.run_request(&self.name, writer.abort())).ok();
+        writer.archive.check_marker()?;
+        if !is_stored {
+            let files = &writer.manifest.files;
+            let branch = files.get_last_branch().create_child(files.get_segment_end());
+            tracing::warn!(%file, %branch, "the archive is newer than this log: starting a branch");
+            writer.update_manifest(|manifest| manifest.branch = branch)?;
+        }
+        Ok(is_stored.then_some(file_bytes))
     }
 }

@@ -227,7 +227,10 @@ impl LedgerReader<'_> {
     }
 
     /// The submissions that have an entry among `positions`, which are committed.
-    fn find_submissions(self, positions: Range<u64>) -> Result<Vec<SubmissionRow>, StorageError> {
+    pub(super) fn find_submissions(
+        self,
+        positions: Range<u64>,
+    ) -> Result<Vec<SubmissionRow>, StorageError> {
         let row_count = self.ledger.get_row_count(TableId::Submissions);
         // No submission after the one that holds a stride's first leaf starts below that leaf.
         let count_rows_before = |stride| match self.ledger.get_rows(TableId::Positions) {

@@ -86,6 +86,7 @@ impl Ledger {
         files: IndexFiles,
         snapshot_bounds: SnapshotBounds,
     ) -> Self {
+        log.segments.tiers.archive.iter().for_each(|archive| archive.disable_read_retries());
         Self {
             log,
             history,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Ledger;
+use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::StorageOptions;
 use crate::archive::Archive;
@@ -72,21 +73,23 @@ fn scrub_archive(
     let (files, total_bytes) = (archive.get_files(), archive.get_status().archived_bytes);
     let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, ARCHIVE_PASS_DAYS));
     let mut pacer = Pacer::new(rate, Instant::now());
-    let mut limit_rate = |bytes: &[u8]| {
+    let mut limit_rate = |byte_count| {
         archive.status.lock().scrub_progress = compute_progress(&pacer, total_bytes);
-        pacer.limit_rate(bytes.len(), stop)
+        pacer.limit_rate(byte_count, stop)
     };
     for file in rotate_randomly(|| files.iter_files()) {
-        loop {
-            match archive.open_file(file).visit_parts(&mut limit_rate) {
-                // During an outage the next file would fail too, so the pass waits for this one.
-                Err(Interruption::Failed(error)) if !error.is_archive_damage() => {
-                    tracing::warn!(%error, "the scrubber cannot read the archive");
-                    stop.sleep(pause)?;
-                }
-                _ => break stop.sleep(Duration::ZERO)?,
-            }
+        // Every object of an unmounted directory would be queued as missing.
+        while archive.get_status().is_failing && archive.check_marker().is_err() {
+            stop.sleep(pause)?;
         }
+        // During an outage the next file would fail too, so the pass waits for this one.
+        while let Err(Interruption::Failed(error)) =
+            verify_archived_file(archive, file, stop, &mut limit_rate)
+        {
+            tracing::warn!(%error, "the scrubber cannot read the archive");
+            stop.sleep(pause)?;
+        }
+        stop.sleep(Duration::ZERO)?;
     }
     let mut status = archive.status.lock();
     (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);

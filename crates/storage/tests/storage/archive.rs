@@ -1,5 +1,8 @@
 //! History in two tiers: eviction, crashes, a faulty archive, and restoration.
 
+mod identity;
+mod transfers;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};

@@ -2,14 +2,15 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream, StreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 
@@ -24,6 +25,8 @@ pub enum Response {
     Normal,
     Error(&'static str),
     Hang,
+    /// The transfer takes this long. A download makes steady progress meanwhile.
+    Slow(Duration),
 }
 
 type Hook = Box<dyn FnMut(Request, &str) -> Response + Send>;
@@ -44,10 +47,19 @@ impl FaultyStore {
         *self.hook.lock() = Some(Box::new(hook));
     }
 
-    async fn run_hook(&self, request: Request, path: &Path) -> Result<&LocalFileSystem> {
+    async fn start_write(&self, path: &Path) -> Result<&LocalFileSystem> {
+        if let Some(duration) = self.run_hook(Request::Write, path).await? {
+            tokio::time::sleep(duration).await;
+        }
+        Ok(&self.files)
+    }
+
+    /// Returns the duration of a slow transfer.
+    async fn run_hook(&self, request: Request, path: &Path) -> Result<Option<Duration>> {
         let response = self.hook.lock().as_mut().map(|hook| hook(request, &format!("/{path}")));
         match response.unwrap_or(Response::Normal) {
-            Response::Normal => Ok(&self.files),
+            Response::Normal => Ok(None),
+            Response::Slow(duration) => Ok(Some(duration)),
             Response::Error(text) => {
                 Err(object_store::Error::Generic { store: "test", source: text.into() })
             }
@@ -76,7 +88,7 @@ impl ObjectStore for FaultyStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        self.run_hook(Request::Write, path).await?.put_opts(path, payload, options).await
+        self.start_write(path).await?.put_opts(path, payload, options).await
     }
 
     async fn put_multipart_opts(
@@ -84,11 +96,24 @@ impl ObjectStore for FaultyStore {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.run_hook(Request::Write, path).await?.put_multipart_opts(path, options).await
+        self.start_write(path).await?.put_multipart_opts(path, options).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.run_hook(Request::Read, path).await?.get_opts(path, options).await
+        let duration = self.run_hook(Request::Read, path).await?;
+        let mut response = self.files.get_opts(path, options).await?;
+        if let Some(duration) = duration {
+            let bytes = self.files.get_range(path, response.range.clone()).await?;
+            let steps: Vec<_> = bytes.chunks(1024).map(|step| bytes.slice_ref(step)).collect();
+            let delay = duration / steps.len() as u32;
+            let delay_step = move |step| async move {
+                tokio::time::sleep(delay).await;
+                Ok(step)
+            };
+            response.payload =
+                GetResultPayload::Stream(stream::iter(steps).then(delay_step).boxed());
+        }
+        Ok(response)
     }
 
     fn delete_stream(

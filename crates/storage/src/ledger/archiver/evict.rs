@@ -1,13 +1,15 @@
 //! Deletes local files whose archived copy it has read back.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use super::MAX_FILES_PER_ROUND;
+use super::{MAX_FILES_PER_ROUND, verify_archived_file};
 use crate::archive::Archive;
 use crate::file_id::FileId;
+use crate::index::TableId;
 use crate::ledger::pacer::{Interruption, Pacer, StopSignal};
-use crate::{ArchiveOptions, Ledger, file};
+use crate::{ArchiveFault, ArchiveOptions, Ledger, StorageError, file};
 
 /// The log grows by up to this many segments while the archiver frees one.
 const HEADROOM_SEGMENT_COUNT: u64 = 2;
@@ -45,29 +47,82 @@ impl Evictor {
         archived: &[(FileId, u64)],
         mut local_bytes: u64,
     ) -> Result<bool, Interruption> {
-        let shortfall_bytes = ledger.space().measure_shortfall_bytes(FREE_RESERVE_COUNT);
+        let spare_bytes = ledger.space().measure_spare_bytes(FREE_RESERVE_COUNT);
+        let shortfall_bytes = spare_bytes.min(0).unsigned_abs();
         let target_bytes = self.target_local_bytes.min(local_bytes.saturating_sub(shortfall_bytes));
-        let mut evicted_count = 0;
+        let excess_bytes = local_bytes.saturating_sub(target_bytes);
+        // Retention takes at most half of the room, and leaves the rest for an outage of the archive.
+        let max_retained_bytes =
+            u64::try_from(spare_bytes).map_or(0, |it| it.midpoint(excess_bytes));
+        let retained_files =
+            ledger.list_first_retained_files(self.archive.min_voter_size.load(Ordering::Relaxed));
+        let (mut evicted_count, mut retained_bytes) = (0, 0);
         for &(file, file_bytes) in archived {
             if local_bytes <= target_bytes || evicted_count == 2 * MAX_FILES_PER_ROUND {
                 break;
             }
-            let is_damaged = self.archive.damaged_files.lock().contains(&file);
-            if !is_damaged && self.verify_archived_file(file)? {
-                file::remove_file(&ledger.tiers().get_path(file))?;
+            if local_bytes - target_bytes <= max_retained_bytes
+                && retained_files.iter().any(|first| is_at_or_after(file, *first))
+            {
+                retained_bytes = local_bytes - target_bytes;
+                break;
+            }
+            let is_damaged = self.archive.damaged_files.lock().contains_key(&file);
+            if !is_damaged && self.find_fault(file)?.is_none() {
+                self.remove_local_file(ledger, file)?;
                 (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);
-                self.archive.status.lock().evicted_file_total += 1;
             }
         }
+        self.archive.status.lock().retained_bytes = retained_bytes;
         Ok(evicted_count > 0)
     }
 
-    /// Reads all of `file` from the archive, and returns whether it is what was uploaded.
-    pub fn verify_archived_file(&mut self, file: FileId) -> Result<bool, Interruption> {
-        let limit_rate = |bytes: &[u8]| self.pacer.limit_rate(bytes.len(), &self.stop);
-        match self.archive.open_file(file).visit_parts(limit_rate) {
-            Err(Interruption::Failed(error)) if error.is_archive_damage() => Ok(false),
-            result => result.map(|()| true),
+    /// Reads `file` back, and returns the fault of that one object, if any. Fails unless the result
+    /// is known to come from this log's own archive, and that is available.
+    pub fn find_fault(&mut self, file: FileId) -> Result<Option<ArchiveFault>, Interruption> {
+        let limit_rate = |byte_count| self.pacer.limit_rate(byte_count, &self.stop);
+        let fault = verify_archived_file(&self.archive, file, &self.stop, limit_rate)?;
+        self.archive.check_marker()?;
+        Ok(fault)
+    }
+
+    /// [`Self::find_fault`] must just have found no fault.
+    pub fn remove_local_file(&self, ledger: &Ledger, file: FileId) -> Result<(), StorageError> {
+        file::remove_file(&ledger.tiers().get_path(file))?;
+        self.archive.status.lock().evicted_file_total += 1;
+        Ok(())
+    }
+}
+
+/// False for files of different series.
+fn is_at_or_after(file: FileId, first: FileId) -> bool {
+    let get_table = |file| if let FileId::Table { id, .. } = file { Some(id) } else { None };
+    get_table(file) == get_table(first) && file >= first
+}
+
+impl Ledger {
+    /// Keeps the blocks after the first `size` leaves local while disk space allows, so that a voter
+    /// which has only those leaves can catch up without an archive.
+    pub fn retain_blocks_after(&self, size: u64) {
+        self.tiers().archive.iter().for_each(|it| it.min_voter_size.store(size, Ordering::Relaxed));
+        self.history.iter().for_each(|history| history.ledger.retain_blocks_after(size));
+    }
+
+    /// The first segment and the first file of the blocks table that a voter's catch-up reads.
+    fn list_first_retained_files(&self, size: u64) -> Vec<FileId> {
+        let (id, leaves) = (TableId::Blocks, self.get_rows(TableId::Tree { level: 0 }));
+        if size >= leaves.end {
+            return Vec::new();
         }
+        let find_start = || {
+            let position = size.checked_sub(1).filter(|it| leaves.contains(it))?;
+            // The leaf may be a configuration record, which is in no submission.
+            let positions = leaves.start.max(position.saturating_sub(1))..size;
+            let offset = self.get_reader().find_submissions(positions).ok()?.first()?.extent.offset;
+            let row = self.count_blocks_before(offset).ok()? - self.get_rows(id).start;
+            Some((offset.segment, row / id.get_rows_per_page()))
+        };
+        let (segment, page) = find_start().unwrap_or_default();
+        vec![FileId::Segment(segment), FileId::from_page(id, page)]
     }
 }

@@ -5,6 +5,7 @@
 
 mod evict;
 mod restore;
+mod verify;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use nuvale_types::Epoch;
 
 use self::evict::Evictor;
+pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::archive::{Archive, ArchiveWriter};
@@ -24,8 +26,6 @@ use crate::worker::{Worker, lower_thread_priority};
 use crate::{StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A round without work still checks that the archive is reachable.
-const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(15);
 /// Rebuilding an index page replays at most this many segments before the page's first row.
 const SEGMENTS_PER_SNAPSHOT: u32 = 16;
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
@@ -43,6 +43,8 @@ pub(super) struct Archiver {
     final_bounds: Option<SnapshotBounds>,
     /// Replaces `final_bounds` once its last segment is archived.
     next_bounds: SnapshotBounds,
+    /// The restoration continues after this file, so that none holds up the others.
+    last_checked_file: Option<FileId>,
 }
 
 impl Drop for Archiver {
@@ -55,7 +57,7 @@ impl Drop for Archiver {
 impl Archiver {
     pub fn start(
         ledger: Arc<Ledger>,
-        writer: ArchiveWriter,
+        mut writer: ArchiveWriter,
         options: &StorageOptions,
     ) -> Worker<Infallible> {
         let segment_bytes = options.segment_bytes;
@@ -63,6 +65,7 @@ impl Archiver {
         let next_bounds = ledger.snapshot_bounds.lock().clone();
         Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
             lower_thread_priority();
+            writer.stop = stop.clone();
             let (archive, stop) = (writer.archive.clone(), StopSignal(stop));
             let mut evictor = Evictor::new(archive.clone(), stop.clone(), &options, segment_bytes);
             let mut archiver = Self {
@@ -74,8 +77,9 @@ impl Archiver {
                 retry_interval: options.retry_interval,
                 final_bounds: None,
                 next_bounds,
+                last_checked_file: None,
             };
-            // This saves a changed URL, and replaces a damaged copy of the manifest.
+            // This replaces a damaged copy of the manifest.
             if let Err(error) = archiver.writer.update_manifest(|_| {}) {
                 tracing::error!(%error, "cannot write the archive's manifest");
             }
@@ -87,9 +91,10 @@ impl Archiver {
     fn run_round_and_wait(&mut self, evictor: &mut Evictor) -> Result<(), Interruption> {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
         let result = self.run_round(&bounds, evictor);
+        self.stop.sleep(Duration::ZERO)?;
         self.archive.status.lock().is_failing = result.is_err();
         match result {
-            Ok(true) => return self.stop.sleep(Duration::ZERO),
+            Ok(true) => return Ok(()),
             Ok(false) => {}
             Err(Interruption::Stopped) => return Err(Interruption::Stopped),
             Err(Interruption::Failed(error)) => {
@@ -98,12 +103,9 @@ impl Archiver {
             }
         }
         let start = Instant::now();
-        while self.ledger.snapshot_bounds.lock().replay_segment == bounds.replay_segment {
-            let is_idle =
-                self.archive.damaged_files.lock().is_empty() && !self.ledger.space().is_exhausted();
-            if start.elapsed() >= if is_idle { MAX_ROUND_INTERVAL } else { self.retry_interval } {
-                break;
-            }
+        while self.ledger.snapshot_bounds.lock().replay_segment == bounds.replay_segment
+            && start.elapsed() < self.retry_interval
+        {
             self.stop.sleep(POLL_INTERVAL)?;
         }
         Ok(())
@@ -128,16 +130,17 @@ impl Archiver {
         status.backlog_bytes = backlog.iter().map(|(_, bytes)| bytes).sum();
         drop(status);
 
-        self.writer.check_identity()?;
+        self.writer.confirm_identity()?;
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {
             let eviction = scope.spawn(|| evictor.evict_files(&ledger, &archived, local_bytes));
             (self.upload_files(backlog), eviction.join().expect("the eviction has panicked"))
         });
-        let has_moved_file = has_uploaded? | has_evicted?;
-        self.upload_snapshot(bounds)?;
-        Ok(self.restore_files(evictor)? || has_moved_file)
+        // A step that fails on one object must not keep the others from running.
+        let snapshot_result = self.upload_snapshot(bounds);
+        let has_restored = self.restore_files(evictor, &archived);
+        snapshot_result.and(Ok(has_uploaded? | has_evicted? | has_restored?))
     }
 
     /// Returns whether it has uploaded any.
@@ -188,7 +191,8 @@ impl Archiver {
         match (file, &self.final_bounds) {
             (FileId::Segment(index), _) => index < bounds.replay_segment,
             (FileId::Table { id, first_page }, Some(bounds)) => {
-                get_file_pages(first_page).end <= bounds.page_counts[id.get_index()]
+                // Proofs of the entries after the bounds read up to 15 earlier rows of the tree.
+                get_file_pages(first_page).end < bounds.page_counts[id.get_index()]
             }
             _ => false,
         }
@@ -225,7 +229,7 @@ impl Archiver {
             if !is_intact {
                 return Ok(None);
             }
-            if let Some(file_bytes) = self.writer.finish_upload(upload)? {
+            if let Some(file_bytes) = upload.finish()? {
                 return Ok(Some(file_bytes));
             }
         }
@@ -260,7 +264,7 @@ impl Archiver {
         snapshot.index.add_entry_ends(snapshot.state.frontier().size());
         let mut upload = self.writer.start_upload(file)?;
         upload.write(&snapshot.encode(log_id))?;
-        let Some(file_bytes) = self.writer.finish_upload(upload)? else { return Ok(()) };
+        let Some(file_bytes) = upload.finish()? else { return Ok(()) };
         Ok(self.record_upload(file, file_bytes)?)
     }
 }

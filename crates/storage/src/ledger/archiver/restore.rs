@@ -1,58 +1,136 @@
 //! Restores a damaged object: its file becomes local again, is repaired like any damaged local
 //! file, and is uploaded again.
+//!
+//! A local file hides its object. So whenever a local file is damaged and its object is intact, as
+//! when the object returns during a restoration, the local file is removed.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use super::{Archiver, Evictor};
+use nuvale_types::{Epoch, Height};
+
+use super::verify::read_with_retries;
+use super::{Archiver, Evictor, MAX_FILES_PER_ROUND};
 use crate::archive::{CHUNK_BYTES, SequentialReader};
 use crate::error::IoContext;
 use crate::file_id::FileId;
+use crate::index::{BlockRow, TableId};
 use crate::ledger::pacer::Interruption;
-use crate::{ArchiveFault, StorageError, file};
+use crate::{ArchiveFault, LogOffset, StorageError, file};
 
-/// Bounds the disk space of the files that are being restored.
+/// Of segments, and of table files. Bounds the disk space of the files that are being restored.
 const MAX_CONCURRENT_RESTORES: usize = 4;
 /// A download skips this much after an altered chunk, and ends after `MAX_SKIPPED_PARTS`.
 const PART_BYTES: usize = 16 * CHUNK_BYTES;
 const MAX_SKIPPED_PARTS: usize = 8;
 
+/// Archived files whose local copies are empty or damaged, with their damaged blocks.
+type IncompleteFiles = BTreeMap<FileId, Vec<(Epoch, Height)>>;
+
 impl Archiver {
-    /// Advances the restoration of the first damaged files. Returns whether one is complete.
-    pub(super) fn restore_files(&mut self, evictor: &mut Evictor) -> Result<bool, Interruption> {
-        // Repairing a segment needs the table of blocks, and rebuilding a table needs segments.
-        let (segments, others): (Vec<_>, Vec<_>) = (self.archive.damaged_files.lock().iter())
-            .partition(|file| file.as_segment().is_some());
-        let mut has_restored_file = false;
-        for files in [others, segments] {
-            for file in files.into_iter().take(MAX_CONCURRENT_RESTORES) {
-                if self.restore_file(file, evictor)? {
+    /// Advances the restoration of some files. Returns whether one is complete. `archived` has the
+    /// local files that are in the archive, with their lengths.
+    pub(super) fn restore_files(
+        &mut self,
+        evictor: &mut Evictor,
+        archived: &[(FileId, u64)],
+    ) -> Result<bool, Interruption> {
+        let mut incomplete = self.list_incomplete_files(archived);
+        let mut files: Vec<_> = self.archive.damaged_files.lock().keys().copied().collect();
+        files.retain(|file| !incomplete.contains_key(file));
+        files.sort_by_key(|file| Some(*file) <= self.last_checked_file);
+        files.truncate(MAX_FILES_PER_ROUND);
+        self.last_checked_file = files.last().copied();
+        files.extend(incomplete.keys());
+        let mut result = Ok(false);
+        for file in files {
+            match self.restore_file(file, evictor, &mut incomplete) {
+                Ok(false) => {}
+                Ok(true) => {
                     self.archive.damaged_files.lock().remove(&file);
-                    has_restored_file = true;
+                    result = result.and(Ok(true));
                 }
+                Err(Interruption::Failed(error)) if self.archive.check_marker().is_ok() => {
+                    result = Err(error.into());
+                }
+                Err(interruption) => return Err(interruption),
             }
         }
-        Ok(has_restored_file)
+        result
     }
 
-    fn restore_file(&mut self, file: FileId, evictor: &mut Evictor) -> Result<bool, Interruption> {
-        if self.ledger.tiers().find_local_bytes(file).is_none() {
-            // The fault may have been in one response, or the operator has restored the object.
-            if evictor.verify_archived_file(file)? {
+    fn list_incomplete_files(&self, archived: &[(FileId, u64)]) -> IncompleteFiles {
+        let ledger = &self.ledger;
+        let empty = archived.iter().filter(|(_, bytes)| *bytes <= LogOffset::START.byte.into());
+        let mut files: IncompleteFiles = empty.map(|(file, _)| (*file, Vec::new())).collect();
+        for &(id, page) in ledger.damaged_pages.lock().iter() {
+            files.entry(FileId::from_page(id, page)).or_default();
+        }
+        let blocks = ledger.damaged_blocks.lock().clone();
+        for (epoch, height) in blocks {
+            let row = ledger.index.read().first_block_rows[epoch.0 as usize] + height.0 - 1;
+            // A later round continues once the blocks table is readable.
+            let Ok(BlockRow { extent, .. }) = ledger.get_reader().read_row(TableId::Blocks, row)
+            else {
+                break;
+            };
+            files.entry(FileId::Segment(extent.offset.segment)).or_default().push((epoch, height));
+        }
+        files.retain(|file, _| self.archive.contains(*file) && !ledger.tiers().is_evicted(*file));
+        files
+    }
+
+    /// Returns whether nothing more is to be done for `file`.
+    fn restore_file(
+        &mut self,
+        file: FileId,
+        evictor: &mut Evictor,
+        incomplete: &mut IncompleteFiles,
+    ) -> Result<bool, Interruption> {
+        let is_local = self.ledger.tiers().find_local_bytes(file).is_some();
+        // The fault may have been in one response, or the operator has restored the object.
+        let Some(fault) = evictor.find_fault(file)? else {
+            let is_intact = || matches!(self.ledger.check_file(file, &mut |_| Ok(())), Ok(true));
+            if is_local && (incomplete.contains_key(&file) || !is_intact()) {
+                evictor.remove_local_file(&self.ledger, file)?;
+                self.withdraw_damage(file, &incomplete.remove(&file).unwrap_or_default());
+            }
+            return Ok(true);
+        };
+        if !is_local {
+            if !fault.is_damage() && fault != ArchiveFault::Unavailable {
+                // The object is likely intact, as in a storage class that needs a restore step.
                 return Ok(true);
             }
             if let FileId::Snapshot(_) = file {
                 // A rebuild starts at the snapshot before it instead.
                 return Ok(self.forget_file(file).map(|()| true)?);
             }
+            // Repairing a segment needs the blocks table, and rebuilding a table needs segments.
+            let is_alike = |it: &&FileId| it.as_segment().is_some() == file.as_segment().is_some();
+            if incomplete.keys().filter(is_alike).count() >= MAX_CONCURRENT_RESTORES {
+                return Ok(false);
+            }
             self.download_intact_parts(file)?;
+            incomplete.insert(file, Vec::new());
         }
-        let is_restored = self.upload_file(file)? && evictor.verify_archived_file(file)?;
+        if !self.upload_file(file)? {
+            return Ok(false);
+        }
+        self.archive.damaged_files.lock().insert(file, 0);
+        let is_restored = evictor.find_fault(file)?.is_none();
         if is_restored {
             tracing::info!(%file, "restored an archived file");
             self.archive.status.lock().restored_file_total += 1;
         }
         Ok(is_restored)
+    }
+
+    fn withdraw_damage(&self, file: FileId, blocks: &[(Epoch, Height)]) {
+        tracing::info!(%file, "using the archived copy in place of an incomplete local file");
+        self.ledger.damaged_pages.lock().retain(|(id, page)| FileId::from_page(*id, *page) != file);
+        self.ledger.damaged_blocks.lock().retain(|block| blocks.binary_search(block).is_err());
     }
 
     fn forget_file(&mut self, file: FileId) -> Result<(), StorageError> {
@@ -69,10 +147,11 @@ impl Archiver {
         let mut reader = SequentialReader::new(self.archive.clone(), file, PART_BYTES);
         let (mut offset, mut skipped_count) = (0, 0);
         while skipped_count < MAX_SKIPPED_PARTS {
-            match reader.read(offset, PART_BYTES) {
+            match read_with_retries(&mut reader, offset, &self.stop) {
                 Ok(bytes) if bytes.is_empty() => break,
                 Ok(bytes) => target.write_all_at(&bytes, offset).context("write", &temporary)?,
                 Err(error) if error.fault == ArchiveFault::Altered => skipped_count += 1,
+                Err(error) if error.fault == ArchiveFault::Unavailable => skipped_count += 1,
                 Err(error) if error.fault.is_damage() => break,
                 Err(error) => return Err(error.into()),
             }
@@ -81,6 +160,7 @@ impl Archiver {
             offset += PART_BYTES as u64;
             self.pacer.limit_rate(PART_BYTES, &self.stop)?;
         }
+        self.archive.check_marker()?;
         fs::rename(&temporary, &path).context("rename", &temporary)?;
         Ok(file::sync_parent(&path)?)
     }

@@ -1,0 +1,106 @@
+//! Tells this log's archive from whatever else a URL can name: another node's archive, an outdated
+//! copy, or the mount point of an unmounted directory.
+//!
+//! The log writes a *marker* below its own prefix, which no upload creates again. The archiver checks
+//! it after each transfer, before it records, deletes or restores anything.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter};
+use crate::file_id::FileId;
+use crate::{StorageError, file};
+
+/// Holds the ledger ID as text: directly below the URL, and as the marker below a log's prefix.
+pub(super) const LEDGER_ID_OBJECT: &str = "ledger-id";
+/// Without a marker, the URL must hold most of this many oldest segments, and of the newest.
+const SAMPLED_SEGMENT_COUNT: u32 = 3;
+
+impl Archive {
+    /// Fails unless the URL still holds the marker.
+    pub fn check_marker(self: &Arc<Self>) -> Result<(), ArchiveError> {
+        let archive = self.clone();
+        let request = self.bucket.spawn_request(async move { archive.read_marker().await });
+        request.wait_for_result().inspect_err(|error| self.count_error(error))
+    }
+
+    async fn read_marker(&self) -> Result<(), ArchiveError> {
+        let name = self.get_marker_name();
+        let build_error = || self.build_foreign_error(format!("it has no {name}: is it mounted?"));
+        self.bucket.find_object(&name, 1).await?.map(drop).ok_or_else(build_error)
+    }
+
+    fn get_marker_name(&self) -> String {
+        format!("{}/{LEDGER_ID_OBJECT}", self.copy_name)
+    }
+
+    fn build_foreign_error(&self, detail: String) -> ArchiveError {
+        self.bucket.build_error(ArchiveFault::Foreign, "", detail)
+    }
+}
+
+impl ArchiveWriter {
+    /// Like [`Archive::check_marker`]. At a new URL, or without a marker, it checks the archived
+    /// segments instead, and then writes the marker and saves the URL.
+    pub fn confirm_identity(&mut self) -> Result<(), StorageError> {
+        let is_empty = self.manifest().archived_bytes == 0;
+        let read_marker = async {
+            match self.archive.read_marker().await {
+                // With no segment to check, only the first claim of a process can be trusted.
+                Err(error) if is_empty && self.is_confirmed => Err(error),
+                Err(error) if error.fault == ArchiveFault::Slow => Err(error),
+                result => Ok(result.is_ok()),
+            }
+        };
+        if !self.run_request(read_marker)? || self.manifest().url != self.url {
+            self.claim_url(is_empty)?;
+        }
+        self.is_confirmed = true;
+        Ok(())
+    }
+
+    fn claim_url(&mut self, is_empty: bool) -> Result<(), StorageError> {
+        if let Some(directory) = self.archive.bucket.find_directory().filter(|_| is_empty) {
+            file::create_directory(&directory)?;
+        }
+        let has_ledger_id = self.run_request(self.check_ledger_id())?;
+        self.run_request(self.check_segments())?;
+        let shared_name = (!has_ledger_id).then(|| LEDGER_ID_OBJECT.into());
+        for name in shared_name.into_iter().chain([self.archive.get_marker_name()]) {
+            self.put_object(name, format!("{}\n", self.manifest().ledger_id).into())?;
+        }
+        let url = self.url.clone();
+        self.update_manifest(|manifest| manifest.url = url)
+    }
+
+    /// Fails if the URL has the ID of another ledger, and returns whether it has this one's.
+    async fn check_ledger_id(&self) -> Result<bool, ArchiveError> {
+        let expected = self.manifest().ledger_id.to_string();
+        let actual = self.archive.bucket.find_object(LEDGER_ID_OBJECT, expected.len() as u64);
+        let actual = actual.await?.unwrap_or_default();
+        let is_id = actual.len() == expected.len() && actual.iter().all(u8::is_ascii_hexdigit);
+        if is_id && actual != expected {
+            let detail = format!("it holds ledger {}, expected {expected}", actual.escape_ascii());
+            return Err(self.archive.build_foreign_error(detail));
+        }
+        Ok(is_id)
+    }
+
+    async fn check_segments(&self) -> Result<(), ArchiveError> {
+        let end = self.manifest().files.get_segment_end();
+        let count = SAMPLED_SEGMENT_COUNT.min(end);
+        for start in BTreeSet::from([0, end - count]) {
+            let mut failure_count = 0;
+            for file in (start..start + count).map(FileId::Segment) {
+                let Err(error) = self.archive.fetch_chunks(file, 0..1).await else { continue };
+                failure_count += 1;
+                if 2 * failure_count > count {
+                    let detail = format!("it lacks {}, which this node has archived", error.url);
+                    let foreign_error = self.archive.build_foreign_error(detail);
+                    return Err(if error.fault.is_damage() { foreign_error } else { error });
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Builds the S3 client from the `AWS_` variables.
+
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::{ClientOptions, RetryConfig};
+
+/// The library's quick retries, after a refused connection or a server error.
+const MAX_RETRIES: usize = 3;
+
+/// The variables of each source of credentials, in the library's order. The library skips an
+/// incomplete source, and at last queries the instance metadata service without being told to.
+const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = {
+    use AmazonS3ConfigKey::*;
+    [
+        &[AccessKeyId, SecretAccessKey],
+        &[WebIdentityTokenFile, RoleArn],
+        &[ContainerCredentialsRelativeUri],
+        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
+        &[MetadataEndpoint],
+    ]
+};
+
+/// Sends no request. An empty variable counts as unset, and turns the checksum off.
+pub(super) fn build_s3_store(
+    url: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> Result<AmazonS3, String> {
+    // The library's own timeout would limit the length of a transfer.
+    let options = ClientOptions::new().with_timeout_disabled();
+    let mut builder = AmazonS3Builder::new().with_client_options(options);
+    // A bucket with Object Lock refuses an upload without a checksum.
+    let mut default_checksum = Some(Checksum::SHA256);
+    for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+        let Ok(key) = name.to_ascii_lowercase().parse() else { continue };
+        default_checksum.take_if(|_| key == AmazonS3ConfigKey::Checksum);
+        if !value.is_empty() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    if let Some(checksum) = default_checksum {
+        builder = builder.with_checksum_algorithm(checksum);
+    }
+    check_credentials(&builder)?;
+    let retry = RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() };
+    // Only an endpoint that the operator sets can be HTTP. The tags authenticate the payload.
+    let builder = builder.with_retry(retry).with_allow_http(true).with_unsigned_payload(true);
+    builder.with_url(url).build().map_err(|error| error.to_string())
+}
+
+fn check_credentials(builder: &AmazonS3Builder) -> Result<(), String> {
+    let is_set = |key: &AmazonS3ConfigKey| builder.get_config_value(key).is_some();
+    let source = CREDENTIAL_SOURCES.into_iter().find(|keys| keys.iter().any(is_set)).ok_or(
+        "no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+         or AWS_METADATA_ENDPOINT for an instance role",
+    )?;
+    source.iter().find(|key| !is_set(key)).map_or(Ok(()), |key| {
+        Err(format!("incomplete credentials: set {} too", key.as_ref().to_ascii_uppercase()))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOOPBACK_URL: &str = "http://127.0.0.1:1";
+
+    fn find_error(names: &[&str], value: &str) -> Option<String> {
+        let variables = names.iter().map(|name| (name.to_string(), value.into()));
+        let endpoint = ("AWS_ENDPOINT_URL".into(), LOOPBACK_URL.into());
+        build_s3_store("s3://b", variables.chain([endpoint])).err()
+    }
+
+    #[test]
+    fn missing_or_empty_credentials_are_an_error_before_any_request() {
+        for names in [&[][..], &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]] {
+            assert!(find_error(names, "").unwrap().starts_with("no credentials"));
+        }
+    }
+
+    #[test]
+    fn half_of_a_source_of_credentials_is_an_error_that_names_the_other_half() {
+        let sources = [
+            ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"],
+            ["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"],
+            ["AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"],
+        ];
+        for [first, second] in sources {
+            assert!(find_error(&[first], LOOPBACK_URL).unwrap().contains(second));
+            assert!(find_error(&[second], LOOPBACK_URL).unwrap().contains(first));
+            assert_eq!(find_error(&[first, second], LOOPBACK_URL), None);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A URL that names something other than the node's own archive, and objects that return.
+
+use super::*;
+
+fn count_local_segments(tiers: &Tiers) -> usize {
+    fs::read_dir(tiers.get_data_path("log")).unwrap().count()
+}
+
+fn wait_for_foreign_rounds(node: &TestNode) {
+    let get_total = || get_status(node).get_error_total(ArchiveFault::Foreign);
+    let initial_total = get_total();
+    wait_until("several rounds fail", || get_total() > initial_total + 5);
+}
+
+fn append_blocks(node: &mut TestNode, history: &mut History) {
+    history.add_blocks(400);
+    node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
+}
+
+#[test]
+fn a_node_moves_nothing_to_the_archive_of_another_node_or_to_an_outdated_copy() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    let other = tempfile::tempdir().unwrap();
+    fs::copy(tiers.get_archive_path().join("ledger-id"), other.path().join("ledger-id")).unwrap();
+    let outdated = copy_directory(&tiers.get_archive_path());
+    let mut node = tiers.open(tiers.build_options());
+    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+    append_blocks(&mut node, &mut history);
+    tiers.wait_until_evicted(&[&name]);
+    drop(node);
+
+    for directory in [other, outdated] {
+        let url = format!("file://{}", directory.path().display());
+        let mut node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        append_blocks(&mut node, &mut history);
+        wait_for_foreign_rounds(&node);
+        let status = get_status(&node);
+        assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+    }
+    // The manifest still has the right URL.
+    history.assert_matches(&tiers.open(build_options()).storage.ledger);
+}
+
+#[test]
+fn a_directory_that_is_unmounted_during_an_upload_costs_no_segment() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    let (mount_point, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    let (source, target) = (mount_point.clone(), unmounted.clone());
+    tiers.store.set_hook(move |request, path| {
+        if request == Request::Write && path.ends_with(".segment") && !target.exists() {
+            fs::rename(&source, &target).unwrap();
+            // Another node, whose disk is empty, claims the mount point.
+            fs::create_dir(&source).unwrap();
+            fs::copy(target.join("ledger-id"), source.join("ledger-id")).unwrap();
+        }
+        Response::Normal
+    });
+    let mut node = tiers.open(tiers.build_options());
+    append_blocks(&mut node, &mut history);
+    wait_for_foreign_rounds(&node);
+    let segment_count = count_local_segments(&tiers);
+
+    tiers.store.set_hook(|_, _| Response::Normal);
+    fs::remove_dir_all(&mount_point).unwrap();
+    fs::rename(unmounted, mount_point).unwrap();
+    history.assert_matches(&node.storage.ledger);
+    wait_until("eviction continues", || count_local_segments(&tiers) < segment_count);
+}
+
+#[test]
+fn objects_that_return_are_read_again_without_a_peer() {
+    let tiers = Tiers::with_history();
+    let names = [SEGMENT, FIRST_TABLE_FILE];
+    let paths = names.map(|name| tiers.get_object_path(name));
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("hidden")).unwrap());
+    let node = tiers.open(enable_scrubber(tiers.build_options()));
+    let is_local = |name: &&str| tiers.get_data_path(name).exists();
+    wait_until("both restorations start", || names.iter().all(is_local));
+
+    paths.iter().for_each(|path| fs::rename(path.with_extension("hidden"), path).unwrap());
+    tiers.wait_until_evicted(&names);
+    HISTORY.assert_matches(&node.storage.ledger);
+    wait_until("no damage is left", || node.storage.ledger.get_status().damaged_block_count == 0);
+}
+
+#[test]
+fn empty_local_files_give_way_to_their_objects() {
+    let tiers = Tiers::with_history();
+    let names = [SEGMENT, FIRST_TABLE_FILE];
+    names.iter().for_each(|name| fs::write(tiers.get_data_path(name), "").unwrap());
+    let node = tiers.open(tiers.change_options(|archive| archive.max_local_bytes = u64::MAX));
+    tiers.wait_until_evicted(&names);
+    HISTORY.assert_matches(&node.storage.ledger);
+}

@@ -1,0 +1,73 @@
+//! Single objects and single requests that fail.
+
+use super::*;
+
+/// Fails the reads of the object `name` until it is written for the `write_count`-th time.
+fn fail_reads_until_written(tiers: &Tiers, name: &'static str, mut write_count: u32) {
+    tiers.store.set_hook(move |request, path| match request {
+        _ if !path.ends_with(name) || write_count == 0 => Response::Normal,
+        Request::Read => Response::Error("500 Internal Server Error"),
+        Request::Write => {
+            write_count -= 1;
+            Response::Normal
+        }
+    });
+}
+
+#[test]
+fn an_object_that_stays_unreadable_stops_neither_eviction_nor_the_scrubber() {
+    let tiers = Tiers::new();
+    HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());
+    fail_reads_until_written(&tiers, SEGMENT, u32::MAX);
+    let node = tiers.open(enable_scrubber(tiers.build_options()));
+    tiers.wait_until_evicted(&["log/0000000005.segment"]);
+    let pass_total = get_status(&node).scrub_pass_total;
+    fs::remove_file(tiers.get_object_path("log/0000000005.segment")).unwrap();
+    wait_until("a later object is restored, and a whole pass has run", || {
+        node.repair_from(&HISTORY);
+        let status = get_status(&node);
+        status.restored_file_total > 0 && status.scrub_pass_total > pass_total + 1
+    });
+    assert!(tiers.get_data_path(SEGMENT).exists());
+}
+
+#[test]
+fn an_unreadable_object_is_replaced_from_the_local_file_or_from_peers() {
+    let tiers = Tiers::new();
+    HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());
+    fail_reads_until_written(&tiers, SEGMENT, 2);
+    let node = tiers.open(enable_scrubber(tiers.build_options()));
+    tiers.wait_until_evicted(&[SEGMENT]);
+    fail_reads_until_written(&tiers, SEGMENT, 1);
+    restore_from_peers(&node, 2);
+    HISTORY.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn a_replay_from_the_archive_continues_after_stalled_and_throttled_requests() {
+    let tiers = Tiers::with_history();
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    let responses =
+        Arc::new(Mutex::new(vec![Response::Hang, Response::Error("503 Service Unavailable")]));
+    let hook_responses = responses.clone();
+    tiers.store.set_hook(move |_, path| {
+        let is_affected = path.ends_with("log/0000000020.segment");
+        hook_responses.lock().pop_if(|_| is_affected).unwrap_or(Response::Normal)
+    });
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(2)));
+    assert!(responses.lock().is_empty());
+    assert_eq!(node.get_size(), HISTORY.leaves.len() as u64);
+}
+
+#[test]
+fn transfers_that_take_longer_than_the_timeout_succeed() {
+    let (tiers, history) = (Tiers::new(), History::with_blocks(300));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let timeout = Duration::from_millis(500);
+    tiers.store.set_hook(move |_, path| match path.ends_with(SEGMENT) {
+        true => Response::Slow(3 * timeout),
+        false => Response::Normal,
+    });
+    let _node = tiers.open(tiers.change_options(|archive| archive.timeout = timeout));
+    tiers.wait_until_evicted(&[SEGMENT]);
+}
