@@ -1,6 +1,7 @@
 """Calls a node with grpcio at its default settings, as docs/integration.md describes."""
 
 import hashlib
+import itertools
 import os
 import subprocess
 import sys
@@ -23,11 +24,17 @@ sys.path.append(str(REPOSITORY / "proto/nuvale/v1"))
 messages, services = grpc.protos_and_services("ledger.proto")
 
 
+def write_certificates(directory: Path, key_name: str) -> str:
+    """Writes `directory / "tls"`, and returns the address of node 0."""
+    identity = "--cluster", directory, "--key", directory / key_name
+    command = BINARY, "certificates", *identity, "--output-dir", directory / "tls"
+    return subprocess.check_output(command, text=True).split()[0]
+
+
 def open_channel(directory: Path, key_name: str, trusted_node_id: int = 0) -> grpc.Channel:
     """Connects to node 0."""
     tls = directory / "tls"
-    options = "--cluster", directory, "--key", directory / key_name, "--output-dir", tls
-    address = subprocess.check_output([BINARY, "certificates", *options], text=True).split()[0]
+    address = write_certificates(directory, key_name)
     assert (tls / "client.key.pem").stat().st_mode & 0o777 == 0o600
     names = f"node-{trusted_node_id}.pem", "client.key.pem", "client.pem"
     credentials = grpc.ssl_channel_credentials(*((tls / name).read_bytes() for name in names))
@@ -72,3 +79,18 @@ def test_a_stock_client_appends_and_reads(tmp_path: Path) -> None:
             pytest.raises(grpc.RpcError, match="CERTIFICATE_VERIFY_FAILED"),
         ):
             services.LedgerStub(channel).GetStatus(messages.GetStatusRequest(), timeout=TIMEOUT_S)
+
+
+def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> None:
+    """.NET makes OpenSSL check the signature of a trusted root, as `-check_ss_sig` does."""
+    with run_cluster(tmp_path):
+        address = write_certificates(tmp_path, "members/0.key")
+        for scheme, node_id in itertools.product(["ed25519", "ecdsa_secp256r1_sha256"], [0, 1]):
+            command = [
+                *("openssl", "s_client", "-connect", address, "-alpn", "h2", "-sigalgs", scheme),
+                *("-CAfile", f"node-{node_id}.pem", "-no-CApath", "-verify_hostname", "nuvale"),
+                *("-check_ss_sig", "-x509_strict"),
+            ]
+            result = subprocess.run(command, cwd=tmp_path / "tls", input=b"", capture_output=True)
+            assert b"subject=CN" in result.stdout, result.stderr
+            assert (b"Verification: OK" in result.stdout) == (node_id == 0), result.stderr

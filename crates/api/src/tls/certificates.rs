@@ -39,13 +39,21 @@ impl PemIdentity {
             describe_root(&self.key).self_signed(&self.key).expect("the parameters are valid");
         issue_certificate(&self.ecdsa_key, &self.key).pem() + &root.pem()
     }
+}
 
-    /// No library checks the signature on a trusted root, so the client's own key makes it.
-    pub fn format_root_certificate(&self, host_key: PublicKey) -> String {
-        let parameters = describe_root(&HostKey(host_key));
-        let issuer = rcgen::Issuer::from_params(&parameters, &self.key);
-        parameters.signed_by(&HostKey(host_key), &issuer).expect("the parameters are valid").pem()
-    }
+/// The certificates, in PEM, with which a stock TLS library trusts `host_key` and no other key.
+///
+/// Some libraries accept only a chain that ends in a valid self-signature, which `host_key` alone could
+/// make. So a root certifies it, and that root's private key is discarded.
+pub fn format_trusted_certificates(host_key: PublicKey) -> String {
+    let (host_key, root_key) = (HostKey(host_key), generate_ecdsa_key());
+    let (mut host, mut root) = (describe_root(&host_key), describe_root(&root_key));
+    host.use_authority_key_identifier_extension = true;
+    root.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+    let issuer = rcgen::Issuer::from_params(&root, &root_key);
+    [host.signed_by(&host_key, &issuer), root.self_signed(&root_key)]
+        .map(|certificate| certificate.expect("the parameters are valid").pem())
+        .concat()
 }
 
 struct HostKey(PublicKey);

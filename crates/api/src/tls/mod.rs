@@ -21,7 +21,7 @@ use rustls::{
     SignatureScheme,
 };
 
-pub use self::certificates::PemIdentity;
+pub use self::certificates::{PemIdentity, format_trusted_certificates};
 use self::certificates::{convert_key, issue_certificate, parse_key};
 use self::provider::{HandshakeKey, build_client_provider};
 #[cfg(feature = "server")]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use nuvale_api::files::replace_file_with_mode;
-use nuvale_api::tls::PemIdentity;
+use nuvale_api::tls::{PemIdentity, format_trusted_certificates};
 
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
@@ -14,8 +14,8 @@ use crate::output::print_line;
 /// Write the TLS files with which a stock gRPC client connects to the nodes
 #[derive(clap::Args)]
 #[command(after_help = "\
-Writes client.key.pem, a secret that connects as the key, client.pem, and one root certificate node-I.pem
-per node. Prints each node's address and root certificate. The server name is `nuvale`.
+Writes client.key.pem, a secret that connects as the key, client.pem, and for each node the certificates
+to trust, node-I.pem. Prints each node's address and that file. The server name is `nuvale`.
 
 Example:
   nuvale certificates --output-dir tls")]
@@ -40,8 +40,8 @@ pub fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::Result
     write_file("client.key.pem", 0o600, identity.format_private_key())?;
     write_file("client.pem", 0o644, identity.format_certificate_chain())?;
     for node in epochs.current().configuration().iter_all_nodes() {
-        let root = identity.format_root_certificate(node.host_key);
-        let path = write_file(&format!("node-{}.pem", node.id), 0o644, root)?;
+        let trusted = format_trusted_certificates(node.host_key);
+        let path = write_file(&format!("node-{}.pem", node.id), 0o644, trusted)?;
         print_line(format_args!("{} {}", node.client_address, path.display()))?;
     }
     Ok(())
