@@ -80,6 +80,7 @@ impl Cluster {
     ) -> PyResult<T> {
         let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool());
         py.detach(|| {
+            cluster.reload_epoch_file();
             let mut epochs = EpochChain::clone(&cluster.get_epochs());
             let known_count = epochs.proofs().len();
             let result = pool.install(|| verify(&mut epochs));

@@ -125,6 +125,7 @@ impl Client {
     }
 
     pub(crate) fn get_node(&self, id: NodeId) -> Result<Node, Error> {
+        self.cluster().poll_epoch_file();
         let committee = self.cluster().get_committee();
         let identity = committee.find_node(id).ok_or(Error::UnknownNode(id))?;
         let rpc = self.0.connections.get_connection(identity, &self.0.key);

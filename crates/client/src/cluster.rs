@@ -1,11 +1,13 @@
 //! What all clients of one ledger in one process share.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file, read_epochs};
+use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::FileError;
 use nuvale_flow::ClusterHealth;
 use nuvale_types::encoding::decode;
@@ -13,9 +15,12 @@ use nuvale_types::{
     Committee, Configuration, ConfigurationError, Epoch, EpochChain, EpochProof, LedgerId,
     VerifyError,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::certificate_cache::CertificateCache;
+
+/// How often a cluster in use checks whether its epoch file has changed.
+const EPOCH_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The verified epochs, recently verified certificates and the health of each node. Cheap to clone.
 #[derive(Clone)]
@@ -24,9 +29,16 @@ pub struct Cluster(Arc<SharedState>);
 struct SharedState {
     certificates: RwLock<Arc<CertificateCache>>,
     epoch_verification: tokio::sync::Mutex<()>,
-    epoch_file: Option<PathBuf>,
+    epoch_file: Option<EpochFile>,
     health: ClusterHealth,
     verification_error_count: AtomicU64,
+}
+
+struct EpochFile {
+    path: PathBuf,
+    next_poll_time: Mutex<Instant>,
+    /// The inode, length and change time at the last read.
+    loaded_version: Mutex<Option<(u64, u64, i64, i64)>>,
 }
 
 impl Cluster {
@@ -37,7 +49,8 @@ impl Cluster {
 
     /// Reads the genesis configuration from a `cluster.toml`, and verifies the epoch proofs in the
     /// `cluster.epochs.json` beside it, if there is one. Each epoch that a client learns from a node
-    /// is saved there before any receipt of that epoch is returned.
+    /// is saved there before any receipt of that epoch is returned. Epochs that another process adds
+    /// to the file are adopted, so a client survives a change of every node's key or address.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, FileError> {
         Ok(Self::with_epoch_file(read_epochs(&path)?, get_epoch_file(path.as_ref())))
     }
@@ -47,7 +60,7 @@ impl Cluster {
         Self::from_parts(epochs, None)
     }
 
-    /// Like [`Cluster::from_epochs`], and saves later epochs in `epoch_file`.
+    /// Like [`Cluster::from_epochs`], and shares later epochs through `epoch_file`.
     pub fn with_epoch_file(epochs: EpochChain, epoch_file: PathBuf) -> Self {
         Self::from_parts(epochs, Some(epoch_file))
     }
@@ -60,7 +73,11 @@ impl Cluster {
             health: ClusterHealth::new(epochs.current().clone()),
             certificates: RwLock::new(Arc::new(CertificateCache::new(epochs))),
             epoch_verification: tokio::sync::Mutex::default(),
-            epoch_file,
+            epoch_file: epoch_file.map(|path| EpochFile {
+                path,
+                next_poll_time: Mutex::new(Instant::now()),
+                loaded_version: Mutex::default(),
+            }),
             verification_error_count: AtomicU64::new(0),
         }))
     }
@@ -125,6 +142,35 @@ impl Cluster {
         Ok(proofs)
     }
 
+    /// Verifies and adopts the epochs that the epoch file has gained. Blocks on the disk.
+    pub fn reload_epoch_file(&self) {
+        let Some(file) = &self.0.epoch_file else { return };
+        let mut loaded_version = file.loaded_version.lock();
+        let Ok(metadata) = file.path.metadata() else { return };
+        let version = (metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec());
+        if loaded_version.replace(version) != Some(version) {
+            let mut epochs = EpochChain::clone(&self.get_epochs());
+            if let Err(error) = extend_from_file(&mut epochs, &file.path) {
+                tracing::warn!(%error, "cannot load the epoch proofs");
+            }
+            self.adopt_epochs(epochs);
+        }
+    }
+
+    /// Reloads the epoch file in the background. Every attempt on a node calls it, because no node can
+    /// announce an epoch to a client that knows none of their current keys or addresses.
+    pub(crate) fn poll_epoch_file(&self) {
+        let Some(file) = &self.0.epoch_file else { return };
+        if let Some(mut next_poll_time) = file.next_poll_time.try_lock()
+            && Instant::now() >= *next_poll_time
+            && !file.loaded_version.is_locked()
+        {
+            *next_poll_time = Instant::now() + EPOCH_FILE_POLL_INTERVAL;
+            let cluster = self.clone();
+            tokio::task::spawn_blocking(move || cluster.reload_epoch_file());
+        }
+    }
+
     /// Adds the known epochs to the epoch file, if this cluster has one. Blocks on the disk.
     pub fn update_epoch_file(&self) {
         self.save_epochs(&self.get_epochs());
@@ -132,7 +178,7 @@ impl Cluster {
 
     /// Any node supplies the proofs again, so a read-only directory must not stop appends.
     fn save_epochs(&self, epochs: &EpochChain) {
-        if let Some(path) = &self.0.epoch_file
+        if let Some(EpochFile { path, .. }) = &self.0.epoch_file
             && let Err(error) = extend_epoch_file(path, epochs)
         {
             tracing::warn!(

@@ -218,7 +218,8 @@ fn describe_connect_error(address: &str, error: &io::Error) -> NodeError {
             NodeError::Refused("the key is not registered in the ledger's configuration".into())
         }
         Some(rustls::Error::InvalidCertificate(_)) => NodeError::Connection(format!(
-            "{address} does not have the configured host_key: is cluster.toml of another ledger?"
+            "{address} does not have the configured host_key: is cluster.epochs.json out of date, \
+             or is cluster.toml of another ledger?"
         )),
         _ => NodeError::Connection(format!("{address}: {error}")),
     }

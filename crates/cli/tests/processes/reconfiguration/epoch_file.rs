@@ -3,10 +3,10 @@
 use std::fs;
 
 use nuvale_client::{Client, ClientOptions, Cluster, StreamOptions, read_key_file};
-use nuvale_types::StreamId;
+use nuvale_types::{NodeId, Position, StreamId};
 use serde_json::{Value, json};
 
-use crate::support::TestCluster;
+use crate::support::{TIMEOUT, TestCluster};
 
 /// Returns a cluster in epoch 2 whose epoch file is missing.
 async fn start_in_later_epoch() -> TestCluster {
@@ -68,4 +68,31 @@ async fn the_epochs_of_a_version_1_checkpoint_file_move_to_the_epoch_files() {
     fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
     cluster.invoke_as_member(0, "read --timeout 10ms").run().await.expect_exit_code(3);
     cluster.verify_lines(&receipts).await;
+}
+
+#[tokio::test]
+async fn idle_clients_follow_the_epoch_file_once_no_node_has_a_known_key() {
+    let mut cluster = TestCluster::start(4).await;
+    let create_client = |pinned_node| {
+        let key = read_key_file(cluster.resolve_path("members/0.key")).unwrap();
+        let options = ClientOptions { pinned_node, timeout: TIMEOUT, ..Default::default() };
+        Client::new(Cluster::open(cluster.resolve_path("cluster.toml")).unwrap(), key, options)
+    };
+    let [appender, reader, pinned] = [None, None, Some(NodeId(3))].map(create_client);
+    let writer = appender.open_stream(StreamId(0), StreamOptions::default()).await.unwrap();
+    writer.append("before".into()).await.unwrap();
+
+    cluster.start_standby_nodes(&[4, 5]).await;
+    cluster.change_configuration("--replace 0=4 --replace 1=5").await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.kill_nodes(&[0, 1].map(NodeId)).unwrap();
+    for node_id in [2, 3].map(NodeId) {
+        cluster.rotate_keys(node_id).await;
+        cluster.restart_with_next_keys(node_id).await;
+    }
+
+    assert_eq!(writer.append("after".into()).await.unwrap().sequence, 1);
+    for client in [reader, pinned] {
+        assert_eq!(client.read(Position(0), 1, 1).await.unwrap().leaves.len(), 1);
+    }
 }
