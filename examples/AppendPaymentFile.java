@@ -1,6 +1,7 @@
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,11 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Appends each non-empty line of a file through `nuvale gateway`, and prints the receipts.
+ * Appends each non-empty line of a file through `nuvale gateway`, and prints the receipts. A line
+ * ends with LF or CRLF. For messages of several lines, such as XML, see docs/gateway.md.
  *
  * <p>A line's index determines its sequence number. After any failure or crash, run the same command
  * again: it appends only what is missing, and prints all receipts. Needs Java 17 and no library.
@@ -30,40 +30,57 @@ public record AppendPaymentFile(HttpClient client, URI gateway, String token, lo
             exitWithError(2, "usage: AppendPaymentFile URL TOKEN_FILE STREAM_ID FIRST_SEQUENCE FILE");
         }
         var appender = new AppendPaymentFile(
-                HttpClient.newHttpClient(),
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),
                 URI.create(arguments[0]),
-                Files.readString(Path.of(arguments[1])).strip(),
+                Files.readString(Path.of(arguments[1])).replace("\uFEFF", "").strip(),
                 Long.parseLong(arguments[2]));
         appender.appendFile(Path.of(arguments[4]), Long.parseLong(arguments[3]));
     }
 
     private void appendFile(Path file, long firstSequence) throws IOException, InterruptedException {
-        // ISO 8859-1 maps each byte to one character, so the bytes of a line arrive unchanged.
-        try (var allLines = Files.lines(file, ISO_8859_1)) {
-            var lines = allLines.filter(line -> !line.isEmpty()).iterator();
-            for (long sequence = firstSequence; lines.hasNext(); ) {
-                var group = new ArrayList<String>();
-                while (lines.hasNext() && group.size() < LINES_PER_REQUEST) {
-                    group.add(lines.next());
-                }
-                String receipts = appendLines(group, sequence);
+        try (var input = new BufferedInputStream(Files.newInputStream(file))) {
+            var lines = new ByteArrayOutputStream();
+            for (long sequence = firstSequence; copyLines(input, lines); ) {
+                String receipts = appendLines(lines.toByteArray(), sequence);
                 System.out.print(receipts);
                 if (System.out.checkError()) {
                     exitWithError(3, "cannot write the receipts");
                 }
                 sequence += receipts.lines().count();
+                // The gateway treats the first line of a body as that of a file, and skips an empty one.
+                lines.reset();
+                lines.write('\n');
             }
         }
     }
 
+    /**
+     * Copies the bytes of the next lines unchanged, and returns whether any line is non-empty.
+     * BufferedReader and Files.lines would also end a line at a CR, which the gateway does not.
+     */
+    private static boolean copyLines(InputStream input, ByteArrayOutputStream output) throws IOException {
+        int entryCount = 0;
+        int lineLength = 0;
+        boolean hasContent = false;
+        for (int value; entryCount < LINES_PER_REQUEST && (value = input.read()) != -1; ) {
+            output.write(value);
+            if (value == '\n' && hasContent) {
+                entryCount++;
+            }
+            lineLength = value == '\n' ? 0 : lineLength + 1;
+            hasContent = lineLength > (value == '\r' ? 1 : 0);
+        }
+        return entryCount > 0 || hasContent;
+    }
+
     /** Repeats the request while its outcome is unknown. Returns one receipt per line. */
-    private String appendLines(List<String> lines, long firstSequence) throws InterruptedException {
+    private String appendLines(byte[] lines, long firstSequence) throws InterruptedException {
         var path = "/v1/streams/" + streamId + "/entries?first_sequence=" + firstSequence;
         var request = HttpRequest.newBuilder(gateway.resolve(path))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "text/plain")
                 .timeout(REQUEST_TIMEOUT)
-                .PUT(BodyPublishers.ofString(String.join("\n", lines), ISO_8859_1))
+                .PUT(BodyPublishers.ofByteArray(lines))
                 .build();
         for (var deadline = Instant.now().plus(RETRY_TIMEOUT); ; Thread.sleep(RETRY_DELAY.toMillis())) {
             try {

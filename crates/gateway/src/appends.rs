@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
@@ -13,8 +12,10 @@ use nuvale_types::encoding::base64_bytes;
 use nuvale_types::{Receipt, StreamId};
 use serde::Deserialize;
 
-use crate::body::{Reservation, read_body, stream_lines};
+use crate::body::{Reservation, read_body};
 use crate::error::{ApiError, ErrorCode};
+use crate::request_log::{AppendSummary, RequestRecord};
+use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
 const MAX_BODY_BYTES: usize = 32 << 20;
@@ -52,10 +53,10 @@ pub async fn put_entry(
     State(gateway): State<Arc<Gateway>>,
     path: Parsed<Path<(StreamId, u64)>>,
     request: Request,
-) -> Result<Json<Receipt>, ApiError> {
+) -> Result<JsonLine<Receipt>, ApiError> {
     let parsing = async { parse_append(&gateway, path?.0, request, |body| Ok(vec![body])).await };
     let (entries, _reservation) = commit_append(parsing.await, gateway).await?;
-    Ok(Json(entries[0].build_receipt()))
+    Ok(JsonLine(entries[0].build_receipt()))
 }
 
 pub async fn put_entries(
@@ -69,10 +70,11 @@ pub async fn put_entries(
         parse_append(&gateway, target, request, split_body).await
     };
     let (entries, reservation) = commit_append(parsing.await, gateway).await?;
-    Ok(stream_lines(stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
+    let parts = stream::iter(entries).chunks(RECEIPTS_PER_CHUNK).map(move |entries| {
         let (_reservation, mut text) = (&reservation, Vec::new());
         format_receipts(&mut text, entries.iter().map(CommittedEntry::build_receipt)).map(|()| text)
-    })))
+    });
+    Ok(stream_lines(delay_line_suffix(parts)))
 }
 
 fn select_format(request: &Request) -> Result<SplitBody, ApiError> {
@@ -119,7 +121,10 @@ async fn parse_append(
     split_body: SplitBody,
 ) -> Result<Append, ApiError> {
     let mut reservation = Reservation::new(&gateway.memory_budget);
+    let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
     let payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
+    let summary = AppendSummary { stream_id, first_sequence, entry_count: payloads.len() };
+    record.expect("every request has a record").append.get_or_init(|| summary);
     check_entry_count(payloads.len())?;
     reservation.add_bytes(payloads.len() * ENTRY_OVERHEAD_BYTES)?;
     if let Some(index) = payloads.iter().position(Bytes::is_empty) {
@@ -154,6 +159,7 @@ async fn commit_append(
     // The task outlives a caller that disconnects.
     let task = tokio::spawn(async move {
         let entries = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await?;
+        gateway.metrics.acknowledged_entries.inc_by(entries.len() as u64);
         // The entries are committed, so their receipts are returned even if saving fails.
         if let Err(error) = gateway.checkpoint_saver.save_checkpoint() {
             tracing::error!("{error:#}");

@@ -1,22 +1,21 @@
-//! Reads request bodies within one memory budget, and streams responses.
+//! Reads request bodies within one memory budget.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::BoxError;
-use axum::body::{Body, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::Request;
-use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE};
-use axum::response::{IntoResponse, Response};
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, TRANSFER_ENCODING};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::TryStreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ErrorCode};
 
 /// Shared by all requests with a body, from their first byte to their response's last.
 pub const MEMORY_BUDGET_BYTES: usize = 256 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One request's part of the budget. Dropping it returns that.
 pub struct Reservation(OwnedSemaphorePermit);
@@ -36,18 +35,29 @@ impl Reservation {
     }
 }
 
+/// Refuses a body that is encoded or partial, since it is not what the caller means to store. Hyper
+/// removes one `chunked` coding and nothing else.
+fn check_codings(headers: &HeaderMap) -> Result<(), ApiError> {
+    for (name, allowed_value) in
+        [(TRANSFER_ENCODING, "chunked"), (CONTENT_ENCODING, "identity"), (CONTENT_RANGE, "")]
+    {
+        for (index, value) in headers.get_all(&name).iter().enumerate() {
+            if index > 0 || !value.as_bytes().eq_ignore_ascii_case(allowed_value.as_bytes()) {
+                return Err(ErrorCode::UnsupportedMediaType.with_message(format_args!(
+                    "{name} {value:?} is not supported: send the whole body, without compression"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
 pub async fn read_body(
     request: Request,
     max_bytes: usize,
     reservation: &mut Reservation,
 ) -> Result<Bytes, ApiError> {
-    // With either header, the body is not what the caller means to store.
-    for name in [CONTENT_ENCODING, CONTENT_RANGE] {
-        if request.headers().get(&name).is_some_and(|value| value != "identity") {
-            return Err(ErrorCode::UnsupportedMediaType
-                .with_message(format_args!("the header {name} is not supported")));
-        }
-    }
+    check_codings(request.headers())?;
     let check_length = |length: u64| match length > max_bytes as u64 {
         true => Err(ErrorCode::TooLarge
             .with_message(format_args!("the body is above the limit of {max_bytes} bytes"))),
@@ -72,12 +82,4 @@ pub async fn read_body(
         ErrorCode::RequestTimeout
             .with_message(format_args!("the body did not arrive within {BODY_TIMEOUT:?}"))
     })?
-}
-
-/// A response of JSON Lines. An error closes the connection without the last chunk, which every HTTP
-/// client reports.
-pub fn stream_lines<E: Into<BoxError> + 'static>(
-    parts: impl Stream<Item = Result<Vec<u8>, E>> + Send + 'static,
-) -> Response {
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(parts)).into_response()
 }

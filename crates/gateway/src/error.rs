@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use axum::Json;
+use axum::Extension;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
@@ -10,11 +10,14 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use nuvale_client::{AppendError, Error, Rejection};
 use serde::Serialize;
 
+use crate::responses::JsonLine;
+
 /// A parser's message may quote a whole field.
 const MAX_MESSAGE_CHARACTERS: usize = 1000;
 
-#[derive(Clone, Copy, Debug, Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Serialize, strum::IntoStaticStr)]
+#[serde(into = "&str")]
+#[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
     InvalidRequest,
     InvalidToken,
@@ -92,7 +95,15 @@ impl IntoResponse for ApiError {
             StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, "1")),
             _ => None,
         };
-        (status, AppendHeaders(header), Json(self)).into_response()
+        // Only the message of a 4xx status can quote the request.
+        if status.is_server_error() {
+            tracing::warn!(
+                code = <&str>::from(self.code),
+                cause = self.message,
+                "a request failed"
+            );
+        }
+        (status, AppendHeaders(header), Extension(self.code), JsonLine(self)).into_response()
     }
 }
 

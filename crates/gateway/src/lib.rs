@@ -3,7 +3,11 @@
 mod appends;
 mod body;
 mod error;
+mod metrics;
+mod readiness;
 mod reads;
+mod request_log;
+mod responses;
 mod routes;
 mod server;
 mod token;

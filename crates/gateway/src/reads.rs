@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -14,8 +13,8 @@ use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::body::stream_lines;
 use crate::error::{ApiError, ErrorCode};
+use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
 use crate::routes::{Gateway, Parsed};
 
 /// Each holds up to three pages of about 2 MiB.
@@ -25,12 +24,16 @@ pub const MAX_RANGE_READS: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct MemberQuery {
     member_id: Option<MemberId>,
+    #[serde(default)]
+    min_size: u64,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptsQuery {
     member_id: Option<MemberId>,
+    #[serde(default)]
+    min_size: u64,
     #[serde(default)]
     from_sequence: u64,
     count: Option<u64>,
@@ -50,7 +53,13 @@ pub struct EntriesQuery {
 }
 
 impl Gateway {
-    async fn resolve_member(&self, member_id: Option<MemberId>) -> Result<MemberId, ApiError> {
+    /// Raises the client's checkpoint to `min_size`, so that the read includes an append that another
+    /// gateway has acknowledged (P3). Returns the member whose streams are read.
+    async fn prepare_read(&self, query: MemberQuery) -> Result<MemberId, ApiError> {
+        let MemberQuery { member_id, min_size } = query;
+        if min_size > self.client.get_highest_checkpoint().size {
+            self.client.read(Position(0), 0, min_size).await?;
+        }
         match member_id {
             Some(member_id) => Ok(member_id),
             None => Ok(self.client.get_member_id().await?),
@@ -69,21 +78,21 @@ fn build_time_range(
 pub async fn list_streams(
     State(gateway): State<Arc<Gateway>>,
     query: Parsed<Query<MemberQuery>>,
-) -> Result<Json<Value>, ApiError> {
-    let member_id = gateway.resolve_member(query?.member_id).await?;
+) -> Result<JsonLine<Value>, ApiError> {
+    let member_id = gateway.prepare_read(query?.0).await?;
     let stream_ids = gateway.client.list_streams(member_id).await?;
-    Ok(Json(json!({"member_id": member_id, "stream_ids": stream_ids})))
+    Ok(JsonLine(json!({"member_id": member_id, "stream_ids": stream_ids})))
 }
 
 pub async fn get_stream(
     State(gateway): State<Arc<Gateway>>,
     path: Parsed<Path<StreamId>>,
     query: Parsed<Query<MemberQuery>>,
-) -> Result<Json<Value>, ApiError> {
-    let (stream_id, member_id) = (path?.0, gateway.resolve_member(query?.member_id).await?);
+) -> Result<JsonLine<Value>, ApiError> {
+    let (stream_id, member_id) = (path?.0, gateway.prepare_read(query?.0).await?);
     let next_sequence =
         gateway.client.get_next_sequence(StreamKey { member_id, stream_id }).await?;
-    Ok(Json(
+    Ok(JsonLine(
         json!({"member_id": member_id, "stream_id": stream_id, "next_sequence": next_sequence}),
     ))
 }
@@ -92,13 +101,13 @@ pub async fn get_receipt(
     State(gateway): State<Arc<Gateway>>,
     path: Parsed<Path<(StreamId, u64)>>,
     query: Parsed<Query<MemberQuery>>,
-) -> Result<Json<Receipt>, ApiError> {
+) -> Result<JsonLine<Receipt>, ApiError> {
     let Path((stream_id, sequence)) = path?;
-    let member_id = gateway.resolve_member(query?.member_id).await?;
+    let member_id = gateway.prepare_read(query?.0).await?;
     let mut receipts =
         gateway.client.read_stream(StreamKey { member_id, stream_id }, sequence, 1).await?;
     gateway.checkpoint_saver.save_checkpoint()?;
-    receipts.pop().map(Json).ok_or_else(|| {
+    receipts.pop().map(JsonLine).ok_or_else(|| {
         ErrorCode::NotFound.with_message(format_args!(
             "stream {stream_id} has no committed entry with sequence number {sequence}"
         ))
@@ -110,9 +119,9 @@ pub async fn list_receipts(
     path: Parsed<Path<StreamId>>,
     query: Parsed<Query<ReceiptsQuery>>,
 ) -> Result<Response, ApiError> {
-    let Query(ReceiptsQuery { member_id, from_sequence, count, since, until }) = query?;
-    let stream =
-        StreamKey { stream_id: path?.0, member_id: gateway.resolve_member(member_id).await? };
+    let Query(ReceiptsQuery { member_id, min_size, from_sequence, count, since, until }) = query?;
+    let member_id = gateway.prepare_read(MemberQuery { member_id, min_size }).await?;
+    let stream = StreamKey { stream_id: path?.0, member_id };
     let reader =
         gateway.client.list_receipts(stream, from_sequence, build_time_range(since, until)?);
     let read_page = async |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| {
@@ -123,7 +132,7 @@ pub async fn list_receipts(
         Ok((remaining_count < count).then_some((text, (gateway, reader, remaining_count))))
     };
     let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
-    stream_pages(&gateway, stream::try_unfold(state, read_page)).await
+    stream_pages(&gateway, delay_line_suffix(stream::try_unfold(state, read_page))).await
 }
 
 pub async fn read_entries(
@@ -155,12 +164,16 @@ pub async fn read_entries(
             Ok(Some((text, (gateway, reader))))
         })
     });
-    stream_pages(&gateway, pages).await
+    match follow {
+        // A follower needs each whole line at once.
+        true => stream_pages(&gateway, pages).await,
+        false => stream_pages(&gateway, delay_line_suffix(pages)).await,
+    }
 }
 
 pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response, ApiError> {
     gateway.client.refresh_epochs().await?;
-    Ok(Json(gateway.client.cluster().get_epochs().proofs()).into_response())
+    Ok(JsonLine(gateway.client.cluster().get_epochs().proofs()).into_response())
 }
 
 /// Reads the first page before the status is sent, so that most failures get one of their own.
@@ -174,8 +187,7 @@ async fn stream_pages(
     })?;
     let mut pages = pages.boxed().fuse();
     let first_page = pages.try_next().await?;
-    Ok(stream_lines(stream::iter(first_page.map(Ok)).chain(pages).inspect_err(move |error| {
+    Ok(stream_lines(stream::iter(first_page.map(Ok)).chain(pages).inspect(move |_| {
         let _permit = &permit;
-        tracing::warn!("a response was cut short: {error:#}");
     })))
 }

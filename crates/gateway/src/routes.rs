@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::HttpBody;
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::http::HeaderValue;
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -14,6 +16,10 @@ use tokio::sync::Semaphore;
 
 use crate::body::MEMORY_BUDGET_BYTES;
 use crate::error::{ApiError, ErrorCode};
+use crate::metrics::{Metrics, get_metrics};
+use crate::readiness::{Readiness, check_readiness};
+use crate::request_log::record_request;
+use crate::responses::require_chunked_coding;
 use crate::server::ConnectionState;
 use crate::token::Token;
 use crate::writers::Writers;
@@ -34,6 +40,8 @@ pub struct Gateway {
     pub(crate) checkpoint_saver: Box<dyn SaveCheckpoint>,
     pub(crate) memory_budget: Arc<Semaphore>,
     pub(crate) range_read_permits: Arc<Semaphore>,
+    pub(crate) metrics: Metrics,
+    pub(crate) readiness: Readiness,
     token: Token,
 }
 
@@ -50,6 +58,8 @@ impl Gateway {
             checkpoint_saver,
             memory_budget: Arc::new(Semaphore::new(MEMORY_BUDGET_BYTES)),
             range_read_permits: Arc::new(Semaphore::new(reads::MAX_RANGE_READS)),
+            metrics: Metrics::new(),
+            readiness: Readiness::default(),
             token,
         }
     }
@@ -60,25 +70,43 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
     let refuse_route = |code: ErrorCode| {
         move || async move { code.with_message("GET /v1/openapi.json lists the routes") }
     };
-    Router::new()
-        .route("/v1/streams", get(reads::list_streams))
-        .route("/v1/streams/{stream_id}", get(reads::get_stream))
+    let streamed_routes = Router::new()
         .route(
             "/v1/streams/{stream_id}/entries",
             get(reads::list_receipts).put(appends::put_entries),
         )
+        .route("/v1/entries", get(reads::read_entries))
+        .route_layer(map_request(require_chunked_coding));
+    streamed_routes
+        .route("/v1/streams", get(reads::list_streams))
+        .route("/v1/streams/{stream_id}", get(reads::get_stream))
         .route(
             "/v1/streams/{stream_id}/entries/{sequence}",
             get(reads::get_receipt).put(appends::put_entry),
         )
-        .route("/v1/entries", get(reads::read_entries))
         .route("/v1/epochs", get(reads::get_epochs))
         .route("/v1/verify", post(verification::verify_documents))
         .route("/v1/openapi.json", get(description))
+        .route("/metrics", get(get_metrics))
         .fallback(refuse_route(ErrorCode::NotFound))
         .method_not_allowed_fallback(refuse_route(ErrorCode::MethodNotAllowed))
         .layer(from_fn_with_state(gateway.clone(), require_token))
+        // A layer applies only to the routes above it, so these two need no token.
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(check_readiness))
+        .layer(from_fn(close_after_refused_body))
+        .layer(from_fn_with_state(gateway.clone(), record_request))
         .with_state(gateway)
+}
+
+/// Hyper closes a connection whose request body is unread. The header keeps a pool from reusing it.
+async fn close_after_refused_body(request: Request, next: Next) -> Response {
+    let has_body = !request.body().is_end_stream();
+    let mut response = next.run(request).await;
+    if has_body && !response.status().is_success() {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }
 
 async fn require_token(

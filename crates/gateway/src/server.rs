@@ -1,18 +1,21 @@
 //! Accepts HTTP/1.1 connections, with or without TLS, within the limit on open files.
 
+use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::{Extension, Router};
+use futures::future::join_all;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use nuvale_api::sockets::{accept_socket, raise_descriptor_limit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -22,7 +25,10 @@ use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
 use tower::Layer;
+
+use crate::body::BODY_TIMEOUT;
 
 const MAX_CONNECTIONS: usize = 4096;
 const MIN_DESCRIPTOR_LIMIT: usize = 128;
@@ -33,8 +39,8 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub struct ConnectionState {
+    pub peer_address: Option<SocketAddr>,
     is_authenticated: AtomicBool,
 }
 
@@ -74,7 +80,7 @@ pub fn serve_connections(
     // The other half is for the connections to the nodes.
     let max_connections = MAX_CONNECTIONS.min(descriptor_limit / 2);
     Ok(async move {
-        let (graceful, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
+        let (stopping, mut shutdown) = (CancellationToken::new(), pin!(shutdown));
         let mut connections = Vec::<(Arc<ConnectionState>, JoinHandle<_>)>::new();
         loop {
             let socket = tokio::select! {
@@ -91,33 +97,54 @@ pub fn serve_connections(
                 task.abort();
                 task.await.ok();
             }
-            let state = Arc::<ConnectionState>::default();
-            let (tls, router, watcher) = (tls.clone(), router.clone(), graceful.watcher());
-            let task = tokio::spawn(serve_connection(socket, tls, router, state.clone(), watcher));
+            let state = Arc::new(ConnectionState {
+                peer_address: socket.peer_addr().ok(),
+                is_authenticated: AtomicBool::new(false),
+            });
+            let (tls, router, stopping) = (tls.clone(), router.clone(), stopping.clone());
+            let task = tokio::spawn(serve_connection(socket, tls, router, state.clone(), stopping));
             connections.push((state, task));
         }
         drop(listener);
-        timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await.ok();
+        stopping.cancel();
+        timeout(SHUTDOWN_TIMEOUT, join_all(connections.into_iter().map(|(_, task)| task)))
+            .await
+            .ok();
     })
 }
 
 async fn serve_connection(
-    socket: TcpStream,
+    mut socket: TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
     state: Arc<ConnectionState>,
-    watcher: Watcher,
+    stopping: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     let stream = match tls {
-        Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(socket)).await??),
-        None => Either::Right(socket),
+        Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(&mut socket)).await??),
+        None => Either::Right(&mut socket),
     };
     let service = TowerToHyperService::new(Extension(state).layer(router));
-    let connection = http1::Builder::new()
+    let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
-    Ok(watcher.watch(connection).await?)
+    if stopping.run_until_cancelled(&mut connection).await.is_none() {
+        Pin::new(&mut connection).graceful_shutdown();
+        return Ok(connection.await?);
+    }
+    drop(connection);
+    stopping.run_until_cancelled(timeout(BODY_TIMEOUT, close_in_stages(socket))).await;
+    Ok(())
+}
+
+/// RFC 9112, 9.6: closing a socket with unread bytes resets the connection, so a caller that is still
+/// sending a refused body would lose the response.
+async fn close_in_stages(mut socket: TcpStream) -> io::Result<()> {
+    socket.shutdown().await?;
+    let mut discarded = vec![0; MAX_BUFFER_BYTES];
+    while socket.read(&mut discarded).await? > 0 {}
+    Ok(())
 }

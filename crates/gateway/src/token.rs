@@ -1,7 +1,7 @@
 //! The secret that admits requests.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -16,8 +16,7 @@ impl Token {
     pub fn load_or_create(path: &Path) -> anyhow::Result<Self> {
         let text = match fs::read_to_string(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                let text = hex::encode(generate_random_bytes::<32>());
-                create_file(path, 0o600, text.as_bytes()).map(|()| text)
+                create_token_file(path).and_then(|()| fs::read_to_string(path))
             }
             result => result,
         };
@@ -39,5 +38,40 @@ impl Token {
             scheme.eq_ignore_ascii_case("bearer")
                 && Digest::hash_parts(&[token.trim().as_bytes()]) == self.0
         })
+    }
+}
+
+/// The file appears atomically, so gateways that start concurrently read the same token.
+fn create_token_file(path: &Path) -> io::Result<()> {
+    let temporary_path = path.with_added_extension(hex::encode(generate_random_bytes::<4>()));
+    create_file(&temporary_path, 0o600, hex::encode(generate_random_bytes::<32>()).as_bytes())?;
+    let result = fs::hard_link(&temporary_path, path);
+    fs::remove_file(&temporary_path)?;
+    match result {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => fs::File::open(path.with_file_name("."))?.sync_all(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_starts_create_one_token() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(8));
+        for index in 0..20 {
+            let load_token = || {
+                barrier.wait();
+                Token::load_or_create(&directory.path().join(index.to_string())).unwrap().0
+            };
+            let digests = std::thread::scope(|scope| {
+                [(); 8].map(|()| scope.spawn(load_token)).map(|thread| thread.join().unwrap())
+            });
+            assert_eq!(digests, [digests[0]; 8]);
+        }
+        assert_eq!(directory.path().read_dir().unwrap().count(), 20);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use serde::Serialize;
 
 use crate::body::{Reservation, read_body};
 use crate::error::{ApiError, ErrorCode};
+use crate::responses::JsonLine;
 use crate::routes::Gateway;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
@@ -31,7 +31,7 @@ pub struct Report {
 pub async fn verify_documents(
     State(gateway): State<Arc<Gateway>>,
     request: Request,
-) -> Result<(StatusCode, Json<Report>), ApiError> {
+) -> Result<(StatusCode, JsonLine<Report>), ApiError> {
     let mut reservation = Reservation::new(&gateway.memory_budget);
     let text = read_body(request, MAX_BODY_BYTES, &mut reservation).await?;
     let reservation = Arc::new(reservation);
@@ -51,7 +51,7 @@ pub async fn verify_documents(
         report = verify_text().await?;
     }
     let status = if report.is_valid { StatusCode::OK } else { StatusCode::UNPROCESSABLE_ENTITY };
-    Ok((status, Json(report)))
+    Ok((status, JsonLine(report)))
 }
 
 fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineError> {

@@ -2,6 +2,8 @@
 //!
 //! Consecutive requests share that writer, which groups and pipelines their entries. Any other
 //! request, such as a repeat, waits for those in flight and then opens the stream at its own number.
+//! The ledger alone coordinates the gateways of one member: a request whose predecessor is not queued
+//! here proceeds as soon as that is committed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,13 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use nuvale_client::{Client, CommittedEntry, Error, PendingAppend, StreamOptions, StreamWriter};
 use nuvale_types::StreamId;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{ApiError, ErrorCode};
 
-/// How long a request waits for a predecessor that it has overtaken on another connection.
+/// How long a request waits for a missing predecessor while the stream does not grow.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause between two reads of a stream for a missing predecessor.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Above this number of streams, the writers of idle ones are closed.
 const MAX_OPEN_STREAMS: usize = 1024;
 
@@ -25,13 +30,17 @@ pub struct Writers {
     client: Client,
     timeout: Duration,
     streams: parking_lot::Mutex<HashMap<StreamId, Arc<Stream>>>,
+    /// Counts each `POLL_INTERVAL`, which is the only delay that the gateway adds.
+    pub predecessor_waits: Counter,
 }
 
 #[derive(Default)]
 struct Stream {
     writer: Mutex<Option<OpenWriter>>,
     /// The lowest sequence number that is neither committed nor queued, as far as that is known.
-    head: watch::Sender<Option<u64>>,
+    head: watch::Sender<u64>,
+    /// Waiting requests take turns, so that their number does not multiply the reads.
+    polling: Mutex<()>,
 }
 
 struct OpenWriter {
@@ -48,7 +57,7 @@ struct QueuedRequest {
 
 impl Writers {
     pub fn new(client: Client, timeout: Duration) -> Self {
-        Self { client, timeout, streams: Default::default() }
+        Self { client, timeout, streams: Default::default(), predecessor_waits: Counter::default() }
     }
 
     /// Must not be cancelled, because later requests rely on the outcome.
@@ -92,52 +101,88 @@ impl Writers {
         first_sequence: u64,
         payloads: &[Bytes],
     ) -> Result<QueuedRequest, Error> {
-        let mut head = stream.head.subscribe();
-        let is_due = |head: &Option<u64>| head.is_none_or(|head| first_sequence <= head);
-        let mut deadline = Instant::now() + REORDER_TIMEOUT;
+        let (mut head, started_at) = (stream.head.subscribe(), Instant::now());
         loop {
-            let is_overdue = timeout_at(deadline, head.wait_for(is_due)).await.is_err();
+            let opened = tokio::select! {
+                biased;
+                _ = head.wait_for(|head| first_sequence <= *head) => None,
+                writer = self.poll_predecessor(stream, stream_id, first_sequence, started_at) => {
+                    Some(writer?)
+                }
+            };
             let mut slot = stream.writer.lock().await;
-            if !is_overdue && !is_due(&head.borrow()) {
-                deadline = Instant::now() + REORDER_TIMEOUT;
-                continue;
+            if !reuse_or_drain_writer(slot.as_ref(), first_sequence).await {
+                let writer = match opened {
+                    Some(writer) => Ok(writer),
+                    None => self.open_writer(stream_id, first_sequence).await,
+                };
+                // A queued predecessor has failed.
+                if let Err(Error::SequencePastHead { next_sequence, .. }) = writer {
+                    stream.head.send_replace(next_sequence);
+                    continue;
+                }
+                let (writer, has_failed) = (writer?, Arc::default());
+                *slot = Some(OpenWriter { writer, next_sequence: first_sequence, has_failed });
             }
-            match self.seek_writer(&mut slot, stream_id, first_sequence).await {
-                Ok(open) => {
-                    open.next_sequence += payloads.len() as u64;
-                    stream.head.send_modify(|head| *head = Some(open.next_sequence).max(*head));
-                    let has_failed = open.has_failed.clone().try_read_owned();
-                    return Ok(QueuedRequest {
-                        entries: open.writer.append_many(payloads.iter().cloned()),
-                        has_failed: has_failed.expect("a write lock needs the writer's lock"),
-                    });
+            let open = slot.as_mut().expect("the writer is open");
+            open.next_sequence += payloads.len() as u64;
+            stream.raise_head(open.next_sequence);
+            let has_failed = open.has_failed.clone().try_read_owned();
+            return Ok(QueuedRequest {
+                entries: open.writer.append_many(payloads.iter().cloned()),
+                has_failed: has_failed.expect("a write lock needs the writer's lock"),
+            });
+        }
+    }
+
+    /// Opens the stream at `sequence` once its predecessor is committed. Fails with
+    /// [`Error::SequencePastHead`] at the timeout, or after `REORDER_TIMEOUT` without a commit.
+    async fn poll_predecessor(
+        &self,
+        stream: &Stream,
+        stream_id: StreamId,
+        sequence: u64,
+        started_at: Instant,
+    ) -> Result<StreamWriter, Error> {
+        let (mut committed_count, mut grown_at) = (None, Instant::now());
+        loop {
+            let _turn = stream.polling.lock().await;
+            let result = self.open_writer(stream_id, sequence).await;
+            let Err(Error::SequencePastHead { next_sequence, .. }) = result else { return result };
+            stream.raise_head(next_sequence);
+            if Some(next_sequence) > committed_count {
+                (committed_count, grown_at) = (Some(next_sequence), Instant::now());
+            }
+            // Otherwise the predecessor committed between the SDK's two reads.
+            if next_sequence < sequence {
+                if grown_at.elapsed() >= REORDER_TIMEOUT || started_at.elapsed() >= self.timeout {
+                    return result;
                 }
-                Err(Error::SequencePastHead { next_sequence, .. }) if !is_overdue => {
-                    stream.head.send_replace(Some(next_sequence));
-                    deadline = Instant::now() + REORDER_TIMEOUT;
-                }
-                Err(error) => return Err(error),
+                self.predecessor_waits.inc();
+                sleep(POLL_INTERVAL).await;
             }
         }
     }
 
-    /// Returns a writer whose next entry gets `sequence`. After an error, `slot` is unchanged.
-    async fn seek_writer<'slot>(
-        &self,
-        slot: &'slot mut Option<OpenWriter>,
-        stream_id: StreamId,
-        sequence: u64,
-    ) -> Result<&'slot mut OpenWriter, Error> {
-        if let Some(open) = slot.as_ref() {
-            if open.next_sequence == sequence
-                && !open.has_failed.read().await.load(Ordering::Relaxed)
-            {
-                return Ok(slot.as_mut().expect("the writer is open"));
-            }
-            drop(open.has_failed.write().await);
-        }
+    async fn open_writer(&self, stream_id: StreamId, sequence: u64) -> Result<StreamWriter, Error> {
         let options = StreamOptions { first_sequence: Some(sequence), ..Default::default() };
-        let writer = self.client.open_stream(stream_id, options).await?;
-        Ok(slot.insert(OpenWriter { writer, next_sequence: sequence, has_failed: Arc::default() }))
+        self.client.open_stream(stream_id, options).await
     }
+}
+
+impl Stream {
+    fn raise_head(&self, sequence: u64) {
+        self.head.send_if_modified(|head| std::mem::replace(head, sequence.max(*head)) < sequence);
+    }
+}
+
+/// Returns true if the next entry of `open` gets `sequence`. Otherwise it waits for the requests in
+/// flight, so that the writer can be replaced.
+async fn reuse_or_drain_writer(open: Option<&OpenWriter>, sequence: u64) -> bool {
+    let Some(open) = open else { return false };
+    if open.next_sequence == sequence && !open.has_failed.read().await.load(Ordering::Relaxed) {
+        return true;
+    }
+    drop(open.has_failed.write().await);
+    false
 }

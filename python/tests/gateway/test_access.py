@@ -2,14 +2,15 @@ import signal
 import socket
 import ssl
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 from gateway_support import Gateway
-from support import run_command, wait_until
+from support import LocalCluster, run_command, wait_until
 
 
-def test_a_request_without_the_token_is_refused(gateway, stream_id):
+def test_a_request_without_the_token_is_refused(gateway: Gateway, stream_id: int) -> None:
     assert gateway.token_file.stat().st_mode & 0o777 == 0o600
     for value in ["", "Bearer ", f"Bearer {gateway.token[:-1]}", f"Basic {gateway.token}"]:
         headers = {"Authorization": value}
@@ -19,7 +20,9 @@ def test_a_request_without_the_token_is_refused(gateway, stream_id):
     assert gateway.fetch_lines(f"/streams/{stream_id}/entries") == []
 
 
-def test_a_token_file_may_come_from_a_text_editor_and_must_not_be_empty(shared_cluster):
+def test_a_token_file_may_come_from_a_text_editor_and_must_not_be_empty(
+    shared_cluster: LocalCluster,
+) -> None:
     gateway = Gateway(shared_cluster)
     gateway.token_file.write_bytes(b"\r\n")
     run_command(*gateway.command, expected_code=2)
@@ -29,11 +32,13 @@ def test_a_token_file_may_come_from_a_text_editor_and_must_not_be_empty(shared_c
 
 
 @pytest.mark.parametrize("address", ["0.0.0.0:0", "[::]:0"])
-def test_listening_beyond_loopback_needs_tls(shared_cluster, address):
+def test_listening_beyond_loopback_needs_tls(shared_cluster: LocalCluster, address: str) -> None:
     run_command(*Gateway(shared_cluster).command[:-1], address, expected_code=2)
 
 
-def test_tls_serves_a_client_that_verifies_the_certificate(shared_cluster, stream_id, tmp_path):
+def test_tls_serves_a_client_that_verifies_the_certificate(
+    shared_cluster: LocalCluster, stream_id: int, tmp_path: Path
+) -> None:
     certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
     run_command(
         *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gateway"),
@@ -47,7 +52,9 @@ def test_tls_serves_a_client_that_verifies_the_certificate(shared_cluster, strea
     assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
 
 
-def test_idle_connections_without_the_token_lock_nobody_out(shared_cluster, stream_id):
+def test_idle_connections_without_the_token_lock_nobody_out(
+    shared_cluster: LocalCluster, stream_id: int
+) -> None:
     gateway = Gateway(shared_cluster).start_process("prlimit", "--nofile=128")
     with ExitStack() as sockets:
         for _ in range(300):
@@ -55,7 +62,9 @@ def test_idle_connections_without_the_token_lock_nobody_out(shared_cluster, stre
         assert gateway.put_entry(stream_id, 0, b"entry").status == 200
 
 
-def test_range_reads_above_the_limit_are_refused_until_one_ends(shared_cluster, stream_id):
+def test_range_reads_above_the_limit_are_refused_until_one_ends(
+    shared_cluster: LocalCluster, stream_id: int
+) -> None:
     gateway = Gateway(shared_cluster).start_process()
     with ExitStack() as followers:
         for _ in range(64):
@@ -66,7 +75,9 @@ def test_range_reads_above_the_limit_are_refused_until_one_ends(shared_cluster, 
     wait_until(lambda: gateway.send_request("GET", "/entries?count=1").status == 200, "it reads")
 
 
-def test_unfinished_bodies_share_a_bounded_budget(shared_cluster, stream_id):
+def test_unfinished_bodies_share_a_bounded_budget(
+    shared_cluster: LocalCluster, stream_id: int
+) -> None:
     gateway = Gateway(shared_cluster).start_process()
     too_long = {"Content-Length": str(2**40)}
     assert gateway.put_entry(stream_id, 0, None, headers=too_long).status == 413

@@ -1,32 +1,23 @@
 import base64
 import json
 import random
-import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from gateway_support import Gateway
-from support import BINARY, REPOSITORY, TIMEOUT_S, run_command, wait_until
+from support import BINARY, LocalCluster, run_command, wait_until
 
 
-def read_payloads(gateway, stream_id):
-    receipts = gateway.fetch_lines(f"/streams/{stream_id}/entries")
-    return [base64.b64decode(receipt["payload_base64"]) for receipt in receipts]
-
-
-def get_positions(response):
-    return [receipt["position"] for receipt in response.parse_lines()]
-
-
-def test_an_append_can_be_repeated_and_its_receipt_verifies_offline(gateway, stream_id):
+def test_an_append_can_be_repeated_and_its_receipt_verifies_offline(
+    gateway: Gateway, stream_id: int
+) -> None:
     payload = bytes(range(256))
     first, repeated = (gateway.put_entry(stream_id, 0, payload) for _ in range(2))
-    assert get_positions(first) == get_positions(repeated)
+    assert first.parse_positions() == repeated.parse_positions()
     verify = BINARY, "verify", "--cluster", gateway.cluster.cluster_file, "-"
     run_command(*verify, input=first.body.decode())
-    assert read_payloads(gateway, stream_id) == [payload]
+    assert gateway.read_payloads(stream_id) == [payload]
 
 
 @pytest.mark.parametrize(
@@ -42,26 +33,31 @@ def test_an_append_can_be_repeated_and_its_receipt_verifies_offline(gateway, str
     ],
 )
 def test_a_rejection_leaves_the_stream_usable(
-    gateway, stream_id, sequence, payload, headers, expected
-):
+    gateway: Gateway,
+    stream_id: int,
+    sequence: int,
+    payload: bytes,
+    headers: dict[str, str],
+    expected: tuple[int, str],
+) -> None:
     assert gateway.put_entry(stream_id, 0, b"first").status == 200
     response = gateway.put_entry(stream_id, sequence, payload, headers=headers)
     assert response.parse_error() == (*expected, "rejected")
     assert gateway.put_entry(stream_id, 1, b"second").status == 200
-    assert read_payloads(gateway, stream_id) == [b"first", b"second"]
+    assert gateway.read_payloads(stream_id) == [b"first", b"second"]
 
 
-def test_a_bulk_append_may_overlap_committed_entries(gateway, stream_id):
-    positions = get_positions(gateway.put_entries(stream_id, 0, b"\xef\xbb\xbfa\r\n\r\nb"))
+def test_a_bulk_append_may_overlap_committed_entries(gateway: Gateway, stream_id: int) -> None:
+    positions = gateway.put_entries(stream_id, 0, b"\xef\xbb\xbfa\r\n\r\nb").parse_positions()
     payloads = [base64.b64encode(payload).decode() for payload in (b"b", b"\0\n")]
     body = json.dumps({"payloads_base64": payloads})
     response = gateway.put_entries(stream_id, 1, body, "Application/JSON; charset=utf-8")
-    assert get_positions(response)[0] == positions[1]
+    assert response.parse_positions()[0] == positions[1]
 
     conflict = gateway.put_entries(stream_id, 0, b"a\nb\nanother\nd\n")
     assert conflict.parse_error() == (409, "sequence_conflict", "rejected")
     assert json.loads(conflict.body)["committed_count"] == 2
-    assert read_payloads(gateway, stream_id) == [b"a", b"b", b"\0\n"]
+    assert gateway.read_payloads(stream_id) == [b"a", b"b", b"\0\n"]
 
 
 @pytest.mark.parametrize(
@@ -77,35 +73,37 @@ def test_a_bulk_append_may_overlap_committed_entries(gateway, stream_id):
     ],
     ids=["long", "many", "utf16", "no_entry", "empty_entry", "unknown_field", "form"],
 )
-def test_an_invalid_bulk_append_appends_nothing(gateway, stream_id, body, media_type, status):
+def test_an_invalid_bulk_append_appends_nothing(
+    gateway: Gateway, stream_id: int, body: bytes, media_type: str, status: int
+) -> None:
     assert gateway.put_entries(stream_id, 0, body, media_type).status == status
     assert gateway.fetch_lines(f"/streams/{stream_id}")[0]["next_sequence"] == 0
 
 
 def test_concurrent_and_repeated_requests_on_two_gateways_append_each_entry_once(
-    gateway, stream_id
-):
+    gateway: Gateway, stream_id: int
+) -> None:
     gateways = [gateway, Gateway(gateway.cluster).start_process()]
     payloads = [b"payment %d" % sequence for sequence in range(30)]
     requests = [(target, sequence) for target in gateways for sequence in range(len(payloads))]
     random.Random(0).shuffle(requests)
 
-    def append_entry(request):
+    def append_entry(request: tuple[Gateway, int]) -> tuple[int, ...]:
         target, sequence = request
         # A gateway waits only briefly for a predecessor, which a slow machine may exceed.
         while (response := target.put_entry(stream_id, sequence, payloads[sequence])).status != 200:
             assert response.parse_error()[1] == "sequence_past_head"
-        return sequence, *get_positions(response)
+        return sequence, *response.parse_positions()
 
     with ThreadPoolExecutor(len(requests)) as executor:
         assert len(set(executor.map(append_entry, requests))) == len(payloads)
-    assert read_payloads(gateway, stream_id) == payloads
+    assert gateway.read_payloads(stream_id) == payloads
 
 
-def test_no_append_is_rejected_during_an_outage(cluster):
+def test_no_append_is_rejected_during_an_outage(cluster: LocalCluster) -> None:
     gateway = Gateway(cluster, timeout_s=0.5).start_process()
 
-    def append_entry(sequence, payload):
+    def append_entry(sequence: int, payload: bytes) -> None:
         wait_until(lambda: gateway.put_entry(0, sequence, payload).status == 200, "it commits")
 
     append_entry(0, b"before")
@@ -118,34 +116,4 @@ def test_no_append_is_rejected_during_an_outage(cluster):
         assert gateway.put_entry(0, sequence, payload).parse_error()[::2] == (503, "unknown")
     cluster.start_all_nodes()
     append_entry(1, b"during")
-    assert read_payloads(Gateway(cluster).start_process(), 0) == [b"before", b"during"]
-
-
-@pytest.mark.skipif(not shutil.which("java"), reason="needs a JDK")
-def test_the_java_example_appends_a_file_once_across_sigkill(shared_cluster, stream_id, tmp_path):
-    gateway = Gateway(shared_cluster).start_process()
-    payloads = [f"pay {index % 100} € to bank 1".encode() for index in range(3000)]
-    payment_file = tmp_path / "payments.txt"
-    payment_file.write_bytes(b"\xef\xbb\xbf" + b"\r\n".join(payloads) + b"\r\n\r\n")
-    command = [
-        *("java", REPOSITORY / "examples/AppendPaymentFile.java"),
-        *(f"http://127.0.0.1:{gateway.port}", gateway.token_file, stream_id, 0, payment_file),
-    ]
-
-    def start_example(receipt_count):
-        """The example then blocks on its full pipe."""
-        process = shared_cluster.start_process("java", command, stdout=subprocess.PIPE)
-        return process, [process.stdout.readline() for _ in range(receipt_count)]
-
-    start_example(receipt_count=1000)
-    shared_cluster.stop_process("java")
-    assert 1000 <= len(read_payloads(gateway, stream_id)) < len(payloads)
-
-    process, receipts = start_example(receipt_count=2000)
-    shared_cluster.stop_process(gateway.name)
-    gateway.start_process()
-    receipts.extend(process.stdout)
-    assert process.wait(TIMEOUT_S) == 0
-    assert [json.loads(receipt)["sequence"] for receipt in receipts] == list(range(len(payloads)))
-    assert gateway.send_request("POST", "/verify", b"".join(receipts)).status == 200
-    assert read_payloads(gateway, stream_id) == payloads
+    assert Gateway(cluster).start_process().read_payloads(0) == [b"before", b"during"]

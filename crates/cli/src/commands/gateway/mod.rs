@@ -20,8 +20,8 @@ use crate::session::Session;
 /// Serve appends, receipts and reads over HTTP, with one member's key
 #[derive(clap::Args)]
 #[command(after_help = "\
-Prints `ready` once it listens. Every request needs `Authorization: Bearer TOKEN`, and
-GET /v1/openapi.json describes the routes.
+Prints `ready` once it listens. Every route but /healthz and /readyz needs
+`Authorization: Bearer TOKEN`. GET /v1/openapi.json describes the routes.
 
 Example:
   nuvale gateway --listen 127.0.0.1:7300 --token-file token &
@@ -69,6 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
     let scheme = if tls.is_some() { "https" } else { "http" };
     print_progress(format_args!("listening on {scheme}://{}", listener.local_addr()?));
+    crate::stderr::start_writer_thread()?;
     let server = tokio::spawn(serve_connections(listener, tls, router, shutdown)?);
     print_line("ready")?;
     // Saving blocks this thread on the disk. The server runs on the others.

@@ -1,0 +1,36 @@
+"""Long-lived clients follow the epoch file."""
+
+import signal
+
+import nuvale
+
+from gateway_support import Gateway
+from support import BINARY, LocalCluster, run_command
+
+
+def rotate_node_keys(cluster: LocalCluster, node_id: int) -> None:
+    node_options, part = (
+        ["--cluster-dir", cluster.directory, "--node", node_id],
+        cluster.directory / "next.toml",
+    )
+    part.write_text(run_command(BINARY, "keygen", "rotate", *node_options))
+    cluster.change_configuration("--rekey", part)
+    (cluster.directory / "change.json").unlink()
+    cluster.stop_process(node_id, signal.SIGTERM)
+    run_command(BINARY, "keygen", "activate", *node_options)
+    cluster.start_nodes([node_id])
+    cluster.wait_until_ready(cluster.node_ids)
+
+
+def test_idle_clients_survive_the_rotation_of_all_node_keys(cluster: LocalCluster) -> None:
+    gateway, verifier = Gateway(cluster).start_process(), nuvale.Cluster(cluster.cluster_file)
+    writer, reader = cluster.create_client(1).open_stream(), cluster.create_client(1)
+    assert gateway.put_entry(0, 0, b"before").status == 200
+    writer.append(b"before")
+
+    for node_id in cluster.node_ids:
+        rotate_node_keys(cluster, node_id)
+
+    assert gateway.put_entry(0, 1, b"after").status == 200
+    assert reader.get_receipt(0, 0).payload == b"before"
+    assert verifier.verify_receipt(writer.append(b"after").to_json()).sequence == 1
