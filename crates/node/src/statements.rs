@@ -43,9 +43,9 @@ impl StatementWriter {
     }
 }
 
-struct Store<'table, 'transaction>(&'table mut StatementTable<'transaction>);
+struct Store<'table>(&'table mut StatementTable);
 
-impl OrderedMap for Store<'_, '_> {
+impl OrderedMap for Store<'_> {
     fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get_value(key)
     }
