@@ -21,6 +21,48 @@ tests:
               summary: The enclave of node 3 has signed conflicting statements.
       - { eval_time: 5m, alertname: NuvaleEvidenceFound }
 
+  - name: the guarantee is lost with the third broken enclave, whichever nodes hold the evidence
+    interval: 1m
+    input_series:
+      - series: 'nuvale_max_faulty{job="nuvale", instance="a"}'
+        values: 2x3
+      - series: 'nuvale_broken_enclave{job="nuvale", instance="a", node="1"}'
+        values: 1x3
+      - series: 'nuvale_broken_enclave{job="nuvale", instance="a", node="2"}'
+        values: 1x3
+      - series: 'nuvale_broken_enclave{job="nuvale", instance="b", node="2"}'
+        values: 1x3
+      - series: 'nuvale_broken_enclave{job="nuvale", instance="b", node="3"}'
+        values: _ _ 1 1
+    alert_rule_test:
+      - { eval_time: 1m, alertname: NuvaleGuaranteeLost }
+      - eval_time: 2m
+        alertname: NuvaleGuaranteeLost
+        exp_alerts:
+          - exp_labels: { severity: critical, job: nuvale }
+            exp_annotations:
+              summary: 3 enclaves are broken, which is more than the ledger tolerates. It may have forked.
+
+  - name: a node that is cut off neither raises nor hides a risk to the history
+    interval: 1m
+    input_series:
+      - series: 'nuvale_history_at_risk{job="nuvale", instance="a"}'
+        values: 0x4 1x4
+      - series: 'nuvale_connected_peers{job="nuvale", instance="a"}'
+        values: 5x9
+      - series: 'nuvale_history_at_risk{job="nuvale", instance="b"}'
+        values: 1x4 0x4
+      - series: 'nuvale_connected_peers{job="nuvale", instance="b"}'
+        values: 0x9
+    alert_rule_test:
+      - { eval_time: 4m, alertname: NuvaleHistoryAtRisk }
+      - eval_time: 6m
+        alertname: NuvaleHistoryAtRisk
+        exp_alerts:
+          - exp_labels: { severity: critical, job: nuvale }
+            exp_annotations:
+              summary: Too few nodes have the whole ledger. Erase no disk.
+
   - name: one isolated node is tolerated, two are a risk, and three stop appends
     interval: 1m
     input_series:

@@ -9,6 +9,22 @@ groups:
         annotations:
           summary: The enclave of node {{ $labels.node }} has signed conflicting statements.
 
+      - alert: NuvaleGuaranteeLost
+        expr: count by (job) (max by (job, node) (nuvale_broken_enclave)) > min by (job) (nuvale_max_faulty)
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} enclaves are broken, which is more than the ledger tolerates. It may have forked."
+
+      # The best-connected node counts, because one that is cut off sees too few copies.
+      - alert: NuvaleHistoryAtRisk
+        expr: min by (job) (nuvale_history_at_risk and topk by (job) (1, nuvale_connected_peers)) == 1
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Too few nodes have the whole ledger. Erase no disk.
+
       # Every other critical alert needs a running node.
       - alert: NuvaleAllNodesDown
         expr: count by (job) (up{job=~"nuvale.*"}) unless count by (job) (nuvale_available_voters)

@@ -133,7 +133,8 @@ class LocalCluster(ExitStack):
 
     def get_metrics(self, node_id):
         """Maps `(name, *label_values)` to the value. The parser is strict about the format."""
-        families = text_string_to_metric_families(self.request_path(node_id, "/metrics")[1])
+        code, body = self.request_path(node_id, "/metrics")
+        families = text_string_to_metric_families(body) if code else []
         samples = (sample for family in families for sample in family.samples)
         return {(sample.name, *sample.labels.values()): sample.value for sample in samples}
 
@@ -149,9 +150,11 @@ class LocalCluster(ExitStack):
             f"{series} of node {node_id} is {expected}",
         )
 
-    def run_status(self) -> Any:
+    def run_status(self, expected_code: int = 0) -> Any:
         identity = ["--cluster", self.cluster_file, "--key", self.get_key_file()]
-        return json.loads(run_command(BINARY, "status", "--json", *identity))
+        return json.loads(
+            run_command(BINARY, "status", "--json", *identity, expected_code=expected_code)
+        )
 
     def set_fault(self, node_id: int, behaviors: str) -> None:
         run_command(BINARY, "fault", "--cluster-dir", self.directory, "--node", node_id, behaviors)

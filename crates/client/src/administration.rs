@@ -55,6 +55,10 @@ pub struct NodeStatus {
     pub summary: String,
     /// `None` if the node cannot tell.
     pub tolerated_failure_count: Option<u32>,
+    /// Reachable nodes that have the whole ledger, or `None` if the node cannot tell.
+    pub complete_copy_count: Option<u32>,
+    /// A node lacks part of the history, and at most `max_faulty + 1` nodes have all of it.
+    pub is_history_at_risk: bool,
     /// Nodes that are disconnected, that report a fault, or whose votes are not counted.
     pub unavailable_node_ids: Vec<NodeId>,
     /// Set while a node that has joined from a snapshot fetches the history that precedes it.
@@ -234,6 +238,8 @@ impl Node {
             version: version.to_owned(),
             cause: (!status.is_ready).then(|| cause.to_owned()),
             tolerated_failure_count: status.tolerated_failure_count,
+            complete_copy_count: status.complete_copy_count,
+            is_history_at_risk: status.is_history_at_risk,
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
             missing_entry_count: status.missing_entry_count,
             summary: status.summary,

@@ -6,6 +6,15 @@ from playwright.sync_api import Browser, Error, Page, expect, sync_playwright
 
 from support import TIMEOUT_S
 
+OFFLINE_FLAGS = [
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+]
+
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
@@ -14,7 +23,7 @@ def browser() -> Iterator[Browser]:
     executable = shutil.which("chromium")
     assert executable, "chromium is not on PATH"
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
+        yield playwright.chromium.launch(executable_path=executable, args=OFFLINE_FLAGS)
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """Each cause must show in /readyz, `nuvale status`, the metrics, the log and the status page."""
 
 import os
+import shutil
 import signal
 import socket
 import socketserver
@@ -14,7 +15,10 @@ from playwright.sync_api import Page, expect
 
 from support import BINARY, LocalCluster, run_command, wait_until
 
-AT_RISK = "Appends are committing, but one more failure stops them. Runbook: Node not ready."
+AT_RISK = (
+    "Appends are committing, but one more failure stops them. "
+    "Runbook: Node not ready (docs/runbooks.md)."
+)
 SMALL_SEGMENTS = "[storage]\nsegment_bytes = 65536\n"
 
 
@@ -143,7 +147,8 @@ def test_stall_that_no_node_can_explain(cluster: LocalCluster, page: Page) -> No
         for node_id in cluster.node_ids:
             expect_cause(cluster, page, node_id, "commits_stalled", "entries are waiting")
         expect(page.locator("#summary")).to_have_text(
-            "Appends have stopped, although 4 of 4 nodes can vote. Runbook: Appends stalled."
+            "Appends have stopped, although 4 of 4 nodes can vote. "
+            "Runbook: Appends stalled (docs/runbooks.md)."
         )
         expect(page.locator("#latency")).to_contain_text("over")
         for node_id in cluster.node_ids:
@@ -186,6 +191,46 @@ def test_long_start_shows_its_progress(stopped_cluster: LocalCluster, page: Page
     assert 0 < cluster.get_metrics(0)["nuvale_replay_progress_ratio",] < 1
     assert cluster.create_client().open_stream(1).append(b"entry").sequence == 0
     assert cluster.stop_process(0, signal.SIGTERM) == 0
+
+
+def wipe_node(cluster: LocalCluster, node_id: int) -> None:
+    cluster.stop_process(node_id)
+    shutil.rmtree(cluster.directory / f"nodes/{node_id}/data")
+    cluster.start_nodes([node_id])
+
+
+def test_rolling_wipe_stops_before_the_last_copies(cluster: LocalCluster, page: Page) -> None:
+    cluster.create_client().open_stream().append_many([bytes(10_000)] * 1500)
+    settings_files = [cluster.directory / f"nodes/{node_id}/node.toml" for node_id in [0, 1]]
+    for path in settings_files:
+        path.write_text("join = {min_lag_entries = 100, history_bytes_per_second = 1}")
+    page.goto(cluster.get_monitor_url(3))
+    wipe_node(cluster, 0)
+    cluster.wait_until_ready(cluster.node_ids)
+    expect(page.locator("#summary.warning")).to_contain_text(
+        "History is missing on node 0. Runbook: Incomplete copies"
+    )
+
+    wipe_node(cluster, 1)
+    cluster.wait_for_metric(1, ("nuvale_not_ready", "history_missing"), 1)
+    for node_id in cluster.node_ids:
+        cluster.wait_for_metric(node_id, ("nuvale_available_voters",), 4)
+        cluster.wait_for_metric(node_id, ("nuvale_history_at_risk",), 1)
+    status = cluster.run_status(expected_code=1)
+    assert [node["is_ready"] for node in status["nodes"]] == [False, False, True, True]
+    assert (status["complete_copy_count"], status["tolerated_failure_count"]) == (2, 0)
+    expect(page.locator("#summary.bad")).to_contain_text(
+        "Only 2 reachable nodes have the whole ledger, so erase no disk."
+    )
+    expect(page.locator("#nodes .warning")).to_have_text(["history missing"] * 2)
+    assert cluster.create_client().open_stream(1).append(b"entry").position == 1500
+
+    for node_id, path in enumerate(settings_files):
+        path.write_text("")
+        cluster.stop_process(node_id)
+        cluster.start_nodes([node_id])
+        cluster.wait_until_ready(cluster.node_ids)
+    expect(page.locator("#summary.good")).to_contain_text("No action is needed.")
 
 
 def test_peer_of_another_ledger(stopped_cluster: LocalCluster, page: Page) -> None:

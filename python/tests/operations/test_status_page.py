@@ -27,15 +27,20 @@ def test_first_line_counts_down_the_failures(tmp_path: Path, page: Page) -> None
         page.goto(cluster.get_monitor_url(observer_id))
         for margin, action, node_id in [
             ("and survive 2 more failures", "No action is needed", follower_ids[0]),
-            ("and survive 1 more failure", "Runbook: Node not ready", follower_ids[1]),
-            ("but one more failure stops them", "Runbook: Site lost", leader_id),
+            (
+                "and survive 1 more failure",
+                "Runbook: Node not ready (docs/runbooks.md)",
+                follower_ids[1],
+            ),
+            ("but one more failure stops them", "Runbook: Site lost (docs/runbooks.md)", leader_id),
         ]:
             expected = f"Appends can commit, {margin}. The ledger is idle. {action}."
             expect(summary).to_have_text(expected)
             expect(page.locator("#nodes .leader")).to_have_count(1)
             cluster.stop_process(node_id)
         expected = (
-            "Appends have stopped: 4 of 7 nodes can vote, and a commit needs 5. Runbook: Site lost."
+            "Appends have stopped: 4 of 7 nodes can vote, and a commit needs 5. "
+            "Runbook: Site lost (docs/runbooks.md)."
         )
         expect(summary).to_have_text(expected)
         expect(summary).to_be_in_viewport(ratio=1)
@@ -82,7 +87,7 @@ def test_page_shows_evidence_within_the_width_of_a_phone(cluster: LocalCluster, 
     page.goto(cluster.get_monitor_url(0))
     cluster.provoke_evidence(broken_id=3, witness_id=0)
     expect(page.locator("#summary")).to_have_text(
-        re.compile(r"one more failure .* The enclave of node 3 is broken\. .*Evidence found\.$")
+        re.compile(r"one more failure .* The enclave of node 3 is broken, .*Evidence found")
     )
     expect(page.locator("#evidence tr").first).to_have_text(re.compile("^3conflicting .*in use$"))
     expect(page.locator("#no-evidence")).to_be_hidden()

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use nuvale_client::{NodeReport, NodeState, NodeStatus, find_newest_status};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
@@ -15,7 +15,8 @@ use crate::session::Session;
 /// Show whether appends commit, and whether each node is ready
 #[derive(clap::Args)]
 #[command(after_help = "\
-The values are the nodes' own claims, without proof. Exits 0 if any node answers, and otherwise 3.
+The values are the nodes' own claims, without proof. Exits 3 if no node answers, 1 if a node lacks
+history and too few others have all of it, and otherwise 0.
 
 Example:
   nuvale status --json")]
@@ -36,6 +37,8 @@ struct ClusterSummary {
     committed_size: Option<u64>,
     summary: Option<String>,
     tolerated_failure_count: Option<u32>,
+    complete_copy_count: Option<u32>,
+    is_history_at_risk: bool,
     nodes: Vec<NodeSummary>,
 }
 
@@ -65,13 +68,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let summary = summarize_cluster(&reports);
     if arguments.json { print_json(&summary) } else { print_line(&summary) }?;
-    match reports.iter().find(|report| report.status.is_ok()) {
-        Some(_) => Ok(()),
-        None => {
-            Err(UnavailableError(anyhow!("no node answered; check that the cluster is running"))
-                .into())
-        }
-    }
+    ensure!(
+        reports.iter().any(|report| report.status.is_ok()),
+        UnavailableError(anyhow!("no node answered; check that the cluster is running"))
+    );
+    ensure!(!summary.is_history_at_risk, "too few nodes have the whole ledger; erase no disk");
+    Ok(())
 }
 
 fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
@@ -85,6 +87,8 @@ fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
         committed_size: nodes.iter().filter_map(|node| node.committed_size).max(),
         summary: median.map(|status| status.summary.clone()),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
+        complete_copy_count: median.and_then(|status| status.complete_copy_count),
+        is_history_at_risk: median.is_some_and(|status| status.is_history_at_risk),
         nodes,
     }
 }
@@ -94,7 +98,14 @@ fn find_median_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
     let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
     let mut statuses: Vec<_> =
         statuses.filter(|status| status.tolerated_failure_count.is_some()).collect();
-    statuses.sort_by_key(|status| (status.tolerated_failure_count, status.cause.is_none()));
+    statuses.sort_by_key(|status| {
+        (
+            status.tolerated_failure_count,
+            !status.is_history_at_risk,
+            status.complete_copy_count,
+            status.cause.is_none(),
+        )
+    });
     statuses.get(statuses.len().saturating_sub(1) / 2).copied()
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use nuvale_api::{encode_hashes, proto};
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
+use nuvale_health::VERSION;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError};
 use tonic::Status;
@@ -12,7 +13,7 @@ use tonic::Status;
 use super::call::{Call, ServedLedger};
 use crate::clock::Clock;
 use crate::events::{Event, EventSender};
-use crate::health::{SharedHealth, VERSION};
+use crate::health::SharedHealth;
 use crate::peer::Peers;
 use crate::progress::SharedEvidence;
 
@@ -36,6 +37,8 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
         cause: health.cause.as_ref().map(|cause| cause.message.clone()).unwrap_or_default(),
         summary: health.format_summary(),
         tolerated_failure_count: cluster.map(|cluster| cluster.tolerated_failure_count as u32),
+        complete_copy_count: cluster.map(|cluster| cluster.complete_copy_count as u32),
+        is_history_at_risk: cluster.is_some_and(|cluster| cluster.is_history_at_risk),
         unavailable_node_ids: unavailable_ids.map(|node_id| node_id.0.into()).collect(),
         ..Default::default()
     }

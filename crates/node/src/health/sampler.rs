@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use nuvale_consensus::{Status, Timestamp, VoteRouting};
 use nuvale_flow::peer::Channel;
+use nuvale_health::{
+    ClusterView, GrowthMeter, Health, HealthReport, LagMeter, Measurements, Observation,
+    PROGRESS_TIMEOUT, VoteTally,
+};
 use nuvale_storage::Ledger;
 use nuvale_types::NodeId;
 use nuvale_types::encoding::{decode, encode};
 use prometheus_client::metrics::gauge::Gauge;
 
-use super::assessment::{ClusterView, Health, Measurements};
-use super::history::{GrowthMeter, LagMeter, PROGRESS_TIMEOUT, VoteTally};
 use super::probe::{DiskState, Probe};
-use super::report::HealthReport;
-use super::shared::{SharedHealth, VERSION};
+use super::shared::SharedHealth;
 use crate::clock::Clock;
 use crate::membership::Membership;
 use crate::peer::{Frame, Peers};
@@ -43,9 +44,9 @@ pub struct HealthSources {
 
 #[derive(Default)]
 struct Sampler {
+    observation: Observation,
     lag: LagMeter,
     own_growth: GrowthMeter,
-    cluster_growth: GrowthMeter,
     cluster_size: u64,
     votes: VoteTally,
     sent_report: HealthReport,
@@ -79,7 +80,10 @@ impl Sampler {
                 .into_iter()
                 .filter_map(|evidence| evidence.is_key_in_use.then_some(evidence.node_id))
                 .collect(),
+            expects_more_reports: true,
         };
+        self.observation.record_sample(now, view.has_all_reports());
+        view.expects_more_reports = self.observation.expects_more_reports();
         let measurements = self.measure_node(sources, &view, &status, &activity, now);
         let routing = sources.settings.derive_consensus_settings(&committee).vote_routing;
         let receives_all_votes = routing == VoteRouting::All || status.leader_id == node_id;
@@ -102,6 +106,7 @@ impl Sampler {
         let certified_size = committed_size.max(status.committed_size + status.lag_entry_count);
         self.cluster_size =
             self.cluster_size.max(certified_size).max(view.find_reported_size().unwrap_or(0));
+        let storage = sources.ledger.get_status();
         Measurements {
             state: status.state,
             removal_epoch: (!sources.membership.is_listed_in(view.committee))
@@ -115,8 +120,11 @@ impl Sampler {
             committed_size,
             cluster_size: self.cluster_size,
             lag: self.lag.measure_lag(now, committed_size, self.cluster_size),
-            has_cluster_grown: self.cluster_growth.measure_rate(now, self.cluster_size) > 0,
-            batch_age: get_age(status.oldest_batch_at),
+            batch_age: get_age(status.oldest_batch_at).min(self.observation.get_duration()),
+            missing_entry_count: (storage.history.filter(|history| !history.is_complete))
+                .map(|history| history.missing_entry_count),
+            damaged_block_count: storage.damaged_block_count,
+            damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),
         }
     }
 
@@ -128,22 +136,22 @@ impl Sampler {
         receives_all_votes: bool,
         now: Timestamp,
     ) -> HealthReport {
-        let own_cause = measurements.find_own_cause().map(|cause| cause.kind);
-        if own_cause.is_some() {
+        let report = HealthReport::new(measurements);
+        let is_unavailable = report.find_unavailability().is_some();
+        if is_unavailable {
             // What the node commits meanwhile is catch-up.
             self.own_growth = GrowthMeter::default();
         }
-        if own_cause.is_some() || receives_all_votes != self.sent_report.receives_all_votes {
+        if is_unavailable || receives_all_votes != self.sent_report.receives_all_votes {
             self.votes = VoteTally::default();
         }
         let silent_ids = (view.iter_voter_reports())
-            .filter(|(id, report)| report.own_cause.is_none() && !activity.voter_ids.contains(id))
+            .filter(|(id, report)| {
+                report.find_unavailability().is_none() && !activity.voter_ids.contains(id)
+            })
             .map(|(node_id, _)| node_id)
             .collect();
         HealthReport {
-            version: VERSION.to_owned(),
-            own_cause,
-            committed_size: measurements.committed_size,
             append_rate: self.own_growth.measure_rate(now, measurements.committed_size),
             missing_voter_ids: self.votes.find_missing_voters(
                 now,
@@ -151,6 +159,7 @@ impl Sampler {
                 &silent_ids,
             ),
             receives_all_votes,
+            ..report
         }
     }
 

@@ -2,13 +2,9 @@
 
 use std::sync::Arc;
 
+use nuvale_health::{CauseKind, Health};
 use nuvale_storage::ReplayProgress;
 use parking_lot::Mutex;
-
-use super::assessment::Health;
-use super::cause::CauseKind;
-
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(Clone, Copy, Default)]
 pub enum StartStep {

@@ -1,5 +1,6 @@
 //! The metrics that are computed at each scrape, and so cost nothing in between.
 
+use nuvale_health::{AppendState, CauseKind, ClusterHealth};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -9,7 +10,7 @@ use strum::VariantArray;
 use super::resources::Resources;
 use super::snapshot::{RunningNode, STATE_NAMES, Snapshot};
 use super::storage_gauges::register_storage;
-use crate::health::{AppendState, CauseKind, ClusterHealth, DiskSpace};
+use crate::health::DiskSpace;
 
 pub fn build_registry(snapshot: &Snapshot) -> Registry {
     let mut registry = Registry::default();
@@ -134,9 +135,20 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterHealth) {
             "Voting nodes that can vote, this one included",
             cluster.available_voter_count as f64,
         ),
+        ("max_faulty", "Faulty nodes that the ledger tolerates", cluster.max_faulty as f64),
+        (
+            "complete_copies",
+            "Reachable nodes that have the whole ledger, this one included",
+            cluster.complete_copy_count as f64,
+        ),
+        (
+            "history_at_risk",
+            "1 if a node lacks history, and no complete copy is to spare",
+            cluster.is_history_at_risk.into(),
+        ),
         (
             "tolerated_failures",
-            "Further failures that appends survive",
+            "Further failures that appends and the history survive",
             cluster.tolerated_failure_count as f64,
         ),
         (

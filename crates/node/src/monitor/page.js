@@ -10,6 +10,7 @@ const CHART_SECONDS = 120;
 /** The chart has a gap between two rates that are further apart. */
 const MAX_CHART_STEP_SECONDS = 1.9;
 
+const SEVERITY_CLASSES = { ok: "good", warning: "warning", critical: "bad" };
 const COMMIT_BUCKET = /^nuvale_stage_duration_seconds_bucket\{le="(.+)",stage="commit"\}$/;
 
 /** Recent `{status, metrics}` of one run of the node, oldest first. */
@@ -77,17 +78,11 @@ function formatQuantile(buckets, quantile) {
   return formatDuration(lower.bound + fraction * (upper.bound - lower.bound));
 }
 
-function classifyHealth({ cluster }) {
-  if (!cluster) return "warning";
-  if (!canCommit(cluster) || cluster.broken_enclave_ids.length > 0) return "bad";
-  return Object.keys(cluster.unavailable_nodes).length > 0 ? "warning" : "good";
-}
-
 function renderHeader(status) {
   const reason = status.not_ready_reason;
   const title = `Nuvale node ${status.node_id}`;
   updateElement(document.querySelector("title"), title);
-  setText("summary", status.summary, classifyHealth(status.health));
+  setText("summary", status.summary, SEVERITY_CLASSES[status.severity]);
   setText("title", title);
   setText("state", formatName(status.state), `badge ${reason ? "warning" : "good"}`);
   getElement("test-ledger").hidden = !status.is_test_ledger;
@@ -119,7 +114,8 @@ function renderNodes(status) {
     const cause = cluster.unavailable_nodes[node.node_id];
     if (cause) return [formatName(cause) + (node.mismatch ? `: ${node.mismatch}` : ""), "bad"];
     if (cluster.broken_enclave_ids.includes(node.node_id)) return ["broken enclave", "bad"];
-    return ["available", "good"];
+    const impairments = cluster.impaired_nodes[node.node_id];
+    return impairments ? [impairments.map(formatName).join(", "), "warning"] : ["available", "good"];
   };
   const rows = status.nodes.map((node) => [
     [node.node_id === status.node_id ? `${node.node_id} (this node)` : node.node_id],

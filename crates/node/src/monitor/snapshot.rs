@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use nuvale_consensus::NodeState;
+use nuvale_health::{Health, Severity, VERSION};
 use nuvale_types::{Committee, Epoch, LedgerId, NodeId, View};
 use serde::Serialize;
 
 use super::resources::Resources;
 use crate::clock::Clock;
-use crate::health::{Health, HealthSources, SharedHealth, VERSION};
+use crate::health::{HealthSources, SharedHealth};
 use crate::metrics::Metrics;
 use crate::progress::EvidenceSummary;
 
@@ -39,6 +40,7 @@ pub struct Snapshot {
     pub uptime_seconds: f64,
     pub state: &'static str,
     pub summary: String,
+    pub severity: Severity,
     /// `None` if the node is ready.
     pub not_ready_reason: Option<String>,
     pub health: Health,
@@ -92,6 +94,7 @@ impl Snapshot {
             uptime_seconds: sources.clock.read_uptime().as_secs_f64(),
             state: state.expect("every state has a name").1,
             summary: health.format_summary(),
+            severity: health.get_severity(),
             not_ready_reason: health.cause.as_ref().map(|cause| cause.message.clone()),
             health,
             replay_progress_ratio: node.map_or(sources.health.replay_progress.get_ratio(), |_| 1.0),

@@ -12,6 +12,39 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A vote and its commit may fall into different samples, so one such sample shows nothing.
 const MIN_MISSED_SAMPLES: u32 = 3;
 const MAX_LAG_SAMPLES: usize = 1024;
+/// After a longer pause, peers may have closed their connections.
+const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);
+
+/// The period in which a node has watched its cluster, since its start or its last pause.
+#[derive(Default)]
+pub struct Observation {
+    sampled_at: Option<Timestamp>,
+    duration: Duration,
+    is_after_pause: bool,
+    has_heard_all_nodes: bool,
+}
+
+impl Observation {
+    pub fn record_sample(&mut self, now: Timestamp, has_all_reports: bool) {
+        let gap = now - self.sampled_at.unwrap_or(now);
+        self.duration += gap;
+        if gap > MAX_SAMPLE_GAP {
+            *self = Self { is_after_pause: true, ..Self::default() };
+        }
+        self.sampled_at = Some(now);
+        // After a pause, the reports may be from connections that the peers have already closed.
+        self.has_heard_all_nodes |= has_all_reports && !self.is_after_pause;
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.duration
+    }
+
+    /// Whether a peer without a report may merely have had no time to connect.
+    pub fn expects_more_reports(&self) -> bool {
+        !self.has_heard_all_nodes && self.get_duration() <= PROGRESS_TIMEOUT
+    }
+}
 
 /// Measures how long ago the cluster had an entry that this node still lacks.
 #[derive(Default)]

@@ -6,10 +6,12 @@ use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Epoch, NodeId};
 use strum::VariantArray;
 
-use super::assessment::{ClusterView, Health, Measurements};
-use super::cause::CauseKind::{self, *};
-use super::history::{GrowthMeter, LagMeter, VoteTally};
-use super::report::HealthReport;
+use crate::CauseKind::{self, *};
+use crate::cause::IMPAIRMENTS;
+use crate::{
+    ClusterView, GrowthMeter, Health, HealthReport, LagMeter, Measurements, Observation, Severity,
+    VoteTally,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const OVERDUE: Duration = Duration::from_secs(6);
@@ -24,26 +26,11 @@ fn assess_after(change: impl FnOnce(&mut Measurements, &mut ClusterView)) -> Hea
         connected_ids: (0..7).map(NodeId).collect(),
         reports: (0..7).map(|id| (NodeId(id), report.clone())).collect(),
         broken_enclave_ids: BTreeSet::new(),
+        expects_more_reports: false,
     };
-    let mut own = Measurements {
-        state: NodeState::Active,
-        removal_epoch: None,
-        step_age: Duration::ZERO,
-        write_age: Duration::ZERO,
-        is_disk_full: false,
-        disk_error: None,
-        is_enclave_connected: true,
-        enclave_request_age: Duration::ZERO,
-        committed_size: 0,
-        cluster_size: 0,
-        lag: Duration::ZERO,
-        has_cluster_grown: false,
-        batch_age: Duration::ZERO,
-    };
+    let mut own = Measurements::new(NodeState::Active, 0);
     change(&mut own, &mut view);
-    edit_reports(&mut view, [0], |report| {
-        report.own_cause = own.find_own_cause().map(|cause| cause.kind)
-    });
+    edit_reports(&mut view, [0], |report| report.causes = HealthReport::new(&own).causes);
     view.assess_health(&own)
 }
 
@@ -73,7 +60,8 @@ fn each_own_cause_makes_a_node_unready_and_uses_up_one_failure() {
         (|own| own.disk_error = Some("EIO".into()), DiskUnavailable),
         (|own| own.is_enclave_connected = false, EnclaveUnavailable),
         (|own| own.enclave_request_age = OVERDUE, EnclaveUnavailable),
-        (|own| own.state = NodeState::CatchingUp, CatchingUp),
+        (|own| (own.state, own.cluster_size) = (NodeState::CatchingUp, 1), CatchingUp),
+        (|own| own.state = NodeState::CatchingUp, AwaitingQuorum),
         (|own| own.state = NodeState::Rejoining, Rejoining),
         (|own| own.lag = OVERDUE, Lagging),
     ];
@@ -81,7 +69,7 @@ fn each_own_cause_makes_a_node_unready_and_uses_up_one_failure() {
         let health = assess_after(|own, _| change(own));
         assert_eq!(
             health.format_summary(),
-            "Appends can commit, and survive 1 more failure. The ledger is idle. Runbook: Node not ready."
+            "Appends can commit, and survive 1 more failure. The ledger is idle. Runbook: Node not ready (docs/runbooks.md)."
         );
         assert_eq!(get_kind(health), Some(expected));
     }
@@ -99,13 +87,21 @@ fn a_standby_node_needs_no_enclave() {
 fn the_summary_follows_the_number_of_connected_nodes() {
     for (node_count, expected_kind, expected_summary) in [
         (7, None, "are committing, and survive 2 more failures. No action is needed."),
-        (6, None, "are committing, and survive 1 more failure. Runbook: Node not ready."),
-        (5, None, "are committing, but one more failure stops them. Runbook: Site lost."),
+        (
+            6,
+            None,
+            "are committing, and survive 1 more failure. Runbook: Node not ready (docs/runbooks.md).",
+        ),
+        (
+            5,
+            None,
+            "are committing, but one more failure stops them. Runbook: Site lost (docs/runbooks.md).",
+        ),
         (4, Some(Disconnected), "have stopped: 4 of 7 nodes can vote, and a commit needs 5."),
         (2, Some(Disconnected), "have stopped at this node: it reaches 2 of 7 nodes"),
     ] {
-        let health = assess_after(|own, view| {
-            own.has_cluster_grown = true;
+        let health = assess_after(|_, view| {
+            edit_reports(view, 0..7, |report| report.append_rate = 1);
             keep_connected(view, node_count);
         });
         assert!(health.format_summary().contains(expected_summary), "{health:?}");
@@ -116,19 +112,120 @@ fn the_summary_follows_the_number_of_connected_nodes() {
 #[test]
 fn connected_peers_that_cannot_vote_are_no_quorum() {
     let health = assess_after(|_, view| {
-        edit_reports(view, 4..7, |report| report.own_cause = Some(DiskUnavailable))
+        edit_reports(view, 4..7, |report| report.causes = vec![DiskUnavailable])
     });
     assert_eq!(get_kind(health), Some(NoQuorum));
 }
 
 #[test]
 fn an_old_batch_is_a_stall_only_while_the_ledger_does_not_grow() {
-    let kinds = [false, true].map(|has_grown| {
-        get_kind(assess_after(|own, _| {
-            (own.batch_age, own.has_cluster_grown) = (OVERDUE, has_grown)
+    let kinds = [0, 1].map(|append_rate| {
+        get_kind(assess_after(|own, view| {
+            own.batch_age = OVERDUE;
+            edit_reports(view, 0..7, |report| report.append_rate = append_rate);
         }))
     });
     assert_eq!(kinds, [Some(CommitsStalled), None]);
+}
+
+#[test]
+fn the_old_batches_of_a_node_that_is_behind_are_no_waiting_entries() {
+    for (state, cluster_size) in [(NodeState::CatchingUp, 0), (NodeState::Active, 1)] {
+        let health = assess_after(|own, _| {
+            (own.batch_age, own.state, own.cluster_size) = (OVERDUE, state, cluster_size)
+        });
+        assert!(health.format_summary().starts_with("Appends can commit"), "{health:?}");
+        assert_eq!(health.cluster.unwrap().wait_seconds, 0.0);
+    }
+}
+
+#[test]
+fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spare() {
+    let cases: [(fn(&mut Measurements), _); _] = [
+        (|own| own.missing_entry_count = Some(0), HistoryMissing),
+        (|own| own.damaged_block_count = 1, DataDamaged),
+        (|own| own.damaged_archive_file_count = 1, DataDamaged),
+    ];
+    for (change, kind) in cases {
+        for (incomplete_count, expected_margin) in [(1, 2), (2, 2), (3, 1), (4, 0), (7, 0)] {
+            let health = assess_after(|own, view| {
+                change(own);
+                edit_reports(view, 1..incomplete_count, |report| report.causes = vec![kind]);
+            });
+            let (summary, cluster) = (health.format_summary(), health.cluster.clone().unwrap());
+            let is_at_risk = expected_margin == 0;
+            assert!(summary.contains("Runbook: Incomplete copies"), "{summary}");
+            assert_eq!(summary.contains("erase no disk"), is_at_risk, "{summary}");
+            assert_eq!(cluster.available_voter_count, 7);
+            assert_eq!(cluster.complete_copy_count, 7 - usize::from(incomplete_count));
+            assert_eq!(cluster.tolerated_failure_count, expected_margin);
+            let expected_severity = if is_at_risk { Severity::Critical } else { Severity::Warning };
+            assert_eq!(health.get_severity(), expected_severity);
+            assert_eq!(get_kind(health), is_at_risk.then_some(kind));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_down_or_behind_is_no_copy_and_one_without_an_enclave_is() {
+    let health = assess_after(|own, view| {
+        own.missing_entry_count = Some(9);
+        edit_reports(view, [1], |report| report.causes = vec![Rejoining, DataDamaged]);
+        edit_reports(view, [2], |report| report.causes = vec![EnclaveUnavailable, CatchingUp]);
+        edit_reports(view, [3], |report| report.causes = vec![EnclaveUnavailable]);
+        keep_connected(view, 6);
+    });
+    let expected = "Only 3 reachable nodes have the whole ledger, so erase no disk. History is missing \
+                    on node 0. Data awaits repair on node 1.";
+    assert!(health.format_summary().contains(expected), "{}", health.format_summary());
+}
+
+#[test]
+fn a_node_that_is_connecting_reports_no_outage() {
+    for node_count in 1..7 {
+        let health = assess_after(|_, view| {
+            view.expects_more_reports = true;
+            keep_connected(view, node_count);
+        });
+        let summary = health.format_summary();
+        assert!(summary.contains("connecting to its peers"), "{summary}");
+        assert!(!["stop", "Runbook", "No action"].iter().any(|text| summary.contains(text)));
+        assert_eq!(health.get_severity(), Severity::Warning);
+        assert_eq!(health.cause.is_none(), node_count >= 5);
+    }
+}
+
+#[test]
+fn reports_are_expected_after_a_start_until_all_have_arrived_and_after_a_pause() {
+    let cases: [&[_]; _] = [
+        &[(0, false, true), (1, true, false), (2, false, false)],
+        &[(0, false, true), (2, false, true), (4, false, true), (6, false, false)],
+        &[(0, true, false), (3, true, true), (5, false, true), (7, true, true), (9, false, false)],
+    ];
+    for samples in cases {
+        let mut observation = Observation::default();
+        for &(second, has_all_reports, expected) in samples {
+            observation.record_sample(second * SECOND, has_all_reports);
+            assert_eq!(observation.expects_more_reports(), expected, "{second} of {samples:?}");
+        }
+    }
+}
+
+#[test]
+fn the_guarantee_is_lost_with_more_broken_enclaves_than_max_faulty() {
+    let summaries = [2, 3].map(|broken_count| {
+        assess_after(|_, view| view.broken_enclave_ids.extend((0..broken_count).map(NodeId)))
+            .format_summary()
+    });
+    let expected = [
+        "Appends can commit, but one more failure can stop them. The ledger is idle. The enclaves of \
+         nodes 0, 1 are broken, and one more can fork the ledger. Runbook: Evidence found \
+         (docs/runbooks.md).",
+        "The guarantee against forks is lost: 3 enclaves are broken, and the ledger tolerates 2. \
+         Appends can commit, but should be stopped. The ledger is idle. The enclaves of nodes 0, 1, 2 \
+         are broken. Runbook: Guarantee lost, then Evidence found (docs/runbooks.md).",
+    ];
+    assert_eq!(summaries, expected);
 }
 
 #[test]
@@ -161,15 +258,15 @@ fn two_faulty_nodes_change_neither_the_size_nor_the_rate() {
 
 #[test]
 fn a_broken_enclave_counts_as_a_failure() {
-    let health = assess_after(|own, view| {
-        own.has_cluster_grown = true;
+    let health = assess_after(|_, view| {
+        edit_reports(view, 0..7, |report| report.append_rate = 1);
         view.broken_enclave_ids.insert(NodeId(3));
         keep_connected(view, 6);
     });
     assert_eq!(
         health.format_summary(),
         "Appends are committing, but one more failure can stop them. The enclave of node 3 is \
-         broken. Runbook: Node not ready, then Evidence found."
+         broken. Runbook: Node not ready, then Evidence found (docs/runbooks.md)."
     );
 }
 
@@ -188,6 +285,9 @@ fn the_runbook_has_each_cause() {
     let runbooks = std::fs::read_to_string("../../docs/runbooks.md").unwrap();
     for name in CauseKind::VARIANTS.iter().map(<&str>::from) {
         assert!(runbooks.contains(&format!("`{name}`")), "docs/runbooks.md lacks `{name}`");
+    }
+    for heading in IMPAIRMENTS.iter().map(|impairment| format!("## {}\n", impairment.runbook)) {
+        assert!(runbooks.contains(&heading), "docs/runbooks.md lacks {heading:?}");
     }
 }
 

@@ -1,0 +1,114 @@
+//! What a node measures about itself, and the causes that follow from that alone.
+
+use std::time::Duration;
+
+use nuvale_consensus::NodeState;
+use nuvale_types::Epoch;
+
+use crate::cause::{Cause, CauseKind};
+use crate::meters::PROGRESS_TIMEOUT;
+
+#[derive(Clone, Debug)]
+pub struct Measurements {
+    pub state: NodeState,
+    /// The newest known epoch, if it does not list this node's keys.
+    pub removal_epoch: Option<Epoch>,
+    /// The time since the consensus thread's last step.
+    pub step_age: Duration,
+    /// The age of the oldest write that is not durable yet.
+    pub write_age: Duration,
+    pub is_disk_full: bool,
+    pub disk_error: Option<String>,
+    pub is_enclave_connected: bool,
+    pub enclave_request_age: Duration,
+    pub committed_size: u64,
+    pub cluster_size: u64,
+    pub lag: Duration,
+    /// The age of the oldest batch that this node has not committed.
+    pub batch_age: Duration,
+    /// Set until a node that has joined from a snapshot has every block before it.
+    pub missing_entry_count: Option<u64>,
+    /// Committed blocks that are damaged or missing on the disk.
+    pub damaged_block_count: u64,
+    /// Files that are damaged or missing in the archive.
+    pub damaged_archive_file_count: u64,
+}
+
+impl Measurements {
+    /// Those of a node without a fault.
+    pub fn new(state: NodeState, committed_size: u64) -> Self {
+        Self {
+            state,
+            removal_epoch: None,
+            step_age: Duration::ZERO,
+            write_age: Duration::ZERO,
+            is_disk_full: false,
+            disk_error: None,
+            is_enclave_connected: true,
+            enclave_request_age: Duration::ZERO,
+            committed_size,
+            cluster_size: committed_size,
+            lag: Duration::ZERO,
+            batch_age: Duration::ZERO,
+            missing_entry_count: None,
+            damaged_block_count: 0,
+            damaged_archive_file_count: 0,
+        }
+    }
+
+    /// How long an entry is known to have waited. The batches of a node that is behind may have
+    /// committed long ago.
+    pub(crate) fn get_wait_duration(&self) -> Duration {
+        let is_behind =
+            self.state == NodeState::CatchingUp || self.committed_size < self.cluster_size;
+        if is_behind { Duration::ZERO } else { self.batch_age }
+    }
+
+    /// What keeps this node from its role, whatever the others do. A cause precedes its consequences.
+    pub fn list_causes(&self) -> Vec<Cause> {
+        use CauseKind::*;
+        let Self { state, committed_size, cluster_size, .. } = *self;
+        let check_age = |age, kind: CauseKind, subject| {
+            (age > PROGRESS_TIMEOUT)
+                .then(|| kind.with_message(format!("{subject} for over {PROGRESS_TIMEOUT:?}")))
+        };
+        let check_damage = |count: u64, subject| {
+            (count > 0).then(|| DataDamaged.with_message(format!("{count} {subject} await repair")))
+        };
+        let needs_enclave = state != NodeState::Standby;
+        let progress = format!("it has {committed_size} of {cluster_size} entries");
+        let causes = [
+            self.removal_epoch.map(|epoch| {
+                Removed.with_message(format!("epoch {epoch} does not list this node's keys"))
+            }),
+            self.is_disk_full.then(|| DiskFull.with_message("writes wait for disk space")),
+            check_age(self.write_age, DiskUnavailable, "a disk write has been blocked"),
+            (self.disk_error.as_ref())
+                .map(|error| DiskUnavailable.with_message(format!("a disk write failed: {error}"))),
+            check_age(self.step_age, ConsensusBlocked, "the consensus thread has been blocked"),
+            (needs_enclave && !self.is_enclave_connected)
+                .then(|| EnclaveUnavailable.with_message("the enclave is not connected")),
+            check_age(self.enclave_request_age, EnclaveUnavailable, "the enclave has not answered")
+                .filter(|_| needs_enclave),
+            (state == NodeState::CatchingUp).then(|| match committed_size < cluster_size {
+                true => CatchingUp.with_message(format!("the node is catching up: {progress}")),
+                false => AwaitingQuorum.with_message(format!(
+                    "the node has {committed_size} entries, and waits for a quorum to confirm that \
+                     it lacks none"
+                )),
+            }),
+            (self.lag > PROGRESS_TIMEOUT).then(|| {
+                Lagging
+                    .with_message(format!("the node is {}s behind: {progress}", self.lag.as_secs()))
+            }),
+            (state == NodeState::Rejoining)
+                .then(|| Rejoining.with_message("the node has not voted since it started")),
+            self.missing_entry_count.map(|count| {
+                HistoryMissing.with_message(format!("it lacks {count} entries of the history"))
+            }),
+            check_damage(self.damaged_block_count, "blocks"),
+            check_damage(self.damaged_archive_file_count, "archived files"),
+        ];
+        causes.into_iter().flatten().collect()
+    }
+}
