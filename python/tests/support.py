@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -31,12 +32,12 @@ MEMBER_COUNT = 4
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def wait_until(condition, description):
+def wait_until(condition, description, interval_s=0.02):
     """Returns the first true value of `condition()`."""
     deadline = time.monotonic() + TIMEOUT_S
     while not (value := condition()):
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
-        time.sleep(0.02)
+        time.sleep(interval_s)
     return value
 
 
@@ -109,6 +110,12 @@ class LocalCluster(ExitStack):
         """Returns the exit code."""
         self.processes[name].send_signal(signal_number)
         return self.processes[name].wait(TIMEOUT_S)
+
+    def wipe_node(self, node_id: int, path: str = "data") -> None:
+        """Kills the node, deletes `path` in its directory, and starts it."""
+        self.stop_process(node_id)
+        shutil.rmtree(self.directory / f"nodes/{node_id}" / path)
+        self.start_nodes([node_id])
 
     def read_log(self, name):
         return list(map(json.loads, (self.directory / f"{name}.log").read_text().splitlines()))
@@ -184,7 +191,13 @@ class LocalCluster(ExitStack):
         self.set_fault(broken_id, "equivocate")
         writer = self.create_client().open_stream()
         wait_until(
-            lambda: writer.append(b"entry") and self.get_status(witness_id)["evidence"],
+            lambda: (
+                writer.append(b"entry")
+                and any(
+                    proof["node_id"] == broken_id
+                    for proof in self.get_status(witness_id)["evidence"]
+                )
+            ),
             "evidence is found",
         )
 

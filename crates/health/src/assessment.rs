@@ -61,6 +61,8 @@ pub struct ClusterHealth {
     pub tolerated_failure_count: usize,
     /// The median over the available voters, which a node's catch-up does not raise.
     pub append_rate: u64,
+    /// Entries that the cluster is known to have, and this node lacks.
+    pub lag_entry_count: u64,
     pub lag_seconds: f64,
     /// The age of the oldest batch that this node expects to commit.
     pub wait_seconds: f64,
@@ -206,6 +208,7 @@ impl ClusterView<'_> {
                 false => 0,
             },
             append_rate,
+            lag_entry_count: measurements.cluster_size.saturating_sub(measurements.committed_size),
             lag_seconds: measurements.lag.as_secs_f64(),
             wait_seconds: wait_duration.as_secs_f64(),
             broken_enclave_ids: self.broken_enclave_ids.clone(),

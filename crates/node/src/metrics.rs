@@ -1,6 +1,6 @@
 //! The Prometheus metrics that the node updates as it runs. `monitor` computes the others.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -21,7 +21,7 @@ pub enum Stage {
     WriteLog,
     /// The enclave makes its counter durable and signs.
     SignVote,
-    /// From validating a block to committing it.
+    /// From validating a block to committing it, if this node votes for it.
     Certify,
     /// From sending a batch to resolving its submissions.
     Commit,
@@ -34,6 +34,7 @@ type Labels = [(&'static str, &'static str); 1];
 
 pub struct Metrics {
     pub registry: Registry,
+    started_at: Instant,
     stages: [Histogram; STAGE_NAMES.len()],
     pub one_round_commits: Counter,
     pub two_round_commits: Counter,
@@ -92,6 +93,7 @@ impl Metrics {
             counter
         };
         Self {
+            started_at: Instant::now(),
             stages: STAGE_NAMES.map(|name| stages.get_or_create_owned(&[("stage", name)])),
             one_round_commits: commits.get_or_create_owned(&[("path", "one_round")]),
             two_round_commits: commits.get_or_create_owned(&[("path", "two_rounds")]),
@@ -145,7 +147,11 @@ impl Metrics {
         }
     }
 
+    /// Ignores a stage that did not begin in this run. Catch-up brings the batches of earlier runs,
+    /// whose times precede the start, or lie in the future if the clock was set back.
     pub fn record_stage(&self, stage: Stage, duration: Duration) {
-        self.stages[stage as usize].observe(duration.as_secs_f64());
+        if !duration.is_zero() && duration <= self.started_at.elapsed() {
+            self.stages[stage as usize].observe(duration.as_secs_f64());
+        }
     }
 }

@@ -93,7 +93,9 @@ impl Timings {
                 while let Some((_, since)) =
                     self.blocks.pop_front_if(|(block, _)| *block <= height || commit.ends_epoch())
                 {
-                    record(Stage::Certify, since);
+                    if since <= self.counter_request {
+                        record(Stage::Certify, since);
+                    }
                 }
             }
             Output::CallEnclave(EnclaveChannel::Proposal, _) => self.proposal_request = now,

@@ -1,7 +1,6 @@
 """Each cause must show in /readyz, `nuvale status`, the metrics, the log and the status page."""
 
 import os
-import shutil
 import signal
 import socket
 import socketserver
@@ -193,25 +192,19 @@ def test_long_start_shows_its_progress(stopped_cluster: LocalCluster, page: Page
     assert cluster.stop_process(0, signal.SIGTERM) == 0
 
 
-def wipe_node(cluster: LocalCluster, node_id: int) -> None:
-    cluster.stop_process(node_id)
-    shutil.rmtree(cluster.directory / f"nodes/{node_id}/data")
-    cluster.start_nodes([node_id])
-
-
 def test_rolling_wipe_stops_before_the_last_copies(cluster: LocalCluster, page: Page) -> None:
     cluster.create_client().open_stream().append_many([bytes(10_000)] * 1500)
     settings_files = [cluster.directory / f"nodes/{node_id}/node.toml" for node_id in [0, 1]]
     for path in settings_files:
         path.write_text("join = {min_lag_entries = 100, history_bytes_per_second = 1}")
     page.goto(cluster.get_monitor_url(3))
-    wipe_node(cluster, 0)
+    cluster.wipe_node(0)
     cluster.wait_until_ready(cluster.node_ids)
     expect(page.locator("#summary.warning")).to_contain_text(
         "History is missing on node 0. Runbook: Incomplete copies"
     )
 
-    wipe_node(cluster, 1)
+    cluster.wipe_node(1)
     cluster.wait_for_metric(1, ("nuvale_not_ready", "history_missing"), 1)
     for node_id in cluster.node_ids:
         cluster.wait_for_metric(node_id, ("nuvale_available_voters",), 4)

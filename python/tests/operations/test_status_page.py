@@ -10,6 +10,35 @@ from support import LocalCluster, wait_until
 
 COUNT_OVERFLOWING_ELEMENTS = """() => [...document.querySelectorAll("body *")].filter(
     (element) => element.getBoundingClientRect().right > innerWidth).length"""
+# The lowest WCAG contrast ratio of any text. A canvas blends the translucent colors.
+MEASURE_MIN_CONTRAST = """() => {
+    const context = new OffscreenCanvas(1, 1).getContext("2d");
+    const paintColor = (color) => {
+        context.fillStyle = color;
+        context.fillRect(0, 0, 1, 1);
+        const [red, green, blue] = [...context.getImageData(0, 0, 1, 1).data].map(
+            (value) => ((value / 255 + 0.055) / 1.055) ** 2.4);
+        return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+    };
+    const paintBackground = (element) => {
+        if (element.parentElement) paintBackground(element.parentElement);
+        context.globalAlpha *= getComputedStyle(element).opacity;
+        return paintColor(getComputedStyle(element).backgroundColor);
+    };
+    const elements = [...document.querySelectorAll("body *")].filter(
+        (element) => element.checkVisibility() && element.firstChild?.nodeValue?.trim());
+    return Math.min(...elements.map((element) => {
+        context.globalAlpha = 1;
+        const ratio = paintBackground(element) / paintColor(getComputedStyle(element).color);
+        return Math.max(ratio, 1 / ratio);
+    }));
+}"""
+
+
+def check_contrast(page: Page) -> None:
+    for color_scheme in ("dark", "light"):
+        page.emulate_media(color_scheme=color_scheme)
+        assert page.evaluate(MEASURE_MIN_CONTRAST) >= 4.5, color_scheme
 
 
 def wait_for_polls(page: Page, poll_count: int) -> None:
@@ -37,6 +66,7 @@ def test_first_line_counts_down_the_failures(tmp_path: Path, page: Page) -> None
             expected = f"Appends can commit, {margin}. The ledger is idle. {action}."
             expect(summary).to_have_text(expected)
             expect(page.locator("#nodes .leader")).to_have_count(1)
+            check_contrast(page)
             cluster.stop_process(node_id)
         expected = (
             "Appends have stopped: 4 of 7 nodes can vote, and a commit needs 5. "
@@ -70,12 +100,15 @@ def test_page_shows_activity_and_keeps_it_while_the_node_is_down(
         expect(page.locator("#latency")).to_have_text(re.compile(r"^[\d.]+ m?s$"))
         expect(page.locator("#path")).to_have_text(re.compile("One round|Two rounds"))
         expect(page.locator("#chart")).to_be_visible()
+    check_contrast(page)
     assert "confidential" not in page.content()
     assert all(url.startswith(cluster.get_monitor_url(0)) for url in urls)
 
     cluster.stop_process(0)
     expect(page.locator("#summary")).to_contain_text("This node does not respond")
     expect(page.locator("#problem")).to_have_text(re.compile(r"from [\d-]{10} [\d:]{8} UTC"))
+    expect(page).to_have_title("Critical: Nuvale node 0")
+    check_contrast(page)
     expect(page.locator("#chart")).to_be_visible()
     cluster.start_nodes([0])
     expect(page.locator("#state")).to_have_text("active")
@@ -91,7 +124,31 @@ def test_page_shows_evidence_within_the_width_of_a_phone(cluster: LocalCluster, 
     )
     expect(page.locator("#evidence tr").first).to_have_text(re.compile("^3conflicting .*in use$"))
     expect(page.locator("#no-evidence")).to_be_hidden()
+    expect(page.locator("#fork-risk")).to_be_empty()
+
+    cluster.set_fault(3, "none")
+    cluster.provoke_evidence(broken_id=2, witness_id=0)
+    expect(page.locator("#summary")).to_have_text(
+        re.compile("^The guarantee against forks is lost: 2 enclaves .*Runbook: Guarantee lost")
+    )
+    expect(page.locator("#fork-risk")).to_contain_text("may have forked in epoch 0")
     assert page.evaluate(COUNT_OVERFLOWING_ELEMENTS) == 0
+
+
+def test_page_without_a_quorum_says_what_waits(cluster: LocalCluster, page: Page) -> None:
+    page.goto(cluster.get_monitor_url(0))
+    with cluster.run_load(node_id=0):
+        expect(page.locator("#summary")).to_contain_text("Appends are committing")
+        cluster.stop_process(3)
+        expect(page).to_have_title("Warning: Nuvale node 0")
+        cluster.stop_process(2)
+        expect(page).to_have_title("Critical: Nuvale node 0")
+        expect(page.locator("#lag")).to_have_text("More are waiting")
+
+    cluster.stop_process(0)
+    cluster.start_nodes([0])
+    expect(page.locator("#state")).to_have_text("awaiting quorum")
+    expect(page.locator("#lag")).to_have_text("Not confirmed by a quorum")
 
 
 def test_catch_up_counts_as_no_appends(cluster: LocalCluster, page: Page) -> None:

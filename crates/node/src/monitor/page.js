@@ -11,6 +11,7 @@ const CHART_SECONDS = 120;
 const MAX_CHART_STEP_SECONDS = 1.9;
 
 const SEVERITY_CLASSES = { ok: "good", warning: "warning", critical: "bad" };
+const SEVERITY_PREFIXES = { ok: "", warning: "Warning: ", critical: "Critical: " };
 const COMMIT_BUCKET = /^nuvale_stage_duration_seconds_bucket\{le="(.+)",stage="commit"\}$/;
 
 /** Recent `{status, metrics}` of one run of the node, oldest first. */
@@ -24,6 +25,8 @@ const readSeconds = () => performance.now() / 1000;
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 const formatName = (name) => name.replaceAll(/[_-]/g, " ");
 const canCommit = (cluster) => ["committing", "idle"].includes(cluster?.append_state);
+const findOwnCause = ({ node_id, health }) => health.cluster?.unavailable_nodes[node_id];
+const hasWaitingEntries = (cluster) => cluster.wait_seconds >= 1;
 
 function formatDuration(seconds) {
   if (seconds >= 1) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
@@ -78,13 +81,17 @@ function formatQuantile(buckets, quantile) {
   return formatDuration(lower.bound + fraction * (upper.bound - lower.bound));
 }
 
+/** The tab's title shows the severity while the page is in the background. */
+function renderSummary(summary, severity) {
+  setText("summary", summary, SEVERITY_CLASSES[severity]);
+  updateElement(document.querySelector("title"), SEVERITY_PREFIXES[severity] + getElement("title").textContent);
+}
+
 function renderHeader(status) {
   const reason = status.not_ready_reason;
-  const title = `Nuvale node ${status.node_id}`;
-  updateElement(document.querySelector("title"), title);
-  setText("summary", status.summary, SEVERITY_CLASSES[status.severity]);
-  setText("title", title);
-  setText("state", formatName(status.state), `badge ${reason ? "warning" : "good"}`);
+  setText("title", `Nuvale node ${status.node_id}`);
+  renderSummary(status.summary, status.severity);
+  setText("state", formatName(findOwnCause(status) ?? status.state), `badge ${reason ? "warning" : "good"}`);
   getElement("test-ledger").hidden = !status.is_test_ledger;
   setText("problem", reason ? `This node is not ready: ${reason}.` : "");
   setText("identity", `Ledger ${status.ledger_id} · version ${status.version}`);
@@ -94,13 +101,21 @@ function findLeaderId({ leader_id, health: { cluster } }) {
   return canCommit(cluster) && !cluster.unavailable_nodes[leader_id] ? leader_id : undefined;
 }
 
+function describeProgress(status) {
+  const { cluster } = status.health;
+  if (cluster.lag_entry_count > 0 && findOwnCause(status)) return `${formatCount(cluster.lag_entry_count)} behind`;
+  if (findOwnCause(status) === "awaiting_quorum") return "Not confirmed by a quorum";
+  // Without a leader, entries wait in no block, where they are not counted.
+  if (hasWaitingEntries(cluster)) return "More are waiting";
+  return canCommit(cluster) ? `${formatCount(status.uncommitted_entry_count)} in uncommitted blocks` : "No more can commit";
+}
+
 function renderFigures(status) {
   const leaderId = findLeaderId(status);
   setText("leader", leaderId === undefined ? "None" : `Node ${leaderId}`);
   setText("view", `View ${status.view} of epoch ${status.epoch}`);
   setText("committed-size", formatCount(status.committed_size));
-  const [uncommitted, lag] = [status.uncommitted_entry_count, status.lag_entry_count];
-  setText("lag", `${formatCount(uncommitted)} pending, ${formatCount(lag)} behind`);
+  setText("lag", describeProgress(status));
   setText("rate", formatCount(status.health.cluster.append_rate));
 }
 
@@ -112,6 +127,7 @@ function renderNodes(status) {
   };
   const describeState = (node) => {
     const cause = cluster.unavailable_nodes[node.node_id];
+    if (cause === "disconnected" && cluster.is_connecting && !node.mismatch) return ["connecting", "warning"];
     if (cause) return [formatName(cause) + (node.mismatch ? `: ${node.mismatch}` : ""), "bad"];
     if (cluster.broken_enclave_ids.includes(node.node_id)) return ["broken enclave", "bad"];
     const impairments = cluster.impaired_nodes[node.node_id];
@@ -133,7 +149,16 @@ function renderNodes(status) {
   );
 }
 
-function renderEvidence({ evidence }) {
+/** New keys restore the guarantee for later epochs only. */
+function describeForkRisk(evidence, maxFaulty) {
+  const countNodes = (epoch) => new Set(evidence.filter((proof) => proof.epoch === epoch).map((proof) => proof.node_id)).size;
+  const epochs = [...new Set(evidence.map((proof) => proof.epoch))].filter((epoch) => countNodes(epoch) > maxFaulty);
+  const describeEpoch = (epoch) => `The ledger may have forked in epoch ${epoch}, whose evidence names too many nodes.`;
+  return epochs.map(describeEpoch).join(" ");
+}
+
+function renderEvidence({ evidence, health }) {
+  setText("fork-risk", describeForkRisk(evidence, health.cluster.max_faulty));
   const rows = evidence.map((proof) => [
     [proof.node_id],
     [formatName(proof.kind)],
@@ -147,8 +172,8 @@ function renderEvidence({ evidence }) {
 
 function describeLatency(cluster, buckets) {
   // The histogram learns of a wait only when it ends.
-  if (cluster.wait_seconds >= 1) return [`over ${formatDuration(cluster.wait_seconds)}`, "Entries are waiting"];
-  if (buckets.at(-1).count === 0) return ["–", "No appends via this node"];
+  if (hasWaitingEntries(cluster)) return [`over ${formatDuration(cluster.wait_seconds)}`, "Entries are waiting"];
+  if (buckets.at(-1).count === 0) return ["–", "No commits via this node"];
   return [formatQuantile(buckets, 0.99), `Median ${formatQuantile(buckets, 0.5)}`];
 }
 
@@ -188,11 +213,14 @@ function renderSample(sample) {
   const { status } = sample;
   const { cluster } = status.health;
   const hasRestarted = status.uptime_seconds < samples.at(-1)?.status.uptime_seconds;
-  samples = hasRestarted ? [sample] : [...samples.slice(-WINDOW_POLL_COUNT), sample];
+  // The commits since the previous sample may be catch-up.
+  const wasUnavailable = samples.length > 0 && (!samples.at(-1).status.health.cluster || findOwnCause(samples.at(-1).status));
+  samples = hasRestarted || wasUnavailable ? [sample] : [...samples.slice(-WINDOW_POLL_COUNT), sample];
   lastResponseTime = new Date();
-  Object.assign(document.querySelector("main"), { hidden: !cluster, className: "" });
+  const isUnknown = !cluster || cluster.append_state === "unknown";
+  Object.assign(document.querySelector("main"), { hidden: isUnknown, className: "" });
   renderHeader(status);
-  if (!cluster) return;
+  if (isUnknown) return;
   rates.push({ seconds: readSeconds(), rate: cluster.append_rate });
   renderFigures(status);
   renderNodes(status);
@@ -203,7 +231,7 @@ function renderSample(sample) {
 function renderFailure() {
   const summary = "This node does not respond, so it cannot tell whether appends are committing.";
   const time = lastResponseTime?.toISOString().slice(0, 19).replace("T", " ");
-  setText("summary", `${summary} Runbook: Node not ready.`, "bad");
+  renderSummary(`${summary} Runbook: Node not ready (docs/runbooks.md).`, "critical");
   setText("state", "unreachable", "badge bad");
   setText("problem", time ? `The values below are from ${time} UTC.` : "");
   document.querySelector("main").className = "stale";
