@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nuvale_flow::{Request, RequestAction, RequestError, RequestOptions, Target};
+use nuvale_flow::{Failure, Request, RequestAction, RequestError, RequestOptions, Target};
 use nuvale_types::{ClientRole, NodeId, StreamId};
 use tokio::time::timeout_at;
 
@@ -88,14 +88,18 @@ impl Client {
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
         let mut request = self.start_request(target, wait);
+        let is_pinned = |id| target == Target::Node(id) || self.0.options.pinned_node == Some(id);
         let (mut attempts, mut failures) = (Vec::new(), BTreeMap::new());
         loop {
             self.check_fork()?;
             while let Some(action) = request.poll_action(read_time()) {
                 match action {
-                    RequestAction::Start(id) => {
-                        attempts.push((id, Box::pin(attempt(self.get_node(id)?))))
-                    }
+                    RequestAction::Start(id) => match self.get_node(id) {
+                        Ok(node) => attempts.push((id, Box::pin(attempt(node)))),
+                        Err(error) if is_pinned(id) => return Err(error),
+                        // A new epoch has removed the node since the request chose it.
+                        Err(_) => request.handle_failure(id, Failure::Unavailable, read_time()),
+                    },
                     RequestAction::Cancel(node_id) => attempts.retain(|(id, _)| *id != node_id),
                     RequestAction::DropConnection(id) => self.0.connections.discard_connection(id),
                     RequestAction::Fail(error) => {
