@@ -36,6 +36,37 @@ stops voting only when it is needed.
 A hung disk would thus have silenced the endpoints that report it. The probe's thread now measures the disk, and readers get a
 copy of the evidence.
 
+## Complete copies
+
+Readiness ignored history. Wiping seven nodes in turn, each once all were ready, left 285,647 of 300,000 acknowledged entries on no
+node, under the summary "No action is needed".
+
+| Option | Outcome |
+|---|---|
+| A stricter sentence in the runbook | The page on joining already had one. Automation waits for `/readyz`, and reads no manual |
+| A node without history is unavailable | It votes, so three such nodes would be reported as stopped appends. Not built |
+| It is available, and never ready | The simplest rule. A history of 50 TB takes 6 days, in which no rolling restart could pass its check, and `/readyz` is documented to succeed within a minute of a wipe. Not built |
+| It is ready while more than `max_faulty + 1` copies are complete | Chosen. The next wipe then leaves as many as J5 demands of a removal. The summary names the node from the first wipe on, and the runbook's check waits for all copies |
+
+A report used to carry only the first cause. It now carries all, because a node that is rejoining can also lack history, and one without
+its enclave is still a copy. Nodes that are merely down raise no alarm about history: their disks are probably intact, and the quorum's
+alerts fire first.
+
+The rules moved to a crate without I/O so that the simulator runs them. Its operator wipes on readiness while history is withheld, and is
+stopped after 4 of 7 nodes. With readiness that ignores history, the same run loses position 0.
+
+A deleted segment counted as present until the scrubber reached it, which takes up to 7 days. A pass now starts with the missing files. Other
+damage is still known only once it is read, and a restart forgets it until then.
+
+## Claims from missing information
+
+| False claim | Cause | Rule |
+|---|---|---|
+| "Appends have stopped", "Site lost" for a second after a restart | No report counted as a failure | For 5 s after a start or a pause, the node says that it is connecting. Delaying readiness by those 5 s was the alternative, and would slow every restart beside a node that is down |
+| "Appends are committing" on an idle ledger | The known size jumped with the first report | Growth is the median of the voters' own rates |
+| A stall or a wait on a node that is behind | It held batches that had committed | Only a current node measures a wait |
+| A commit latency of 273 s | Catch-up brought the node's own batches of an earlier run. A wiped node recorded all 100 of a test | A stage that is older than the process is ignored |
+
 ## Measurements
 
 Test build on a shared machine, one run each, with 1,000 appends a second for 14 s and then 7 s without load:

@@ -133,6 +133,7 @@ impl Scrubber<'_> {
     }
 
     /// The files that should be local. The tables come first, because a segment's repair uses them.
+    /// Missing files also precede all others, so that the node does not count as a complete copy for days.
     fn list_files(&self) -> Vec<FileId> {
         let table_files = TableId::iter_all().flat_map(|id| {
             let page_count = self.ledger.index.read().get_table(id).written_page_count;
@@ -140,7 +141,12 @@ impl Scrubber<'_> {
         });
         let last_segment = self.ledger.get_checkable_end().segment;
         let segments = rotate_randomly(|| (0..=last_segment).map(FileId::Segment));
-        table_files.chain(segments).filter(|file| !self.ledger.tiers().is_evicted(*file)).collect()
+        let is_missing = |file: &FileId| self.ledger.tiers().find_local_bytes(*file).is_none();
+        let files: Vec<_> = table_files
+            .chain(segments)
+            .filter(|file| !self.ledger.tiers().is_evicted(*file))
+            .collect();
+        files.iter().copied().filter(is_missing).chain(files.iter().copied()).collect()
     }
 
     /// One file that cannot be checked must not keep the others from being checked.

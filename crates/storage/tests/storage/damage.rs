@@ -178,6 +178,21 @@ fn missing_truncated_swapped_and_foreign_segments_are_detected_and_repaired() {
 }
 
 #[test]
+fn missing_segments_are_found_at_the_start_of_a_pass() {
+    let (mut history, directory) = (History::with_blocks(0), tempdir().unwrap());
+    (0..100).for_each(|_| history.add_entries(build_stream(0, 0), &[[0; 2000]; 35]));
+    history.add_blocks(200);
+    history.write_to(directory.path(), 300);
+    let paths = [5, 50].map(|index| get_segment_path(directory.path(), index));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    // At this rate, the pass never gets from one of them to the other.
+    let options = StorageOptions { scrub_bytes_per_second: Some(1), ..build_options() };
+    let node = TestNode::open(directory.path(), options);
+    let count_damaged_blocks = || node.storage.ledger.get_status().damaged_block_count;
+    wait_until("the block of each segment awaits repair", || count_damaged_blocks() == 2);
+}
+
+#[test]
 fn log_that_ends_before_the_snapshot_has_lost_records() {
     let (history, directory) = write_long_history();
     let last_segment =
