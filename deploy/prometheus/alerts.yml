@@ -177,7 +177,9 @@ groups:
           summary: The archive of {{ $labels.instance }} has lost or altered an object.
 
       - alert: NuvaleArchiveBehind
-        expr: nuvale_archive_failing == 1 or nuvale_archive_local_bytes > nuvale_archive_max_local_bytes
+        expr: >-
+          nuvale_archive_failing == 1
+          or (nuvale_archive_local_bytes > nuvale_archive_max_local_bytes unless nuvale_archive_retained_bytes > 0)
         for: 30m
         labels:
           severity: warning

@@ -36,6 +36,7 @@ pub enum CauseKind {
     AwaitingQuorum,
     HistoryMissing,
     DataDamaged,
+    ArchiveFailing,
 }
 
 /// A cause despite which a node votes. Every other cause makes it unavailable.
@@ -48,6 +49,11 @@ pub(crate) struct Impairment {
 }
 
 pub(crate) const IMPAIRMENTS: &[Impairment] = &[
+    Impairment {
+        kind: CauseKind::ArchiveFailing,
+        description: "The archive is failing",
+        runbook: "Archive failing",
+    },
     Impairment {
         kind: CauseKind::HistoryMissing,
         description: "History is missing",

@@ -8,6 +8,9 @@ use nuvale_types::Epoch;
 use crate::cause::{Cause, CauseKind};
 use crate::meters::PROGRESS_TIMEOUT;
 
+/// After a longer outage the archive may be lost, so its node no longer counts as a complete copy.
+const MAX_ARCHIVE_OUTAGE: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Debug)]
 pub struct Measurements {
     pub state: NodeState,
@@ -32,6 +35,9 @@ pub struct Measurements {
     pub damaged_block_count: u64,
     /// Files that are damaged or missing in the archive.
     pub damaged_archive_file_count: u64,
+    pub is_archive_failing: bool,
+    /// For how long an archive that holds files has been unreachable.
+    pub archive_outage_duration: Duration,
 }
 
 impl Measurements {
@@ -53,6 +59,8 @@ impl Measurements {
             missing_entry_count: None,
             damaged_block_count: 0,
             damaged_archive_file_count: 0,
+            is_archive_failing: false,
+            archive_outage_duration: Duration::ZERO,
         }
     }
 
@@ -105,6 +113,13 @@ impl Measurements {
                 .then(|| Rejoining.with_message("the node has not voted since it started")),
             self.missing_entry_count.map(|count| {
                 HistoryMissing.with_message(format!("it lacks {count} entries of the history"))
+            }),
+            self.is_archive_failing
+                .then(|| ArchiveFailing.with_message("requests to its archive fail")),
+            (self.archive_outage_duration > MAX_ARCHIVE_OUTAGE).then(|| {
+                HistoryMissing.with_message(format!(
+                    "its archive has been unreachable for over {MAX_ARCHIVE_OUTAGE:?}"
+                ))
             }),
             check_damage(self.damaged_block_count, "blocks"),
             check_damage(self.damaged_archive_file_count, "archived files"),

@@ -145,6 +145,7 @@ fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spa
         (|own| own.missing_entry_count = Some(0), HistoryMissing),
         (|own| own.damaged_block_count = 1, DataDamaged),
         (|own| own.damaged_archive_file_count = 1, DataDamaged),
+        (|own| own.archive_outage_duration = Duration::from_secs(61), HistoryMissing),
     ];
     for (change, kind) in cases {
         for (incomplete_count, expected_margin) in [(1, 2), (2, 2), (3, 1), (4, 0), (7, 0)] {
@@ -331,4 +332,12 @@ fn only_commits_count_against_a_voter_and_one_vote_clears_them() {
         let missing_ids = tally.find_missing_voters(second * SECOND, has_committed, &silent_ids);
         assert_eq!(missing_ids.len(), expected_count, "at second {second}");
     }
+}
+
+#[test]
+fn a_failing_archive_needs_an_action_and_leaves_its_node_ready() {
+    let health = assess_after(|own, _| own.is_archive_failing = true);
+    let expected = "The archive is failing on node 0. Runbook: Archive failing";
+    assert!(health.format_summary().contains(expected), "{}", health.format_summary());
+    assert_eq!((health.get_severity(), get_kind(health)), (Severity::Warning, None));
 }

@@ -80,6 +80,8 @@ impl ArchiveSettings {
             max_local_bytes: self.max_local_bytes.unwrap_or(defaults.max_local_bytes),
             max_bytes_per_second: (self.max_bytes_per_second)
                 .map_or(defaults.max_bytes_per_second, u64::from),
+            // No voter has reported its size yet.
+            min_voter_size: 0,
             scrub_bytes_per_second: self.scrub_bytes_per_second,
             timeout: (self.timeout_ms)
                 .map_or(defaults.timeout, |timeout| Duration::from_millis(timeout.get())),

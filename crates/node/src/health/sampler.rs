@@ -1,6 +1,6 @@
 //! Measures a running node, exchanges reports with its peers, and publishes the resulting health.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ struct Sampler {
     own_growth: GrowthMeter,
     cluster_size: u64,
     votes: VoteTally,
+    /// The last size that each node has reported, also of one that is down.
+    reported_sizes: BTreeMap<NodeId, u64>,
     sent_report: HealthReport,
     sent_at: Timestamp,
     recipient_ids: BTreeSet<NodeId>,
@@ -90,7 +92,15 @@ impl Sampler {
         let report = self.build_report(&view, &measurements, &activity, receives_all_votes, now);
         self.send_report(peers, &view.connected_ids, &report, now);
         view.reports.insert(node_id, report);
+        sources.ledger.retain_blocks_after(self.find_min_voter_size(&view));
         view.assess_health(&measurements)
+    }
+
+    /// A voter that has not reported since this node's start may lack any block.
+    fn find_min_voter_size(&mut self, view: &ClusterView) -> u64 {
+        self.reported_sizes.extend(view.reports.iter().map(|(id, it)| (*id, it.committed_size)));
+        let voters = view.committee.configuration().nodes.iter();
+        voters.map(|voter| self.reported_sizes.get(&voter.id)).min().flatten().map_or(0, |it| *it)
     }
 
     fn measure_node(
@@ -125,6 +135,9 @@ impl Sampler {
                 .map(|history| history.missing_entry_count),
             damaged_block_count: storage.damaged_block_count,
             damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),
+            is_archive_failing: storage.archive.is_some_and(|archive| archive.is_failing),
+            archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
+                .map_or(Duration::ZERO, |start| start.elapsed()),
         }
     }
 

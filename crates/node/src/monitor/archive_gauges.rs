@@ -14,6 +14,11 @@ pub fn register_archive(registry: &mut Registry, status: &ArchiveStatus) {
         ("local_bytes", "Bytes of the local segments and tables", status.local_bytes),
         ("max_local_bytes", "The limit on the local bytes", status.max_local_bytes),
         ("backlog_bytes", "Bytes of the sealed files that await upload", status.backlog_bytes),
+        (
+            "retained_bytes",
+            "Local bytes beyond the limit that a voter lacks",
+            status.retained_bytes,
+        ),
         ("damaged_files", "Archived files that await restoration", status.damaged_file_count),
     ];
     for (name, help, value) in gauges {

@@ -88,6 +88,8 @@ impl ArchiveOptions {
 pub struct ArchiveStatus {
     /// Whether the archiver's last round ended with an error.
     pub is_failing: bool,
+    /// Set while an archive that holds files does not respond, or the URL names another.
+    pub unreachable_since: Option<Instant>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
     pub local_bytes: u64,
@@ -115,6 +117,7 @@ impl ArchiveStatus {
 
     pub(crate) fn add_history(mut self, history: Self) -> Self {
         self.is_failing |= history.is_failing;
+        self.unreachable_since = self.unreachable_since.or(history.unreachable_since);
         self.archived_bytes += history.archived_bytes;
         self.local_bytes += history.local_bytes;
         self.max_local_bytes += history.max_local_bytes;

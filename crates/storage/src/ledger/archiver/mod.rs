@@ -130,7 +130,7 @@ impl Archiver {
         status.backlog_bytes = backlog.iter().map(|(_, bytes)| bytes).sum();
         drop(status);
 
-        self.writer.confirm_identity()?;
+        self.confirm_identity()?;
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {
@@ -141,6 +141,15 @@ impl Archiver {
         let snapshot_result = self.upload_snapshot(bounds);
         let has_restored = self.restore_files(evictor, &archived);
         snapshot_result.and(Ok(has_uploaded? | has_evicted? | has_restored?))
+    }
+
+    fn confirm_identity(&mut self) -> Result<(), StorageError> {
+        let (start, result) = (Instant::now(), self.writer.confirm_identity());
+        let mut status = self.archive.status.lock();
+        let is_unreachable = result.is_err() && status.archived_bytes > 0;
+        status.unreachable_since =
+            is_unreachable.then(|| status.unreachable_since.unwrap_or(start));
+        result
     }
 
     /// Returns whether it has uploaded any.
