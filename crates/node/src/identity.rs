@@ -78,7 +78,8 @@ impl IdentityCheck<'_> {
             .map(|(epoch, view, height)| format!("epoch {epoch}, view {view}, height {height}"));
         Err(MismatchError(format!(
             "{}/enclave/counter has voted up to {voted}, and {} ends at {logged}. The counter is of \
-             version 0.1.0, and may be another node's: delete it, and this node rejoins with lost state",
+             version 0.1.0, and may be another node's: check that both are this node's own. If they \
+             are, keep the counter and start with --restored, while a quorum of the other nodes is ready",
             self.node_id,
             data_directory.display()
         )))

@@ -101,8 +101,16 @@ fn restart_process() -> anyhow::Result<()> {
         std::thread::sleep(Duration::from_millis(5));
     }
     drop(crate::stderr::FlushGuard);
-    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let error = Command::new(find_running_executable()?).arg0(name).args(arguments).exec();
     Err(error).context("cannot restart from the adopted snapshot: start the node again")
+}
+
+/// An upgrade replaces the file while the node runs, and must not take effect before the operator's
+/// restart. Linux then reports a path that does not exist, and keeps the old file in `/proc`.
+fn find_running_executable() -> std::io::Result<PathBuf> {
+    std::env::current_exe().map(|path| if path.exists() { path } else { "/proc/self/exe".into() })
 }
 
 fn is_usage_error(error: &anyhow::Error) -> bool {
@@ -130,7 +138,7 @@ fn load_options(
     let enclave = match enclave_socket {
         Some(path) => EnclaveSource::Socket(path),
         None => EnclaveSource::Child {
-            program: std::env::current_exe()?,
+            program: find_running_executable()?,
             arguments: [
                 vec!["enclave".into(), "--exit-with-parent".into()],
                 location.build_arguments(),

@@ -95,7 +95,7 @@ async fn a_counter_without_an_owner_is_refused_if_the_log_lacks_its_vote() {
         let node = cluster.invoke_in_directory(&format!("node --node {LAGGING_ID}"));
         node.expect_error(2, "enclave/counter has voted up to epoch 2, view").await;
     }
-    cluster.wipe_state(LAGGING_ID, &[StatePart::Counter]).unwrap();
+    cluster.start_restored_node(LAGGING_ID).unwrap();
     cluster.start_and_wait().await;
     check_ledger(&cluster, &[]).await;
 
