@@ -46,6 +46,7 @@ pub(crate) struct LedgerCopy {
     recent_records: VecDeque<(LogRecord, Option<LogOffset>)>,
     uncommitted_bytes: usize,
     has_torn_tail: bool,
+    lacks_later_segments: bool,
     has_ended: bool,
     has_checked_tail: bool,
 }
@@ -65,6 +66,7 @@ impl LedgerCopy {
             recent_records: VecDeque::new(),
             uncommitted_bytes: 0,
             has_torn_tail: false,
+            lacks_later_segments: false,
             has_ended: false,
             has_checked_tail: false,
         }
@@ -219,6 +221,7 @@ impl LedgerCopy {
             entry_count: self.get_size(),
             uncertified_entry_count: self.locate_defect(None) - self.get_size(),
             has_torn_tail: self.has_torn_tail,
+            lacks_later_segments: self.lacks_later_segments,
             is_archive: self.is_archive,
         }
     }
@@ -285,6 +288,7 @@ impl LedgerCopy {
         CheckedItem { item, record_without_batches, .. }: &mut CheckedItem,
     ) {
         self.fraction = item.fraction;
+        self.lacks_later_segments = matches!(item.content, Content::MissingContinuation);
         if let Some((failover, sender)) = self.failover.as_mut().zip(item.sender) {
             failover.record_sender(sender);
         }

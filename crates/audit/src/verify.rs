@@ -81,7 +81,7 @@ fn hash_record(content: &Content) -> Option<Result<LogRecord, VerifyError>> {
         Content::Certificate(certificate) => Some(Ok(LogRecord::Certificate(certificate.clone()))),
         Content::Malformed(error) => Some(Err(error.clone())),
         Content::EncodedBlock(_) => unreachable!("a block is decoded before it is hashed"),
-        Content::Damage(..) | Content::TornTail => None,
+        Content::Damage(..) | Content::TornTail | Content::MissingContinuation => None,
     }
 }
 

@@ -29,8 +29,20 @@ pub enum StorageError {
     NotDurable(LogOffset),
     #[error("the node has not yet fetched this part of the history: read from another node")]
     MissingHistory,
-    #[error("{0} has no intact join.snapshot of this ledger: restore one, or remove the directory")]
+    #[error(
+        "{0} has no intact join.snapshot of this ledger: \
+         restore one, or empty the data directory, so that the node joins again"
+    )]
     UnusableJoinSnapshot(PathBuf),
+    #[error(
+        "{0} and log/joined-* are of two different joins: \
+         move that directory away, and start the node with --restored"
+    )]
+    DuplicateJoinedLog(PathBuf),
+    #[error(
+        "{0} has join.snapshot and no log/joined-*.segment: copy every file of the node's log/"
+    )]
+    MissingJoinedLog(PathBuf),
     #[error("the read needs the disk, which its caller does not allow")]
     Interrupted,
     #[error("the node is still reading the times of earlier blocks")]

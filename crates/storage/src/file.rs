@@ -15,6 +15,7 @@ use crate::{STORAGE_VERSION, StorageError};
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub(crate) const PAGE_BYTES: usize = 4096;
+pub(crate) const LOCK_NAME: &str = "lock";
 
 /// CRC-32C.
 pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
@@ -92,7 +93,16 @@ pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
 
 /// Durably removes `path`, if it exists.
 pub(crate) fn remove_file(path: &Path) -> Result<(), StorageError> {
-    match fs::remove_file(path).context("remove", path) {
+    sync_removal(path, fs::remove_file(path))
+}
+
+/// Like [`remove_file`], for a directory and its content.
+pub(crate) fn remove_directory(path: &Path) -> Result<(), StorageError> {
+    sync_removal(path, fs::remove_dir_all(path))
+}
+
+fn sync_removal(path: &Path, result: io::Result<()>) -> Result<(), StorageError> {
+    match result.context("remove", path) {
         Err(error) if error.is_not_found() => Ok(()),
         result => result.and_then(|()| sync_parent(path)),
     }
@@ -137,7 +147,7 @@ pub(crate) struct DirectoryLock(File);
 
 impl DirectoryLock {
     pub fn acquire(directory: &Path) -> Result<Self, StorageError> {
-        let path = directory.join("lock");
+        let path = directory.join(LOCK_NAME);
         let file = File::create(&path).context("create", &path)?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked(directory.into())),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use crate::index::TableId;
+use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 pub(crate) const LOG_DIRECTORY: &str = "log";
@@ -51,17 +52,25 @@ impl FileId {
         if let Self::Segment(index) = self { Some(index) } else { None }
     }
 
-    /// The files in one subdirectory of `data_directory`, in ascending order.
-    pub fn list_local(data_directory: &Path, directory: &str) -> Result<Vec<Self>, StorageError> {
-        let paths = file::list_directory(&data_directory.join(directory))?;
-        let names = paths.iter().filter_map(|path| path.file_name()?.to_str());
+    /// The files of `part` in one subdirectory of `data_directory`, in ascending order.
+    pub fn list_local(
+        data_directory: &Path,
+        part: LogPart,
+        directory: &str,
+    ) -> Result<Vec<Self>, StorageError> {
+        let paths = match file::list_directory(&part.get_path(data_directory, directory)) {
+            Err(error) if error.is_not_found() => Vec::new(),
+            paths => paths?,
+        };
+        let prefix = part.get_name_prefix(directory);
+        let names = paths.iter().filter_map(|it| it.file_name()?.to_str()?.strip_prefix(prefix));
         let mut files: Vec<_> = names.filter_map(|name| Self::parse(directory, name)).collect();
         files.sort_unstable();
         Ok(files)
     }
 }
 
-/// The path below the data directory.
+/// The name of its object, and the argument of [`LogPart::get_path`].
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

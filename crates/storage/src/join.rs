@@ -1,160 +1,108 @@
 //! The data directory of a node that has joined from a snapshot (J3).
 //!
-//! It holds two stores of the same format. `joined/` has the blocks after the snapshot. The directory
-//! itself keeps the *history*, which starts at genesis like any other log, and grows up to the snapshot.
+//! Its log has two parts of the same format. The joined part has the blocks after the snapshot. The
+//! first part keeps the *history*, which starts at genesis like any log, and grows up to the snapshot.
 
-use std::path::{Path, PathBuf};
+mod copies;
+mod snapshot_file;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
 
 use crossbeam_channel::Receiver;
-use nuvale_execution::{Commit, JoinSnapshot, Recovered, SnapshotId};
-use nuvale_types::{Committee, Header, Height};
+use nuvale_execution::{Commit, CommittedState, Recovered, SnapshotId};
+use nuvale_types::Committee;
 
-use crate::file_id::{FileId, LOG_DIRECTORY};
+pub use snapshot_file::install_join_snapshot;
+use snapshot_file::{list_snapshot_paths, read_join_snapshot};
+
+use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
+use crate::layout::{JOINED_NAME_SUFFIX, LogPart};
 use crate::ledger::History;
-use crate::store::Store;
-use crate::{
-    LogItem, LogOffset, LogReader, RecordKind, StorageError, StorageOptions, StoredBlock, file,
-};
+use crate::recovery::Recovery;
+use crate::store::{ReplayedStore, Store};
+use crate::{StorageError, StorageOptions, file};
 
-const JOINED_DIRECTORY: &str = "joined";
-/// Ends the node's name in the archive's prefix for the blocks after the snapshot.
-const JOINED_NAME_SUFFIX: &str = "-joined";
-const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALJOI";
-/// Two copies, because the log of `joined/` cannot be replayed without one.
-const SNAPSHOT_PATHS: [&str; 2] = ["join.snapshot", "log/join.snapshot"];
 /// The history gets one part in this many of the archive's `max_local_bytes`.
 const HISTORY_SHARE_DIVISOR: u64 = 4;
 /// The history leaves this many times the log's reserve of disk space.
 const HISTORY_RESERVE_COUNT: u64 = 4;
 
-fn list_snapshot_paths(data_directory: &Path) -> [PathBuf; 2] {
-    SNAPSHOT_PATHS.map(|name| data_directory.join(JOINED_DIRECTORY).join(name))
-}
-
-/// Makes the next [`crate::open`] start from `snapshot`, which must be above the committed tip. The
-/// node must log nothing more until then. One rename decides it, and no file is removed.
-pub fn install_join_snapshot(
-    data_directory: &Path,
-    snapshot: &JoinSnapshot,
-) -> Result<(), StorageError> {
-    let directory = data_directory.join(JOINED_DIRECTORY);
-    file::create_directory(&directory)?;
-    file::create_directory(&directory.join(LOG_DIRECTORY))?;
-    let bytes = file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode());
-    let paths = list_snapshot_paths(data_directory).into_iter();
-    paths
-        .filter(|path| file::read_envelope_file(path).ok().as_ref() != Some(&bytes))
-        .try_for_each(|path| file::write_atomically(&path, &bytes))
-}
-
-/// Returns `None` if the node has not joined from a snapshot.
-pub(crate) fn read_join_snapshot(
-    data_directory: &Path,
-    genesis: &Committee,
-) -> Result<Option<JoinSnapshot>, StorageError> {
-    for path in list_snapshot_paths(data_directory).iter().filter(|path| path.exists()) {
-        let bytes = file::read_envelope_file(path)?;
-        if let Some(encoded) = file::decode_envelope::<Vec<u8>>(SNAPSHOT_MAGIC, &bytes, path)?
-            && let Ok(snapshot) = JoinSnapshot::decode(genesis.clone(), &encoded)
-        {
-            return Ok(Some(snapshot));
-        }
-    }
-    let directory = data_directory.join(JOINED_DIRECTORY);
-    match FileId::list_local(&directory, LOG_DIRECTORY) {
-        Ok(segments) if !segments.is_empty() => Err(StorageError::UnusableJoinSnapshot(directory)),
-        Err(error) if !error.is_not_found() => Err(error),
-        _ => Ok(None),
-    }
-}
-
+/// Returns the store that the node appends to, and the writer of its history if it has joined.
 pub(crate) fn open_stores(
     data_directory: &Path,
-    lock: file::DirectoryLock,
-    genesis: &Committee,
-    snapshot: JoinSnapshot,
-    mut options: StorageOptions,
+    lock: Arc<file::DirectoryLock>,
+    genesis: Committee,
+    options: StorageOptions,
     on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
-) -> Result<(Store, HistoryWriter), StorageError> {
-    // This replaces a damaged copy.
-    install_join_snapshot(data_directory, &snapshot)?;
-    let mut history_options = options.clone();
-    if let Some((history, joined)) = history_options.archive.as_mut().zip(options.archive.as_mut())
-    {
+) -> Result<(Store, Option<HistoryWriter>), StorageError> {
+    let replay_log = |part, state: &CommittedState, options| {
+        ReplayedStore::replay_log(data_directory, part, state, options)
+    };
+    let empty_state = CommittedState::new(genesis.clone());
+    if let Some(snapshot) = read_join_snapshot(data_directory, &genesis)? {
+        // This replaces a damaged copy.
+        install_join_snapshot(data_directory, &snapshot)?;
+        let [history_options, joined_options] = divide_options(&options);
+        let (history, joined) = thread::scope(|scope| {
+            let history = scope.spawn(|| replay_log(LogPart::First, &empty_state, history_options));
+            let joined = replay_log(LogPart::Joined, snapshot.state(), joined_options);
+            (history.join().expect("the history's replay has panicked"), joined)
+        });
+        let (history, joined) = (history?, joined?);
+        if !has_overtaken(&history.recovery, &joined.recovery.recovered) {
+            let (sender, durable_counts) = crossbeam_channel::unbounded();
+            let send_count = move |count| drop(sender.send(count));
+            let store = history.start_threads(lock.clone(), None, send_count)?;
+            let target = snapshot.state().compute_snapshot_id();
+            let history = History { ledger: store.ledger.clone(), snapshot };
+            let writer = HistoryWriter { store, target, durable_counts, record_count: 0 };
+            return Ok((joined.start_threads(lock, Some(history), on_durable)?, Some(writer)));
+        }
+        tracing::warn!("the log from genesis is newer than log/joined-*: removing those files");
+        remove_joined_part(data_directory)?;
+    }
+    let store = replay_log(LogPart::First, &empty_state, options)?;
+    Ok((store.start_threads(lock, None, on_durable)?, None))
+}
+
+/// Returns the options of the history and of the joined part.
+fn divide_options(options: &StorageOptions) -> [StorageOptions; 2] {
+    let mut parts = [options.clone(), options.clone()];
+    if let [Some(history), Some(joined)] = parts.each_mut().map(|part| part.archive.as_mut()) {
         history.max_local_bytes /= HISTORY_SHARE_DIVISOR;
         joined.max_local_bytes -= history.max_local_bytes;
         joined.node_name += JOINED_NAME_SUFFIX;
     }
-    let (sender, durable_counts) = crossbeam_channel::unbounded();
-    let send_count = move |count| drop(sender.send(count));
-    let store = Store::open(data_directory, lock, genesis, None, &history_options, send_count)?;
-    let target = snapshot.state().compute_snapshot_id();
-    let history = History { ledger: store.ledger.clone(), snapshot };
-
-    let directory = data_directory.join(JOINED_DIRECTORY);
-    let lock = file::DirectoryLock::acquire(&directory)?;
-    let joined = Store::open(&directory, lock, genesis, Some(history), &options, on_durable)?;
-    Ok((joined, HistoryWriter { store, target, durable_counts, record_count: 0 }))
+    parts
 }
 
-impl LogReader {
-    /// Opens the logs of a data directory in the order of their blocks. The second, if the node has
-    /// joined, may repeat the last blocks of the first. Fails if there is a gap between them.
-    pub fn open_all(data_directory: &Path) -> Result<Vec<Self>, StorageError> {
-        let history = Self::open(data_directory)?;
-        let joined = match Self::open(&data_directory.join(JOINED_DIRECTORY)) {
-            Err(StorageError::NoLog(_)) => return Ok(vec![history]),
-            joined => joined?,
-        };
-        let is_complete = history.is_continued_by(&joined)?;
-        is_complete.then(|| vec![history, joined]).ok_or(StorageError::MissingHistory)
-    }
+/// Whether `history` has every commit of `joined`, and a later block than any of it. Version 0.1.0
+/// ignores the joined part, so if it has run on this directory, `history` has the node's last vote.
+fn has_overtaken(history: &Recovery, joined: &Recovered) -> bool {
+    let find_last_slot = |log: &Recovered| {
+        let blocks = log.uncommitted_blocks.iter().map(|it| &it.block).chain(&log.recent_blocks);
+        let slots = blocks.map(|block| (block.header.view, block.header.height));
+        (log.state.committee().epoch(), slots.max())
+    };
+    !history.log_end.is_history_end()
+        && history.recovered.state.get_epoch_and_height() >= joined.state.get_epoch_and_height()
+        && find_last_slot(&history.recovered) > find_last_slot(joined)
+}
 
-    /// Like [`LogReader::open_all`] for each copy in the archive at `url`. A copy ends at a gap.
-    pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
-        let get_name = |url: &str| url.rsplit_once('-').unwrap_or_default().0.to_owned();
-        let (mut joined, histories): (Vec<_>, Vec<_>) = (Self::open_archive(url)?.into_iter())
-            .partition(|(url, _)| get_name(url).ends_with(JOINED_NAME_SUFFIX));
-        if histories.is_empty() {
-            return Err(StorageError::MissingHistory);
-        }
-        let mut copies = Vec::new();
-        for (url, history) in histories {
-            let copy_count = copies.len();
-            for (joined_url, log) in std::mem::take(&mut joined) {
-                let is_continued = get_name(&joined_url) == get_name(&url) + JOINED_NAME_SUFFIX
-                    && history.is_continued_by(&log)?;
-                match is_continued {
-                    true => {
-                        copies.push((format!("{url} and {joined_url}"), vec![history.clone(), log]))
-                    }
-                    false => joined.push((joined_url, log)),
-                }
-            }
-            if copies.len() == copy_count {
-                copies.push((url, vec![history]));
-            }
-        }
-        Ok(copies)
+/// The snapshot goes last, so that the next start repeats an interrupted removal.
+fn remove_joined_part(data_directory: &Path) -> Result<(), StorageError> {
+    file::remove_directory(&LogPart::Joined.get_path(data_directory, INDEX_DIRECTORY))?;
+    for directory in ["", LOG_DIRECTORY] {
+        let prefix = LogPart::Joined.get_name_prefix(directory);
+        let mut paths = file::list_directory(&data_directory.join(directory))?;
+        paths
+            .retain(|it| it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(prefix)));
+        paths.sort();
+        paths.iter().rev().try_for_each(|path| file::remove_file(path))?;
     }
-
-    /// Whether this log reaches the height of the parent of the first block of `joined`.
-    fn is_continued_by(&self, joined: &Self) -> Result<bool, StorageError> {
-        let decode_header = |item| match item {
-            Ok(LogItem::Record(record)) if record.kind == RecordKind::Block => {
-                StoredBlock::decode(record.body).ok().map(|stored| Ok(stored.block.header))
-            }
-            item => item.err().map(Err::<Header, _>),
-        };
-        let first = joined.scan(LogOffset::START).find_map(decode_header).transpose()?;
-        let find_last = |index| self.scan_segment(index).filter_map(decode_header).last();
-        let last = self.get_segment_range()?.rev().find_map(find_last).transpose()?;
-        Ok(first.zip(last).is_some_and(|(first, last)| {
-            let ends_epoch =
-                first.height == Height(1) && last.checkpoint == first.prepared.checkpoint;
-            ends_epoch || (last.epoch, last.height.next()) >= (first.epoch, first.height)
-        }))
-    }
+    list_snapshot_paths(data_directory).iter().try_for_each(|path| file::remove_file(path))
 }
 
 /// Extends the history. Dropping it stops the history's scrubber and archiver.

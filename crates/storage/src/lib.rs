@@ -11,6 +11,7 @@ mod file;
 mod file_id;
 mod index;
 mod join;
+mod layout;
 mod ledger;
 mod log;
 mod options;
@@ -80,14 +81,9 @@ pub fn open(
 ) -> Result<Storage, StorageError> {
     options.validate()?;
     file::create_directory(directory)?;
-    let lock = file::DirectoryLock::acquire(directory)?;
-    let (store, history) = match join::read_join_snapshot(directory, &genesis)? {
-        None => (Store::open(directory, lock, &genesis, None, &options, on_durable)?, None),
-        Some(snapshot) => {
-            join::open_stores(directory, lock, &genesis, snapshot, options, on_durable)
-                .map(|(store, history)| (store, Some(history)))?
-        }
-    };
+    let lock = Arc::new(file::DirectoryLock::acquire(directory)?);
+    layout::flatten_nested_directory(directory)?;
+    let (store, history) = join::open_stores(directory, lock, genesis, options, on_durable)?;
     let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
     let evidence = EvidenceStore::open(directory, recovered.state.epochs())?;
     Ok(Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history })

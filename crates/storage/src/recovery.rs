@@ -9,6 +9,7 @@ use crate::file::remove_file;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, SegmentDirectory};
+use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds};
 use crate::{Damage, LogItem, LogOffset, LogScanner, ReplayProgress, StorageError};
@@ -45,10 +46,15 @@ pub(crate) fn recover(
     let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
         let snapshot = load_snapshot(&index_files, segments, initial_state)?;
         let bounds = snapshot.get_bounds();
-        match replay_log(snapshot, initial_state.tip(), segments, &index_files, progress)? {
-            Some(replay) => break (replay, bounds),
-            None => has_lost_records = true,
+        let mut share =
+            progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
+        let tip = initial_state.tip();
+        if let Some(replay) = replay_log(snapshot, tip, segments, &index_files, &mut share)? {
+            share.finish_replay();
+            break (replay, bounds);
         }
+        share.cancel_replay();
+        has_lost_records = true;
     };
     let Replayer { replay, index, catalog, replay_cost } = replayer;
     let mut recovered = replay.finish();
@@ -103,9 +109,8 @@ fn replay_log(
     initial_tip: BlockRef,
     segments: &SegmentDirectory,
     files: &IndexFiles,
-    progress: &ReplayProgress,
+    progress: &mut ReplayShare<'_>,
 ) -> Result<Option<CompleteReplay>, StorageError> {
-    progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
     let expected_end = snapshot.log_end;
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     let mut replayer = Replayer::new(snapshot, initial_tip);
@@ -113,7 +118,7 @@ fn replay_log(
     for item in &mut scanner {
         match item? {
             LogItem::Record(record) => {
-                progress.add_bytes(record.extent.length);
+                progress.add_bytes(record.extent.length.into());
                 if let Err(error) = replayer.push_record(&record) {
                     let offset = record.extent.offset;
                     if offset.segment < segments.tiers.get_archived_files().get_segment_end() {

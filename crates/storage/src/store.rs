@@ -1,15 +1,17 @@
-//! One log with its indexes. A data directory has two once its node has joined from a snapshot.
+//! One part of the log with its indexes.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use nuvale_execution::Recovered;
-use nuvale_types::Committee;
+use nuvale_execution::{CommittedState, Recovered};
 
+use crate::archive::ArchiveWriter;
 use crate::file::DirectoryLock;
+use crate::layout::LogPart;
 use crate::ledger::History;
 use crate::log::{Log, SegmentDirectory};
-use crate::{DiskSpace, Ledger, LedgerWriter, LogWriter, StorageError, StorageOptions, recovery};
+use crate::recovery::{self, Recovery};
+use crate::{DiskSpace, Ledger, LedgerWriter, LogWriter, StorageError, StorageOptions};
 
 /// The fields are those of [`crate::Storage`].
 pub(crate) struct Store {
@@ -20,28 +22,44 @@ pub(crate) struct Store {
     pub ledger: Arc<Ledger>,
 }
 
-impl Store {
-    /// The log continues the snapshot of `history`, or else starts at `genesis`.
-    pub fn open(
-        directory: &Path,
-        lock: DirectoryLock,
-        genesis: &Committee,
-        history: Option<History>,
-        options: &StorageOptions,
-        on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
+/// A store whose threads have not started.
+pub(crate) struct ReplayedStore {
+    pub recovery: Recovery,
+    segments: SegmentDirectory,
+    archive_writer: Option<ArchiveWriter>,
+    space: DiskSpace,
+    options: StorageOptions,
+}
+
+impl ReplayedStore {
+    /// The blocks of `part` continue `initial_state`.
+    pub fn replay_log(
+        data_directory: &Path,
+        part: LogPart,
+        initial_state: &CommittedState,
+        options: StorageOptions,
     ) -> Result<Self, StorageError> {
+        let ledger_id = initial_state.epochs().ledger_id();
         let (segments, archive_writer) =
-            SegmentDirectory::open(directory, genesis.ledger_id(), options)?;
-        let initial_state = History::get_initial_state(history.as_ref(), genesis);
-        let mut recovery = recovery::recover(&segments, &initial_state, &options.replay_progress)?;
+            SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
+        let recovery = recovery::recover(&segments, initial_state, &options.replay_progress)?;
         if let Some(writer) = &archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
         }
+        let space = DiskSpace::new(data_directory, &options);
+        Ok(Self { recovery, segments, archive_writer, space, options })
+    }
+
+    pub fn start_threads(
+        self,
+        lock: Arc<DirectoryLock>,
+        history: Option<History>,
+        on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
+    ) -> Result<Store, StorageError> {
+        let Self { mut recovery, segments, archive_writer, space, options } = self;
         if let Some(History { snapshot, .. }) = &history {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
-
-        let space = DiskSpace::new(directory, options);
         let log = Arc::new(Log::open(segments, recovery.log_end, recovery.catalog, space, lock)?);
         let ledger = Arc::new(Ledger::new(
             log.clone(),
@@ -58,16 +76,16 @@ impl Store {
             }
         }
         let state = recovery.recovered.state.clone();
-        Ok(Self {
+        Ok(Store {
             recovered: recovery.recovered,
             has_lost_records: recovery.has_lost_records,
-            log: LogWriter::start(log, options, on_durable),
+            log: LogWriter::start(log, &options, on_durable),
             ledger_writer: LedgerWriter::start(
                 ledger.clone(),
                 state,
                 recovery.replay_cost,
                 archive_writer,
-                options,
+                &options,
             ),
             ledger,
         })

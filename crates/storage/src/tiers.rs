@@ -10,6 +10,7 @@ use crate::StorageError;
 use crate::archive::{Archive, FileSet, Manifest};
 use crate::disk::{Disk, PagedFile};
 use crate::file_id::FileId;
+use crate::layout::LogPart;
 
 /// From where a file is read.
 pub(crate) enum Tier<'tiers> {
@@ -23,6 +24,7 @@ pub(crate) enum Tier<'tiers> {
 pub(crate) struct Tiers {
     /// Absent for a reader of an archive alone.
     data_directory: Option<PathBuf>,
+    part: LogPart,
     pub disk: Arc<Disk>,
     pub archive: Option<Arc<Archive>>,
     /// Whether another process may archive and evict files meanwhile.
@@ -31,7 +33,12 @@ pub(crate) struct Tiers {
 
 impl Tiers {
     pub fn new(directory: Option<&Path>, disk: Arc<Disk>, archive: Option<Arc<Archive>>) -> Self {
-        Self { data_directory: directory.map(Path::to_owned), disk, archive, is_shared: false }
+        let data_directory = directory.map(Path::to_owned);
+        Self { data_directory, part: LogPart::First, disk, archive, is_shared: false }
+    }
+
+    pub fn with_part(self, part: LogPart) -> Self {
+        Self { part, ..self }
     }
 
     /// For a reader that does not hold the directory's lock.
@@ -45,7 +52,7 @@ impl Tiers {
 
     /// The local path of a [`FileId`] or of a subdirectory.
     pub fn get_path(&self, name: impl ToString) -> PathBuf {
-        self.data_directory.clone().unwrap_or_default().join(name.to_string())
+        self.part.get_path(self.data_directory.as_deref().unwrap_or("".as_ref()), &name.to_string())
     }
 
     pub fn find_local_bytes(&self, file: FileId) -> Option<u64> {
@@ -55,8 +62,8 @@ impl Tiers {
 
     pub fn list_local(&self, directory: &str) -> Result<Vec<FileId>, StorageError> {
         match &self.data_directory {
-            Some(path) if path.join(directory).is_dir() => FileId::list_local(path, directory),
-            _ => Ok(Vec::new()),
+            Some(path) => FileId::list_local(path, self.part, directory),
+            None => Ok(Vec::new()),
         }
     }
 
@@ -65,7 +72,7 @@ impl Tiers {
         let archive = self.archive.as_ref()?;
         if self.is_shared
             && !archive.contains(file)
-            && let Ok(Some(manifest)) = Manifest::read(self.data_directory.as_ref()?)
+            && let Ok(Some(manifest)) = Manifest::read(self.data_directory.as_ref()?, self.part)
         {
             archive.set_files(manifest.files);
         }

@@ -106,10 +106,19 @@ impl DirectorySource {
 
     fn read_from(&self, start: LogOffset) -> Result<Items, AuditError> {
         let log = self.log.clone();
-        let segment_count = f64::from(log.get_segment_range()?.end.max(1));
+        let segment_end = log.get_segment_range()?.end;
+        let lacks_continuation = move |record: &RawRecord| {
+            let end = record.extent.get_end();
+            end.is_history_end()
+                || (record.kind == RecordKind::Seal && end.segment + 1 == segment_end)
+        };
+        let segment_count = f64::from(segment_end.max(1));
         let segment_bytes = log.get_total_bytes()?.max(1) as f64 / segment_count;
         let convert_item = move |item| {
             let (offset, content) = match item {
+                LogItem::Record(record) if lacks_continuation(&record) => {
+                    (record.extent.offset, Content::MissingContinuation)
+                }
                 LogItem::Record(record) => (record.extent.offset, decode_record(record)?),
                 LogItem::Damage(damage) => {
                     (damage.start, Content::Damage(damage, log.read_damaged_block(&damage)))

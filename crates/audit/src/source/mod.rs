@@ -40,6 +40,8 @@ pub(crate) enum Content {
     /// With the block that the damaged bytes decode to, if any.
     Damage(Damage, Option<DamagedBlock>),
     TornTail,
+    /// Unless another item follows, the log continues in a file that the copy lacks.
+    MissingContinuation,
 }
 
 pub(crate) type Items = Box<dyn Iterator<Item = Result<Item, AuditError>> + Send>;

@@ -6,6 +6,7 @@ mod append;
 mod arbitrary_input;
 mod archive;
 mod audit;
+mod backup;
 mod bad_input;
 mod bench;
 mod compatibility;

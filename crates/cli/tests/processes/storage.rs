@@ -129,7 +129,6 @@ async fn deleted_indexes_are_rebuilt_and_find_the_oldest_receipt() {
     }
 }
 
-/// Follows "Back up and restore" in `docs/storage.md`.
 #[tokio::test]
 async fn sealed_segments_copied_under_load_restore_another_node() {
     let (mut cluster, receipts) = start_filled_cluster(NO_SCRUBBER).await;

@@ -9,6 +9,7 @@ use nuvale_types::LedgerId;
 use super::Branch;
 use crate::file_id::{FileId, get_file_pages, split_by_file};
 use crate::index::TableId;
+use crate::layout::LogPart;
 use crate::log::LogId;
 use crate::{StorageError, file};
 
@@ -130,9 +131,9 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     /// Returns `None` if the directory has never had an archive.
-    pub fn read(data_directory: &Path) -> Result<Option<Self>, StorageError> {
+    pub fn read(data_directory: &Path, part: LogPart) -> Result<Option<Self>, StorageError> {
         let mut result = Ok(None);
-        for path in MANIFEST_PATHS.map(|name| data_directory.join(name)) {
+        for path in MANIFEST_PATHS.map(|name| part.get_path(data_directory, name)) {
             let bytes = match file::read_envelope_file(&path) {
                 Err(_) if !path.exists() => continue,
                 bytes => bytes?,
@@ -157,8 +158,10 @@ impl Manifest {
 
     pub fn write(&self, data_directory: &Path) -> Result<(), StorageError> {
         let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
-        (MANIFEST_PATHS.iter())
-            .try_for_each(|name| file::write_atomically(&data_directory.join(name), &bytes))
+        let part = LogPart::from_copy_name(&self.copy_name);
+        (MANIFEST_PATHS.iter()).try_for_each(|name| {
+            file::write_atomically(&part.get_path(data_directory, name), &bytes)
+        })
     }
 }
 

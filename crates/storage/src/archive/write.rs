@@ -16,6 +16,7 @@ use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, Branch, FileSet, Manifest};
 use crate::StorageError;
 use crate::file_id::FileId;
+use crate::layout::LogPart;
 use crate::log::LogId;
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -62,9 +63,13 @@ impl ArchiveWriter {
         let is_own = |manifest: &Manifest| {
             manifest.copy_name.rsplit_once('-').unzip().0 == Some(&options.node_name)
         };
+        let part = LogPart::from_node_name(&options.node_name);
         // A restart before the first upload must not leave a prefix with only a marker.
-        let find_empty_manifest =
-            || Manifest::read(data_directory).ok()?.filter(|it| it.log_id == log_id && is_own(it));
+        let find_empty_manifest = || {
+            Manifest::read(data_directory, part)
+                .ok()?
+                .filter(|it| it.log_id == log_id && is_own(it))
+        };
         let manifest = stored_manifest.or_else(find_empty_manifest).unwrap_or_else(|| {
             // Not the log ID, which a restored backup shares with its original.
             let copy_id = u64::from_le_bytes(generate_random_bytes());

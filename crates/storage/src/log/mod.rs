@@ -41,7 +41,7 @@ pub(crate) struct Log {
     appender: Mutex<Appender>,
     durable_end: Mutex<LogOffset>,
     durable_end_changed: Condvar,
-    _directory_lock: DirectoryLock,
+    _directory_lock: Arc<DirectoryLock>,
 }
 
 impl Log {
@@ -51,7 +51,7 @@ impl Log {
         end: LogOffset,
         catalog: Catalog,
         space: DiskSpace,
-        directory_lock: DirectoryLock,
+        directory_lock: Arc<DirectoryLock>,
     ) -> Result<Self, StorageError> {
         segments.truncate(end)?;
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));

@@ -13,6 +13,7 @@ use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory};
 use crate::archive::{Archive, Manifest, SequentialReader};
 use crate::disk::Disk;
 use crate::file_id::FileId;
+use crate::layout::LogPart;
 use crate::tiers::{Tier, Tiers};
 use crate::{StorageError, StorageOptions};
 
@@ -25,11 +26,16 @@ pub struct LogReader {
 }
 
 impl LogReader {
+    /// Opens the part that starts at genesis. [`LogReader::open_all`] opens the whole log.
     pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
+        Self::open_part(data_directory, LogPart::First)
+    }
+
+    pub(crate) fn open_part(data_directory: &Path, part: LogPart) -> Result<Self, StorageError> {
         let disk = Disk::new(&StorageOptions::default());
-        let manifest = Manifest::read(data_directory)?;
+        let manifest = Manifest::read(data_directory, part)?;
         let archive = manifest.as_ref().map(Archive::open_for_reading).transpose()?;
-        let tiers = Tiers::new(Some(data_directory), disk, archive).into_shared();
+        let tiers = Tiers::new(Some(data_directory), disk, archive).with_part(part).into_shared();
         let segments = SegmentDirectory::open_existing(tiers, manifest.as_ref())?;
         Ok(Self { segments: segments.ok_or_else(|| StorageError::NoLog(data_directory.into()))? })
     }

@@ -33,6 +33,12 @@ impl LogOffset {
         Self { segment, byte: SEGMENT_HEADER_BYTES as u32 }
     }
 
+    /// Whether a log that ends here is a complete history, which a joined part continues. Its last
+    /// segment has only an empty padding record.
+    pub fn is_history_end(self) -> bool {
+        self == Self::from_segment(self.segment).advance(RECORD_HEADER_BYTES)
+    }
+
     pub(crate) fn advance(self, length: usize) -> Self {
         Self { byte: self.byte + length as u32, ..self }
     }

@@ -15,6 +15,7 @@ use crate::archive::{Archive, ArchiveWriter, Manifest};
 use crate::disk::{Disk, PagedFile};
 use crate::error::IoContext;
 use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::layout::LogPart;
 use crate::tiers::{Tier, Tiers};
 use crate::{StorageError, StorageOptions, file};
 
@@ -44,13 +45,15 @@ impl SegmentDirectory {
     /// Opens the log of `ledger_id`, or prepares a new one.
     pub fn open(
         data_directory: &Path,
+        part: LogPart,
         ledger_id: LedgerId,
         options: &StorageOptions,
     ) -> Result<(Self, Option<ArchiveWriter>), StorageError> {
         file::create_directory(&data_directory.join(LOG_DIRECTORY))?;
-        let (manifest, disk) = (Manifest::read(data_directory)?, Disk::new(options));
+        let (manifest, disk) = (Manifest::read(data_directory, part)?, Disk::new(options));
         let manifest = manifest.filter(|manifest| manifest.archived_bytes > 0);
-        let build_tiers = |archive| Tiers::new(Some(data_directory), disk.clone(), archive);
+        let build_tiers =
+            |archive| Tiers::new(Some(data_directory), disk.clone(), archive).with_part(part);
         let log_id = match Self::open_existing(build_tiers(None), manifest.as_ref())? {
             Some(existing) if existing.ledger_id != ledger_id => {
                 let (path, actual) = (data_directory.into(), existing.ledger_id);
@@ -216,9 +219,9 @@ impl SegmentDirectory {
     }
 
     fn prepare_damaged_path(&self, start: LogOffset) -> Result<PathBuf, StorageError> {
-        let directory = self.tiers.get_path(DAMAGED_DIRECTORY);
-        file::create_directory(&directory)?;
         let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        Ok(directory.join(format!("{:010}-{:010}-{time_us}.bytes", start.segment, start.byte)))
+        let name = format!("{:010}-{:010}-{time_us}.bytes", start.segment, start.byte);
+        let path = self.tiers.get_path(format!("{DAMAGED_DIRECTORY}/{name}"));
+        file::create_directory(path.parent().expect("the path has a directory")).map(|()| path)
     }
 }

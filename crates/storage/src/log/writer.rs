@@ -58,7 +58,7 @@ impl LogWriter {
     /// Ends the log with a segment that has only an empty padding record. Returns the log's end.
     pub(crate) fn seal_segment(&mut self) -> LogOffset {
         let (padding, mut append) = (RecordContent::Padding { body_bytes: 0 }, Append::new());
-        if self.end != LogOffset::from_segment(self.end.segment).advance(padding.get_length()) {
+        if !self.end.is_history_end() {
             self.assign_extent(RecordContent::Seal, &mut append);
             self.end = LogOffset::from_segment(self.end.segment + 1);
             self.assign_extent(padding, &mut append);

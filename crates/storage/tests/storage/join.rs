@@ -7,7 +7,7 @@ use std::path::Path;
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot};
 use nuvale_storage::{
-    ArchiveOptions, Ledger, LogReader, RecordKind, StorageError, StorageOptions,
+    ArchiveOptions, Ledger, LogOffset, LogReader, RecordKind, StorageError, StorageOptions,
     install_join_snapshot,
 };
 use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
@@ -16,6 +16,8 @@ use nuvale_types::{ControlRecord, Digest, MemberId, Position};
 use tempfile::tempdir;
 
 use crate::harness::*;
+
+const FIRST_SEGMENTS: [&str; 2] = ["log/0000000000.segment", "log/joined-0000000000.segment"];
 
 /// Three epochs, which end after 41 and 302 commits. Stream 7 has entries only in the first.
 fn build_history() -> History {
@@ -150,18 +152,17 @@ fn both_stores_rebuild_their_indexes_and_are_repaired() {
     let (history, directory) = (build_history(), tempdir().unwrap());
     let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
     fill_history(&mut join(&history, 100, directory.path(), options.clone()), &history, 100);
-    let stores = [directory.path().to_owned(), directory.path().join("joined")];
-    stores.iter().for_each(|store| fs::remove_dir_all(store.join("index")).unwrap());
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
     history.assert_matches(&TestNode::open(directory.path(), options.clone()).storage.ledger);
 
     let node = TestNode::open(directory.path(), enable_scrubber(options));
     let get_status = || node.storage.ledger.get_status();
-    stores.iter().for_each(|store| flip_bit(&store.join("index/tree-00.table"), 5000));
-    wait_until("both pages are rebuilt", || get_status().rebuilt_page_total >= 2);
-    for store in &stores {
-        let records = read_records(store);
-        damage_record(store, records.iter().find(|it| it.kind == RecordKind::Block).unwrap());
+    for name in ["index/tree-00.table", "index/joined/tree-00.table"] {
+        flip_bit(&directory.path().join(name), 5000);
     }
+    wait_until("both pages are rebuilt", || get_status().rebuilt_page_total >= 2);
+    // Each part starts with a block.
+    FIRST_SEGMENTS.iter().for_each(|name| flip_bit(&directory.path().join(name), 200));
     wait_until("both blocks are found damaged", || get_status().damaged_block_count == 2);
     assert_eq!(node.repair_from(&history), 2);
     history.assert_matches(&node.storage.ledger);
@@ -170,13 +171,11 @@ fn both_stores_rebuild_their_indexes_and_are_repaired() {
 #[test]
 fn the_snapshot_needs_one_intact_copy_and_an_unfinished_installation_changes_nothing() {
     let (history, directory) = (build_history(), tempdir().unwrap());
-    let joined = directory.path().join("joined");
-    fs::create_dir_all(joined.join("log")).unwrap();
-    fs::write(joined.join("join.tmp"), "torn").unwrap();
+    fs::write(directory.path().join("join.tmp"), "torn").unwrap();
     assert!(TestNode::open(directory.path(), build_options()).storage.history.is_none());
 
     drop(join(&history, 100, directory.path(), build_options()));
-    let copies = ["join.snapshot", "log/join.snapshot"].map(|name| joined.join(name));
+    let copies = ["join.snapshot", "log/join.snapshot"].map(|name| directory.path().join(name));
     for copy in &copies {
         flip_bit(copy, 100);
         let node = TestNode::open(directory.path(), build_options());
@@ -188,6 +187,61 @@ fn the_snapshot_needs_one_intact_copy_and_an_unfinished_installation_changes_not
 }
 
 #[test]
+fn a_lost_snapshot_is_derived_from_the_complete_history() {
+    let history = build_history();
+    for commit_count in [17, 41, 290] {
+        let directory = tempdir().unwrap();
+        let mut node = join(&history, commit_count, directory.path(), build_options());
+        fill_history(&mut node, &history, commit_count + 1);
+        drop(node);
+        let copies = ["join.snapshot", "log/join.snapshot"].map(|name| directory.path().join(name));
+        let expected = fs::read(&copies[0]).unwrap();
+        copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+        history.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
+        assert_eq!(fs::read(&copies[1]).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_copy_of_the_log_directory_restores_both_parts() {
+    let (history, directory, restored) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+    fill_history(&mut join(&history, 100, directory.path(), build_options()), &history, 100);
+    fs::rename(directory.path().join("log"), restored.path().join("log")).unwrap();
+    let parts = LogReader::open_all(restored.path()).unwrap();
+    let log_bytes: u64 = parts
+        .iter()
+        .map(|part| part.get_total_bytes().unwrap() - u64::from(LogOffset::START.byte))
+        .sum();
+    let options = build_options();
+    history.assert_matches(&TestNode::open(restored.path(), options.clone()).storage.ledger);
+    let progress = options.replay_progress;
+    assert_eq!((progress.get_total_bytes(), progress.get_ratio()), (log_bytes, 1.0));
+}
+
+#[test]
+fn a_history_that_has_overtaken_the_joined_part_replaces_it() {
+    let (history, mut longer) = (build_history(), build_history());
+    longer.add_blocks(5);
+    let joined_count = history.commits.len();
+    for commit_count in [150, joined_count, joined_count + 1] {
+        let (directory, hidden) = (tempdir().unwrap(), tempdir().unwrap());
+        drop(join(&history, 100, directory.path(), build_options()));
+        // Like version 0.1.0, this extends the first part and ignores the joined one.
+        TestNode::open(hidden.path(), build_options()).commit(&longer.commits[..commit_count]);
+        for entry in fs::read_dir(hidden.path().join("log")).unwrap().map(Result::unwrap) {
+            fs::rename(entry.path(), directory.path().join("log").join(entry.file_name())).unwrap();
+        }
+        let mut node = TestNode::open(directory.path(), build_options());
+        let missing = node.get_missing(&longer);
+        assert_eq!(missing.len(), longer.commits.len() - commit_count.max(joined_count));
+        assert_eq!(node.storage.history.is_none(), commit_count > joined_count);
+        node.commit(missing);
+        drop(node);
+        longer.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
+    }
+}
+
+#[test]
 fn the_history_is_archived_while_it_is_fetched() {
     let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
     let url = format!("file://{}", archive.path().display());
@@ -196,8 +250,8 @@ fn the_history_is_archived_while_it_is_fetched() {
     let options = StorageOptions { archive, segment_bytes: 16 << 10, ..build_options() };
     let mut node = join(&history, 290, directory.path(), options.clone());
     fill_history(&mut node, &history, 280);
-    for store in [directory.path().to_owned(), directory.path().join("joined")] {
-        wait_until("the first segment is evicted", || !get_segment_path(&store, 0).exists());
+    for name in FIRST_SEGMENTS {
+        wait_until("the first segment is evicted", || !directory.path().join(name).exists());
     }
     assert!(matches!(LogReader::open_all(directory.path()), Err(StorageError::MissingHistory)));
     let count_archived_logs = || LogReader::open_archived_copies(&url).unwrap()[0].1.len();

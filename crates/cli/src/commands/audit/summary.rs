@@ -13,6 +13,8 @@ const PROGRESS_STEPS: u64 = 10_000;
 const INCOMPLETE_COPY_REMEDY: &str = "the copy may be incomplete: a node acknowledges entries before \
     it logs their certificate. To include them, pass each bank's newest receipt with --receipts, \
     or start the nodes and audit again";
+const MISSING_SEGMENTS_REMEDY: &str = "the copy may be incomplete: its log continues in segments \
+    that it lacks. To include them, copy every file of the node's log/";
 const ARCHIVE_REMEDY: &str = "the copy may be incomplete: an archive lacks the newest segments. \
     To include them, save a checkpoint with --resume, and continue from it with --key or --data-dir";
 
@@ -54,7 +56,11 @@ pub fn print_summary(report: &Report, duration: Duration, is_json: bool) -> anyh
 
 fn find_remedy(report: &Report) -> Option<&'static str> {
     let is_archive = report.copies.iter().all(|copy| copy.is_archive);
-    let remedy = if is_archive { ARCHIVE_REMEDY } else { INCOMPLETE_COPY_REMEDY };
+    let remedy = match report.copies.iter().all(|copy| copy.lacks_later_segments) {
+        _ if is_archive => ARCHIVE_REMEDY,
+        true => MISSING_SEGMENTS_REMEDY,
+        false => INCOMPLETE_COPY_REMEDY,
+    };
     report.may_be_incomplete().then_some(remedy)
 }
 

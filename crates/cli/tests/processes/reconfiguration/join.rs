@@ -156,13 +156,38 @@ async fn a_node_that_stops_right_after_its_adoption_is_not_a_survivor() {
     cluster.start_and_wait().await;
     cluster.kill_all_nodes();
     // This leaves what a crash after the first copy of the snapshot leaves.
-    let joined_directory = cluster.get_state_path(node_id, StatePart::Data).join("joined");
-    for name in ["log", "index"] {
-        fs::remove_dir_all(joined_directory.join(name)).unwrap();
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    fs::remove_dir_all(data_directory.join("index/joined")).unwrap();
+    let entries = fs::read_dir(data_directory.join("log")).unwrap().map(Result::unwrap);
+    for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with("join")) {
+        fs::remove_file(entry.path()).unwrap();
     }
     let export =
         cluster.invoke_as_operator("recovery export --cluster-dir . --node 0 --output 0.report");
     export.expect_error(1, "no certificate since it joined").await;
+}
+
+#[tokio::test]
+async fn a_node_joins_with_its_own_version_after_its_executable_is_replaced() {
+    let (mut cluster, _) = start_filled_cluster(4).await;
+    // Without nodes 0 and 1, no quorum attests a snapshot.
+    let node_id = NodeId(3);
+    cluster.kill_nodes(&[NodeId(0), NodeId(1), node_id]).unwrap();
+    cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+    write_settings(&cluster, node_id, Backfill::Running);
+    fs::write(cluster.get_log_file(node_id), "").unwrap();
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let installed = directory.path().join("nuvale");
+    fs::hard_link(&cluster.executable, &installed).unwrap();
+    let built = std::mem::replace(&mut cluster.executable, installed.clone());
+    cluster.start_node(node_id).unwrap();
+    cluster.executable = built;
+    cluster.wait_for_log(node_id, "startup: starting").await;
+
+    fs::remove_file(&installed).unwrap();
+    fs::write(&installed, "another version").unwrap();
+    [0, 1].into_iter().for_each(|index| cluster.start_node(NodeId(index)).unwrap());
+    cluster.wait_for_log(node_id, "the history is complete").await;
 }
 
 #[tokio::test]

@@ -1,0 +1,149 @@
+//! Follows `docs/backup.md`, and opens what version 0.2.0 stored on a node that had joined.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nuvale_api::epoch_file::read_epochs;
+use nuvale_storage::{ArchiveOptions, Leaf, StorageOptions};
+use nuvale_testkit::local_cluster::{StatePart, copy_directory};
+use nuvale_types::{Committee, NodeId};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{Invocation, Load, TestCluster};
+
+const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-2-joined";
+const FIXTURE_ENTRY_COUNT: u64 = 415;
+
+/// Runs the manual's own commands.
+fn create_backup(data_directory: &Path, backup_directory: &Path) {
+    let mut blocks = include_str!("../../../../docs/backup.md").split("```");
+    let script = blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("find")));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script.unwrap()]).env("DATA", data_directory).env("BACKUP", backup_directory);
+    assert!(shell.status().unwrap().success());
+}
+
+/// In the order of their names.
+fn list_segments(data_directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(data_directory.join("log")).unwrap().map(|it| it.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension().unwrap() == "segment").collect();
+    paths.sort();
+    paths
+}
+
+fn copy_segments(paths: &[PathBuf]) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    fs::create_dir(copy.path().join("log")).unwrap();
+    for path in paths {
+        fs::copy(path, copy.path().join("log").join(path.file_name().unwrap())).unwrap();
+    }
+    copy
+}
+
+async fn audit_copy(cluster_directory: &Path, data_directory: &Path) -> Value {
+    let audit = Invocation::new("audit --json").with_path("--cluster", cluster_directory);
+    audit.with_path("--data-dir", data_directory).read_json().await.remove(0)
+}
+
+#[tokio::test]
+async fn the_backup_of_a_joined_node_is_complete_and_no_part_of_it_passes_as_complete() {
+    let (mut cluster, [joined, restored]) = (TestCluster::start(4).await, [3, 0].map(NodeId));
+    let lines = format!("{:0500}\n", 0).repeat(200);
+    let mut receipts = cluster.append_lines(3, &lines).await;
+    cluster.kill_nodes(&[joined]).unwrap();
+    cluster.wipe_state(joined, &[StatePart::Data]).unwrap();
+    let settings = "[join]\nmin_lag_entries = 100\n[storage]\nsegment_bytes = 40000";
+    fs::write(cluster.get_directory().get_settings_file(joined), settings).unwrap();
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(joined, "the history is complete").await;
+    for _ in 0..3 {
+        receipts.extend(cluster.append_lines(3, &lines).await);
+    }
+    cluster.assert_ledger_equals(&receipts).await;
+    let read =
+        format!("read --node {joined} --min-size {} --count 1 --timeout 60s", receipts.len());
+    cluster.invoke_as_auditor(&read).read_json().await;
+    cluster.stop_nodes(&[joined]).await.unwrap();
+
+    let (root, backup) = (cluster.resolve_path(""), cluster.resolve_path("backup"));
+    create_backup(&cluster.get_state_path(joined, StatePart::Data), &backup);
+    let report = audit_copy(&root, &backup).await;
+    let counts = ["entry_count", "uncertified_entry_count"].map(|it| report[it].as_u64().unwrap());
+    assert_eq!(counts.iter().sum::<u64>(), receipts.len() as u64);
+    let segments = list_segments(&backup);
+    for count in 1..=segments.len() - 2 {
+        let report = audit_copy(&root, copy_segments(&segments[..count]).path()).await;
+        assert_eq!(report["may_be_incomplete"], true, "up to {:?}", segments[count - 1]);
+    }
+
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[restored]).unwrap();
+    cluster.wipe_state(restored, &[StatePart::Data]).unwrap();
+    fs::rename(backup, cluster.get_state_path(restored, StatePart::Data)).unwrap();
+    cluster.start_restored_node(restored).unwrap();
+    cluster.start_and_wait().await;
+    // The restored node is now part of every quorum.
+    cluster.kill_nodes(&[joined]).unwrap();
+    Load::start_after(&cluster, receipts).await.finish_and_check(&cluster).await;
+}
+
+fn copy_fixture() -> TempDir {
+    let root = TempDir::new().unwrap();
+    copy_directory(Path::new(FIXTURE_DIRECTORY), root.path()).unwrap();
+    root
+}
+
+/// Opens the data directory as its node does, and reads every entry. It then audits the files.
+async fn assert_fixture_is_complete(root: &Path, archive: Option<ArchiveOptions>) {
+    let genesis = Committee::clone(read_epochs(root.join("cluster.toml")).unwrap().current());
+    let (path, options) = (root.join("data"), StorageOptions { archive, ..Default::default() });
+    let read_entries = move || {
+        let storage = nuvale_storage::open(&path, genesis, options, drop).unwrap();
+        assert!(!storage.has_lost_records && !path.join("joined").exists());
+        let reader = storage.ledger.get_reader();
+        for position in 0..FIXTURE_ENTRY_COUNT {
+            let leaves = reader.read_leaves(position..position + 1, 0, |_, _| true).unwrap();
+            assert!(matches!(leaves[..], [Leaf::Entry(_)]));
+        }
+    };
+    tokio::task::spawn_blocking(read_entries).await.unwrap();
+    assert_eq!(audit_copy(root, &root.join("data")).await["entry_count"], FIXTURE_ENTRY_COUNT);
+}
+
+#[tokio::test]
+async fn a_nested_joined_directory_opens_whole_also_after_an_interrupted_move() {
+    let moves = [
+        ("joined/log/0000000003.segment", "log/joined-0000000003.segment"),
+        ("joined/index", "index/joined"),
+        ("joined/join.snapshot", "join.snapshot"),
+    ];
+    for move_count in 0..=moves.len() {
+        let root = copy_fixture();
+        let get_path = |name| root.path().join("data").join(name);
+        for (source, target) in &moves[..move_count] {
+            fs::rename(get_path(source), get_path(target)).unwrap();
+        }
+        let url = format!("file://{}/archive", root.path().display());
+        let archive = ArchiveOptions::new(url, "node-3".into());
+        assert_fixture_is_complete(root.path(), Some(archive)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_with_only_the_segments_of_a_nested_joined_directory_is_audited_and_restored() {
+    let (fixture, root) = (Path::new(FIXTURE_DIRECTORY), copy_fixture());
+    fs::remove_dir_all(root.path().join("data")).unwrap();
+    let parts = [
+        ["data", "archive/node-3-7970c9114a7f3152"],
+        ["data/joined", "archive/node-3-joined-3d6186a72270043f"],
+    ];
+    for names in parts {
+        let segments = names.map(|name| list_segments(&fixture.join(name))).concat();
+        fs::rename(copy_segments(&segments).keep(), root.path().join(names[0])).unwrap();
+    }
+    let report = audit_copy(root.path(), &root.path().join("data")).await;
+    assert_eq!(report["entry_count"], FIXTURE_ENTRY_COUNT);
+    assert_fixture_is_complete(root.path(), None).await;
+}
