@@ -9,10 +9,9 @@ use nuvale_types::limits::MAX_BATCH_BYTES;
 use nuvale_types::{Batch, Submission, VerifyError};
 
 use super::Ingress;
-use super::credit::get_cost;
 use super::pending::Admission;
 use crate::peer::SendInterval;
-use crate::{Refusal, RefusalReason, Timestamp};
+use crate::{LatencyEstimator, Refusal, RefusalReason, Timestamp};
 
 /// Leaves room for the batch's header.
 const MAX_SUBMISSION_BYTES_PER_BATCH: usize = MAX_BATCH_BYTES - 1024;
@@ -43,7 +42,6 @@ struct Unbatched {
 #[derive(Clone)]
 struct UncommittedBatch {
     admissions: Vec<Admission>,
-    cost_bytes: usize,
     /// In `Batcher::commit_duration`.
     loss_deadline: Duration,
 }
@@ -51,10 +49,12 @@ struct UncommittedBatch {
 #[derive(Clone, Default)]
 pub struct Batcher {
     pub min_interval: Duration,
+    /// From forming a batch to its commit.
+    pub latency: LatencyEstimator,
     /// In the order of their admission.
     queued: VecDeque<Unbatched>,
-    /// The submissions that the driver is verifying, with their costs.
-    unverified: Vec<(Admission, usize)>,
+    /// The submissions that the driver is verifying.
+    unverified: Vec<Admission>,
     unverified_previous_nonce: Option<u64>,
     next_batch_time: Timestamp,
     last_nonce: u64,
@@ -113,15 +113,14 @@ impl Ingress {
         {
             bytes += submission.encoded().len();
             self.grouping.record_batch_wait(now.saturating_sub(queued_at));
-            batcher.unverified.push((admission, get_cost(&submission)));
+            batcher.unverified.push(admission);
             submissions.push(submission);
         }
         // Waiting would not make a large batch any cheaper.
         if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 && previous_nonce.is_none() {
-            let stretched =
-                (self.credit.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
+            let stretched = (batcher.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
             let scaled = SendInterval::Batch
-                .get_duration(self.credit.node_count, self.credit.latency.get_average());
+                .get_duration(self.credit.node_count, batcher.latency.get_average());
             batcher.next_batch_time = now + batcher.min_interval.max(stretched).max(scaled);
         }
         Some((submissions, arrived_at))
@@ -137,28 +136,34 @@ impl Ingress {
         let unverified = std::mem::take(&mut self.batcher.unverified);
         assert_eq!(results.len(), unverified.len(), "each submission needs one result");
         let loss_deadline = self.batcher.commit_duration + LOSS_TIMEOUT;
-        let mut batch = UncommittedBatch { admissions: Vec::new(), cost_bytes: 0, loss_deadline };
+        let mut batch = UncommittedBatch { admissions: Vec::new(), loss_deadline };
         let mut submissions = Vec::with_capacity(results.len());
-        for ((admission, cost_bytes), result) in unverified.into_iter().zip(results) {
+        for (admission, result) in unverified.into_iter().zip(results) {
             match result {
                 Ok(submission) if self.pending.is_pending(admission) => {
                     submissions.push(submission);
                     batch.admissions.push(admission);
-                    batch.cost_bytes += cost_bytes;
                     continue;
                 }
                 // It has committed through another node, or its predecessor was refused.
                 Ok(_) => {}
                 Err(error) => self.pending.refuse_submission(admission, Refusal::from_error(error)),
             }
-            self.skips.record_skipped(admission.stream.member_id, cost_bytes, now);
-            self.credit.return_bytes(cost_bytes);
+            self.skips.record_skipped(admission.stream.member_id, admission.cost_bytes, now);
+            self.return_credit(&[admission]);
         }
         self.admit_submissions(now);
         submissions.first()?;
         let nonce = self.batcher.choose_nonce(now);
         self.batcher.uncommitted.insert(nonce, batch);
         Some((nonce, submissions))
+    }
+
+    fn return_credit(&mut self, admissions: &[Admission]) {
+        for admission in admissions {
+            self.credit.return_bytes(admission.stream.member_id, admission.cost_bytes);
+        }
+        self.queue.unblock_members();
     }
 
     /// Anyone can name this node as an origin, so the content must match too.
@@ -172,15 +177,11 @@ impl Ingress {
 
     /// Ends this node's batches in `block`, which `pending` has applied.
     pub(super) fn commit_batches(&mut self, block: &ExecutedBlock, now: Timestamp) {
-        self.credit.record_block(block.full_block.get_batch_bytes(), now);
         for (batch_index, batch) in block.full_block.batches.iter().enumerate() {
             let Some(own) = self.take_own_batch(batch) else { continue };
-            self.credit.record_commit(
-                own.cost_bytes,
-                Timestamp::from_micros(batch.header().nonce),
-                !self.queue.is_empty(),
-                now,
-            );
+            self.return_credit(&own.admissions);
+            let latency = now.saturating_sub(Timestamp::from_micros(batch.header().nonce));
+            self.batcher.latency.record_sample(latency, now);
             for (index, (submission, admission)) in
                 batch.submissions().iter().zip(own.admissions).enumerate()
             {
@@ -198,7 +199,7 @@ impl Ingress {
     /// Consensus no longer offers `batch` for a proposal.
     pub fn handle_discard(&mut self, batch: &Batch, now: Timestamp) {
         let Some(own) = self.take_own_batch(batch) else { return };
-        self.credit.return_bytes(own.cost_bytes);
+        self.return_credit(&own.admissions);
         for (submission, admission) in batch.submissions().iter().zip(own.admissions) {
             self.retry_submission(batch, submission, admission, now);
         }
@@ -215,13 +216,13 @@ impl Ingress {
         now: Timestamp,
     ) {
         let member_id = admission.stream.member_id;
-        self.skips.record_skipped(member_id, get_cost(submission), now);
+        self.skips.record_skipped(member_id, admission.cost_bytes, now);
         if self.skips.is_over_limit(member_id, now)
             || self.pending.exceeds_stream_limit(admission.stream, self.get_max_streams())
         {
             self.pending.refuse_submission(admission, RefusalReason::Retry.into());
         } else if self.pending.is_pending(admission) {
-            self.credit.take_bytes(get_cost(submission));
+            self.credit.take_bytes(member_id, admission.cost_bytes);
             let queued = &mut self.batcher.queued;
             let index = queued.partition_point(|other| other.admission.index < admission.index);
             let (submission, previous_nonce) = (submission.clone(), Some(batch.header().nonce));
@@ -237,15 +238,12 @@ impl Ingress {
         let batcher = &mut self.batcher;
         let gap = now.saturating_sub(std::mem::replace(&mut batcher.committed_at, now));
         batcher.commit_duration += gap.min(MAX_COMMIT_GAP);
-        batcher.uncommitted.retain(|_, batch| {
-            let is_discarded = is_epoch_end || batcher.commit_duration >= batch.loss_deadline;
-            if is_discarded {
-                self.credit.return_bytes(batch.cost_bytes);
-                for admission in &batch.admissions {
-                    self.pending.refuse_submission(*admission, RefusalReason::Retry.into());
-                }
-            }
-            !is_discarded
+        let discarded = batcher.uncommitted.extract_if(.., |_, batch| {
+            is_epoch_end || batcher.commit_duration >= batch.loss_deadline
         });
+        for admission in Vec::from_iter(discarded.flat_map(|(_, batch)| batch.admissions)) {
+            self.return_credit(&[admission]);
+            self.pending.refuse_submission(admission, RefusalReason::Retry.into());
+        }
     }
 }

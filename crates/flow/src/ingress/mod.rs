@@ -4,7 +4,6 @@
 //! [`batcher`] puts it into one batch. A call with a backlog is not read, so its client keeps the rest.
 
 mod batcher;
-mod commit_window;
 mod credit;
 mod grouping;
 mod pending;
@@ -139,7 +138,9 @@ impl Ingress {
     /// The call's admitted submissions may still commit.
     pub fn close_call(&mut self, call_id: CallId) {
         let call = self.calls.remove(&call_id).expect("the call is open");
-        call.queue_keys.into_iter().for_each(|key| self.queue.remove_submission(key));
+        call.queue_keys
+            .into_iter()
+            .for_each(|key| self.queue.remove_submission(call.member_id, key));
         self.answers.remove(&call_id);
     }
 
@@ -179,7 +180,7 @@ impl Ingress {
     /// Admits submissions while there is credit, and collects all new outcomes.
     fn admit_submissions(&mut self, now: Timestamp) {
         let max_streams = self.get_max_streams();
-        while let Some(queued) = self.queue.pop_submission(|cost| self.credit.is_available(cost)) {
+        while let Some(queued) = self.queue.pop_submission(&self.credit) {
             if self.skips.is_over_limit(queued.submission.stream().member_id, now) {
                 self.refuse_queued(
                     &queued,
@@ -191,7 +192,7 @@ impl Ingress {
             let Queued { submission, waiter, arrived_at } = queued;
             match self.pending.admit_submission(&submission, waiter, max_streams) {
                 Ok(Some(admission)) => {
-                    self.credit.take_bytes(get_cost(&submission));
+                    self.credit.take_bytes(admission.stream.member_id, admission.cost_bytes);
                     self.batcher.push_submission(submission, admission, arrived_at);
                 }
                 Ok(None) => {}
@@ -230,13 +231,17 @@ impl Ingress {
     /// `commit` must be readable, so that the driver can prove its entries.
     pub fn handle_commit(&mut self, commit: &Commit, now: Timestamp) {
         self.certificate = Some(commit.certificate.clone());
+        let bytes = commit.blocks.iter().map(|block| block.full_block.get_batch_bytes()).sum();
+        self.credit.record_commit_rate(bytes, now);
         for block in &commit.blocks {
             self.pending.apply_block(block);
             self.commit_batches(block, now);
             for batch in &block.full_block.batches {
                 let is_own = batch.header().origin == self.node_id;
                 for submission in batch.submissions() {
-                    self.grouping.record_submission(submission.stream().member_id, is_own);
+                    let member_id = submission.stream().member_id;
+                    self.grouping.record_submission(member_id, is_own);
+                    self.credit.record_commit(member_id, get_cost(submission), is_own);
                 }
             }
             for (_, submission) in block.iter_appended() {
@@ -251,8 +256,7 @@ impl Ingress {
             self.pending.refuse_all();
         }
         self.discard_batches(commit.ends_epoch(), now);
-        self.credit.expire_commits(now);
-        let queueing_delay = self.credit.latency.get_queueing_delay();
+        let queueing_delay = self.batcher.latency.get_queueing_delay();
         self.grouping.update_interval(queueing_delay, self.credit.node_count, now);
         self.admit_submissions(now);
     }

@@ -10,6 +10,7 @@ use nuvale_execution::{ExecutedBlock, StreamTable};
 use nuvale_types::{Digest, Position, StreamHead, StreamKey, Submission};
 
 use super::Outcome;
+use super::credit::get_cost;
 use crate::{CallId, Refusal, RefusalReason};
 
 /// How many copies of one submission wait for its outcome. A further copy replaces the oldest.
@@ -27,6 +28,7 @@ pub struct Waiter {
 pub struct Admission {
     pub stream: StreamKey,
     pub digest: Digest,
+    pub cost_bytes: usize,
     first_sequence: u64,
     /// Rises with each admission.
     pub index: u64,
@@ -94,6 +96,7 @@ impl PendingSubmissions {
         let admission = Admission {
             stream,
             digest: submission.digest(),
+            cost_bytes: get_cost(submission),
             first_sequence: previous.next_sequence,
             index: self.admission_count,
         };

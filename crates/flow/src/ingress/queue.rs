@@ -3,17 +3,17 @@
 //! Members that keep submissions waiting get equal bytes. A member that sends less waits for none
 //! of their backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use nuvale_types::{MemberId, Submission};
 
-use super::credit::get_cost;
+use super::credit::{Credit, get_cost};
 use super::pending::Waiter;
 use crate::Timestamp;
 
-/// The bytes that a member will have been served once the submission is, and an arrival index.
-pub type QueueKey = (u64, u64);
+/// Rises with each arrival.
+pub type QueueKey = u64;
 
 #[derive(Clone)]
 pub struct Queued {
@@ -24,43 +24,79 @@ pub struct Queued {
 
 #[derive(Clone, Default)]
 pub struct FairQueue {
-    queued: BTreeMap<QueueKey, Queued>,
-    /// The first part of the key that was served last, and of each member's newest key.
+    /// Each of these members is in `turns` or in `blocked_members`.
+    members: HashMap<MemberId, BTreeMap<QueueKey, Queued>>,
+    /// By the bytes that the member will have been served with its oldest submission.
+    turns: BTreeSet<(u64, MemberId)>,
+    /// The members that have used up their own credit.
+    blocked_members: Vec<MemberId>,
+    /// Of the last turn.
     served_bytes: u64,
-    bytes_by_member: HashMap<MemberId, u64>,
     arrival_count: u64,
 }
 
 impl FairQueue {
     pub fn is_empty(&self) -> bool {
-        self.queued.is_empty()
+        self.members.is_empty()
     }
 
     /// One member's submissions keep their order.
     pub fn push_submission(&mut self, queued: Queued) -> QueueKey {
-        let bytes = self.bytes_by_member.entry(queued.submission.stream().member_id).or_default();
-        *bytes = self.served_bytes.max(*bytes) + get_cost(&queued.submission) as u64;
+        let member_id = queued.submission.stream().member_id;
+        let has_turn = self.members.contains_key(&member_id);
         self.arrival_count += 1;
-        let key = (*bytes, self.arrival_count);
-        self.queued.insert(key, queued);
-        key
+        self.members.entry(member_id).or_default().insert(self.arrival_count, queued);
+        if !has_turn {
+            self.schedule_turn(member_id);
+        }
+        self.arrival_count
     }
 
-    /// Removes the next submission if `is_affordable` accepts its cost.
-    pub fn pop_submission(&mut self, is_affordable: impl Fn(usize) -> bool) -> Option<Queued> {
-        self.queued.first_key_value().filter(|(_, it)| is_affordable(get_cost(&it.submission)))?;
-        let queued;
-        ((self.served_bytes, _), queued) = self.queued.pop_first()?;
-        Some(queued)
+    fn schedule_turn(&mut self, member_id: MemberId) {
+        if let Some(oldest) = self.members[&member_id].values().next() {
+            self.turns.insert((self.served_bytes + get_cost(&oldest.submission) as u64, member_id));
+        } else {
+            self.members.remove(&member_id);
+        }
     }
 
-    pub fn remove_submission(&mut self, key: QueueKey) {
-        self.queued.remove(&key);
+    /// Removes the next submission for which there is credit.
+    pub fn pop_submission(&mut self, credit: &Credit) -> Option<Queued> {
+        while credit.is_available() {
+            let (served_bytes, member_id) = self.turns.pop_first()?;
+            if !credit.is_available_to(member_id) {
+                self.blocked_members.push(member_id);
+                continue;
+            }
+            let oldest = self.get_submissions(member_id).pop_first();
+            self.served_bytes = served_bytes;
+            self.schedule_turn(member_id);
+            if let Some((_, queued)) = oldest {
+                return Some(queued);
+            }
+        }
+        None
     }
 
-    /// Removes the submissions that arrived before `time`.
+    /// Call it when credit has been returned.
+    pub fn unblock_members(&mut self) {
+        while let Some(member_id) = self.blocked_members.pop() {
+            self.schedule_turn(member_id);
+        }
+    }
+
+    pub fn remove_submission(&mut self, member_id: MemberId, key: QueueKey) {
+        self.get_submissions(member_id).remove(&key);
+    }
+
+    fn get_submissions(&mut self, member_id: MemberId) -> &mut BTreeMap<QueueKey, Queued> {
+        self.members.get_mut(&member_id).expect("the member has a turn")
+    }
+
+    /// Removes the submissions that arrived before `time`, and returns them oldest first.
     pub fn remove_expired(&mut self, time: Timestamp) -> Vec<Queued> {
-        let expired = self.queued.extract_if(.., |_, queued| queued.arrived_at < time);
-        expired.map(|(_, queued)| queued).collect()
+        let expired = (self.members.values_mut())
+            .flat_map(|member| member.extract_if(.., |_, queued| queued.arrived_at < time));
+        BTreeMap::from_iter(expired).into_values().collect()
     }
 }

@@ -33,11 +33,11 @@ fn count_bytes(batches: &[Arc<Batch>], member_index: usize) -> usize {
 
 impl World {
     fn new() -> Self {
-        let chain = ChainBuilder::new(build_committee(4, 3));
+        let chain = ChainBuilder::new(build_committee(4, 10));
         let mut ingress =
             Ingress::new(NODE_ID, chain.state.committee().clone(), StreamTable::default());
         let calls =
-            (0..3).map(|id| (ingress.open_call(MemberId(id)), StreamHead::EMPTY, true)).collect();
+            (0..10).map(|id| (ingress.open_call(MemberId(id)), StreamHead::EMPTY, true)).collect();
         Self { now: Timestamp::from_secs(1), chain, ingress, calls, outcomes: Vec::new() }
     }
 
@@ -165,7 +165,8 @@ fn outage_of_any_length_leaves_the_same_backlog_and_batches_nothing_twice() {
 #[test]
 fn small_member_passes_the_backlog_and_large_members_share_equally() {
     let mut world = World::new();
-    world.fill_call(0);
+    // These use up the node's credit.
+    (3..10).for_each(|member_index| world.fill_call(member_index));
     let first_batches = world.take_batches();
     for (member_index, count) in [(0, 100), (1, 50), (2, 1)] {
         let payload_bytes = if count == 1 { 500 } else { LARGE_BYTES };

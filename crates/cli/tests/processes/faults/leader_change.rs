@@ -13,25 +13,34 @@ use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, open_writer, set_behavior, start_cluster};
+use super::{get_successor, open_writer, set_behavior, start_tuned_cluster};
 use crate::support::TestCluster;
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
-const BURST_MEMBER_COUNT: u32 = 4;
 
 struct Scenario {
     member_count: u32,
     load: LoadShape,
-    /// What each of `BURST_MEMBER_COUNT` members appends at once as the fault begins.
-    burst_entry_count: usize,
-    /// The first batch that reaches the broken leader starts its delay. A light load would end that
-    /// delay before the burst arrives, so it only builds the committed prefix.
+    /// `None` keeps the default. The broken leader's delay is proportional to it.
+    view_timeout_ms: Option<u32>,
+    burst: Burst,
+    /// The first batch that reaches the broken leader starts its delay. At the default timers, a light
+    /// load would end that delay before the burst arrives.
     is_load_concurrent: bool,
 }
 
-/// The entries are short, so that all reach the leader within its delay on a machine with 2 cores.
-async fn append_burst(writers: &[StreamWriter], entry_count: usize) -> Vec<CommittedEntry> {
-    let build_payloads = || (0..entry_count).map(|index| Bytes::from(index.to_string()));
+/// What some members append at once as the fault begins.
+#[derive(Clone, Copy)]
+struct Burst {
+    member_count: u32,
+    entries_per_member: usize,
+    entry_bytes: usize,
+}
+
+async fn append_burst(writers: &[StreamWriter], burst: Burst) -> Vec<CommittedEntry> {
+    let Burst { entries_per_member, entry_bytes, .. } = burst;
+    let build_payloads =
+        || (0..entries_per_member).map(|index| Bytes::from(format!("{index:0entry_bytes$}")));
     let pending = writers.iter().flat_map(|writer| writer.append_many(build_payloads()));
     try_join_all(pending).await.unwrap()
 }
@@ -47,7 +56,9 @@ fn find_highest_uncommitted_count(cluster: &TestCluster, node_ids: &[NodeId]) ->
 }
 
 async fn run_scenario(scenario: Scenario) {
-    let cluster = start_cluster(CommitRule::Hybrid, scenario.member_count).await;
+    let cluster =
+        start_tuned_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms)
+            .await;
     let load = RecordedLoad::start(&cluster, scenario.load).await;
     if !scenario.is_load_concurrent {
         load.wait_until_sent().await;
@@ -56,18 +67,18 @@ async fn run_scenario(scenario: Scenario) {
     let before = find_newest_status(&reports).unwrap();
     let [leader, vote_hider, honest_node] =
         [0, 2, 3].map(|rank| get_successor(before.leader_id, rank));
-    let openings =
-        (0..BURST_MEMBER_COUNT).map(|member_id| open_writer(&cluster, member_id, honest_node));
+    let openings = (0..scenario.burst.member_count)
+        .map(|member_id| open_writer(&cluster, member_id, honest_node));
     let writers = futures::future::join_all(openings).await;
 
     set_behavior(&cluster, vote_hider, "hide-votes").await;
     set_behavior(&cluster, leader, "slow-leader,equivocate").await;
-    let burst = append_burst(&writers, scenario.burst_entry_count).await;
+    let burst = append_burst(&writers, scenario.burst).await;
 
     // P1 in the history shows the committed prefix: no acknowledged entry moved or disappeared.
     load.finish_and_check(&cluster).await;
     let positions: BTreeSet<_> = burst.iter().map(|entry| entry.position).collect();
-    assert_eq!(positions.len(), writers.len() * scenario.burst_entry_count);
+    assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
     assert!(burst.iter().all(|entry| entry.certificate().header.view > before.view));
 
     let expected = ExpectedEvidence::from_required(&[
@@ -81,12 +92,26 @@ async fn run_scenario(scenario: Scenario) {
 }
 
 #[tokio::test]
-async fn committed_prefix_is_rebuilt_after_a_burst() {
+async fn committed_prefix_is_rebuilt_after_a_burst_under_load() {
+    run_scenario(Scenario {
+        member_count: 8,
+        load: LoadShape::LIGHT,
+        view_timeout_ms: Some(750),
+        burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
+        is_load_concurrent: true,
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn committed_prefix_is_rebuilt_after_a_burst_at_the_default_timers() {
     let load = LoadShape::LIGHT;
     run_scenario(Scenario {
         member_count: 8,
         load,
-        burst_entry_count: 2000,
+        view_timeout_ms: None,
+        // Short, so that all reach the leader within its delay on a machine with 2 cores.
+        burst: Burst { member_count: 4, entries_per_member: 2000, entry_bytes: 4 },
         is_load_concurrent: false,
     })
     .await;
@@ -99,7 +124,8 @@ async fn committed_prefix_is_rebuilt_at_peak_load() {
     run_scenario(Scenario {
         member_count: 400,
         load,
-        burst_entry_count: 1,
+        view_timeout_ms: None,
+        burst: Burst { member_count: 8, entries_per_member: 1, entry_bytes: 200 },
         is_load_concurrent: true,
     })
     .await;

@@ -16,6 +16,14 @@ use crate::support::{TIMEOUT, TestCluster, wait_until};
 const NODE_COUNT: u16 = 7;
 
 async fn start_cluster(commit_rule: CommitRule, member_count: u32) -> TestCluster {
+    start_tuned_cluster(commit_rule, member_count, None).await
+}
+
+async fn start_tuned_cluster(
+    commit_rule: CommitRule,
+    member_count: u32,
+    view_timeout_ms: Option<u32>,
+) -> TestCluster {
     let specification = ClusterSpecification {
         node_count: NODE_COUNT,
         member_count,
@@ -24,6 +32,12 @@ async fn start_cluster(commit_rule: CommitRule, member_count: u32) -> TestCluste
         ..Default::default()
     };
     let mut cluster = TestCluster::create_from(specification).await;
+    if let Some(timeout_ms) = view_timeout_ms {
+        let settings = format!("tuning.min_view_timeout_ms = {timeout_ms}");
+        for node_id in cluster.list_nodes() {
+            std::fs::write(cluster.get_directory().get_settings_file(node_id), &settings).unwrap();
+        }
+    }
     cluster.start_and_wait().await;
     // Position 0 is committed before any fault.
     cluster.append_lines(0, "before the fault").await;
