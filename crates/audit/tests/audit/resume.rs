@@ -75,3 +75,21 @@ fn a_damaged_or_foreign_checkpoint_is_refused() {
     assert!(AuditCheckpoint::decode(build_genesis(), &checkpoint).is_err());
     assert!(AuditCheckpoint::decode(build_genesis(), b"").is_err());
 }
+
+#[test]
+fn an_audit_that_a_read_error_ends_saves_what_it_has_verified() {
+    let chain = Chain::with_blocks(build_genesis(), 40);
+    let directory = chain.write_directory();
+    let (path, mut saved) = (directory.get_segment_path(3), None);
+    let (audit, content) = (directory.prepare_audit(), std::fs::read(&path).unwrap());
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(audit.run_resumably(|_| {}, |checkpoint| saved = Some(checkpoint.encode())).is_err());
+
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(path, content).unwrap();
+    let report = run_audit(prepare_resumption(&directory, &saved.unwrap()));
+    expect_checkpoint(&report, chain.get_checkpoint());
+    assert!(report.skipped.checkpoint.size > 10 * ENTRIES_PER_BLOCK);
+    assert_eq!(report.verified, directory.run_audit().verified);
+}

@@ -3,6 +3,8 @@
 mod retention;
 mod s3;
 mod s3_server;
+mod uploads;
+mod versions;
 
 use std::fs;
 use std::path::PathBuf;
@@ -136,4 +138,23 @@ async fn a_node_refuses_an_invalid_url_without_repeating_it() {
     let node = cluster.invoke_in_directory("node --node 0");
     let outcome = node.expect_error(2, "expected s3://bucket/prefix").await;
     assert!(!outcome.stderr.contains("password"), "{}", outcome.stderr);
+}
+
+#[tokio::test]
+async fn a_node_with_half_of_its_credentials_exits_without_asking_the_metadata_service() {
+    let cluster = TestCluster::create(4).await;
+    write_settings(&cluster, "s3://bucket", "");
+    let mock = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mock_url = format!("http://{}", mock.local_addr().unwrap());
+    let inherited = std::env::vars().filter(|(name, _)| name.starts_with("AWS_"));
+    (cluster.invoke_in_directory("node --node 0"))
+        .with_variables(&inherited.map(|(name, _)| (name, None)).collect::<Vec<_>>())
+        .with_variable("NO_PROXY", "127.0.0.1")
+        .with_variable("AWS_METADATA_ENDPOINT", &mock_url)
+        .with_variable("AWS_ENDPOINT_URL", &mock_url)
+        .with_variable("AWS_WEB_IDENTITY_TOKEN_FILE", "token")
+        .expect_error(2, "set AWS_ROLE_ARN too")
+        .await;
+    mock.set_nonblocking(true).unwrap();
+    assert!(mock.accept().is_err());
 }
