@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import os
+import re
 import subprocess
 import sys
 import tomllib
@@ -82,7 +83,7 @@ def test_a_stock_client_appends_and_reads(tmp_path: Path) -> None:
 
 
 def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> None:
-    """.NET makes OpenSSL check the signature of a trusted root, as `-check_ss_sig` does."""
+    """With `-check_ss_sig`, OpenSSL also checks the signature of a trusted root."""
     with run_cluster(tmp_path):
         address = write_certificates(tmp_path, "members/0.key")
         for scheme, node_id in itertools.product(["ed25519", "ecdsa_secp256r1_sha256"], [0, 1]):
@@ -94,3 +95,14 @@ def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> N
             result = subprocess.run(command, cwd=tmp_path / "tls", input=b"", capture_output=True)
             assert b"subject=CN" in result.stdout, result.stderr
             assert (b"Verification: OK" in result.stdout) == (node_id == 0), result.stderr
+
+
+def test_the_client_chain_has_no_self_signed_certificate(tmp_path: Path) -> None:
+    """.NET omits such a certificate from the handshake, so no node would learn the client's key."""
+    subprocess.run([BINARY, "init", "--cluster-dir", tmp_path, "--members", "1"], check=True)
+    write_certificates(tmp_path, "members/0.key")
+    pattern = r"-----BEGIN.*?END CERTIFICATE-----"
+    leaf, issuer = re.findall(pattern, (tmp_path / "tls/client.pem").read_text(), re.DOTALL)
+    for certificate in leaf, issuer:
+        command = "openssl", "x509", "-noout", "-subject_hash", "-issuer_hash"
+        assert len(set(subprocess.check_output(command, input=certificate.encode()).split())) == 2

@@ -34,26 +34,28 @@ impl PemIdentity {
         self.ecdsa_key.serialize_pem()
     }
 
+    /// The certificate of `key` is not self-signed, because libraries omit such a one from a handshake.
     pub fn format_certificate_chain(&self) -> String {
-        let root =
-            describe_root(&self.key).self_signed(&self.key).expect("the parameters are valid");
-        issue_certificate(&self.ecdsa_key, &self.key).pem() + &root.pem()
+        let [issuer, _root] = certify_with_discarded_root(&self.key);
+        issue_certificate(&self.ecdsa_key, &self.key).pem() + &issuer
     }
 }
 
-/// The certificates, in PEM, with which a stock TLS library trusts `host_key` and no other key.
-///
-/// Some libraries accept only a chain that ends in a valid self-signature, which `host_key` alone could
-/// make. So a root certifies it, and that root's private key is discarded.
+/// The certificates, in PEM, with which a stock TLS library trusts `host_key` and no other key. Some
+/// libraries accept only a chain that ends in a valid self-signature, which needs a private key.
 pub fn format_trusted_certificates(host_key: PublicKey) -> String {
-    let (host_key, root_key) = (HostKey(host_key), generate_ecdsa_key());
-    let (mut host, mut root) = (describe_root(&host_key), describe_root(&root_key));
-    host.use_authority_key_identifier_extension = true;
+    certify_with_discarded_root(&HostKey(host_key)).concat()
+}
+
+/// Returns, in PEM, the certificates of `key` and of a new root whose private key is discarded.
+fn certify_with_discarded_root(key: &impl PublicKeyData) -> [String; 2] {
+    let root_key = generate_ecdsa_key();
+    let (mut subject, mut root) = (describe_issuer(key), describe_issuer(&root_key));
+    subject.use_authority_key_identifier_extension = true;
     root.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
     let issuer = rcgen::Issuer::from_params(&root, &root_key);
-    [host.signed_by(&host_key, &issuer), root.self_signed(&root_key)]
+    [subject.signed_by(key, &issuer), root.self_signed(&root_key)]
         .map(|certificate| certificate.expect("the parameters are valid").pem())
-        .concat()
 }
 
 struct HostKey(PublicKey);
@@ -77,17 +79,17 @@ pub(super) fn generate_ecdsa_key() -> KeyPair {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("the system provides randomness")
 }
 
-/// Certifies `subject` for the server name, under the root certificate of `issuer`.
+/// Certifies `subject` for the server name, under the certificate of `issuer`.
 pub(super) fn issue_certificate(subject: &KeyPair, issuer: &KeyPair) -> Certificate {
     let mut parameters =
         CertificateParams::new([SERVER_NAME.to_owned()]).expect("it is a DNS name");
     parameters.distinguished_name = build_name(SERVER_NAME);
     parameters.use_authority_key_identifier_extension = true;
-    let issuer = rcgen::Issuer::new(describe_root(issuer), issuer);
+    let issuer = rcgen::Issuer::new(describe_issuer(issuer), issuer);
     parameters.signed_by(subject, &issuer).expect("the parameters are valid")
 }
 
-fn describe_root(key: &impl PublicKeyData) -> CertificateParams {
+fn describe_issuer(key: &impl PublicKeyData) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     let key_prefix = const_hex::encode(&key.der_bytes()[..16]);
     parameters.distinguished_name = build_name(&format!("{SERVER_NAME} {key_prefix}"));
