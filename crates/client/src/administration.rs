@@ -110,6 +110,8 @@ pub struct BlockPage {
 impl Client {
     /// Asks all voting and standby nodes of the newest epoch in parallel, once each.
     pub async fn get_status(&self) -> Vec<NodeReport> {
+        // Without retries, a reload in the background would come too late.
+        timeout(STATUS_TIMEOUT, self.cluster().start_epoch_file_reload()).await.ok();
         let known_epoch = self.cluster().get_committee().epoch();
         let reports = self.get_status_of_known_nodes().await;
         let is_ahead = |report: &&NodeReport| {

@@ -166,9 +166,13 @@ impl Cluster {
             && !file.loaded_version.is_locked()
         {
             *next_poll_time = Instant::now() + EPOCH_FILE_POLL_INTERVAL;
-            let cluster = self.clone();
-            tokio::task::spawn_blocking(move || cluster.reload_epoch_file());
+            self.start_epoch_file_reload();
         }
+    }
+
+    pub(crate) fn start_epoch_file_reload(&self) -> tokio::task::JoinHandle<()> {
+        let cluster = self.clone();
+        tokio::task::spawn_blocking(move || cluster.reload_epoch_file())
     }
 
     /// Adds the known epochs to the epoch file, if this cluster has one. Blocks on the disk.

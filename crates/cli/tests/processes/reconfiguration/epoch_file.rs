@@ -78,7 +78,8 @@ async fn idle_clients_follow_the_epoch_file_once_no_node_has_a_known_key() {
         let options = ClientOptions { pinned_node, timeout: TIMEOUT, ..Default::default() };
         Client::new(Cluster::open(cluster.resolve_path("cluster.toml")).unwrap(), key, options)
     };
-    let [appender, reader, pinned] = [None, None, Some(NodeId(3))].map(create_client);
+    let [appender, reader, monitor, pinned] =
+        [None, None, None, Some(NodeId(3))].map(create_client);
     let writer = appender.open_stream(StreamId(0), StreamOptions::default()).await.unwrap();
     writer.append("before".into()).await.unwrap();
 
@@ -95,4 +96,6 @@ async fn idle_clients_follow_the_epoch_file_once_no_node_has_a_known_key() {
     for client in [reader, pinned] {
         assert_eq!(client.read(Position(0), 1, 1).await.unwrap().leaves.len(), 1);
     }
+    let node_ids: Vec<_> = monitor.get_status().await.iter().map(|it| it.node_id.0).collect();
+    assert_eq!(node_ids, [2, 3, 4, 5]);
 }
