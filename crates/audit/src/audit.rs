@@ -1,10 +1,12 @@
 //! Steps through all copies together, one committed block at a time.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
 use nuvale_execution::{ExecutedBlock, LogRecord, Replay};
+use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Committee, Epoch, EpochChain, Height};
 
@@ -75,6 +77,7 @@ impl Audit {
             copies: copies.collect::<Result<_, AuditError>>()?,
             expectations: self.expectations,
             totals: start.totals,
+            earlier_offsets: start.block_offsets,
             last_timestamp_ms: 0,
             backward_time_positions: Vec::new(),
         };
@@ -125,23 +128,42 @@ impl Audit {
     /// Resumes if every source has the earlier audit's last block and no receipt is older.
     /// Otherwise a full audit shows whether the ledger is truncated or forked.
     fn open_sources(&mut self) -> Result<(AuditCheckpoint, Vec<Items>), AuditError> {
-        let read_sources = |start: &AuditCheckpoint| -> Result<Option<Vec<_>>, _> {
-            self.sources.iter().map(|source| source.read_after(start)).collect()
-        };
+        let read_sources =
+            |sources: &[Source], start: &AuditCheckpoint| -> Result<Option<Vec<_>>, _> {
+                sources.iter().map(|source| source.read_after(start)).collect()
+            };
         if let Some(earlier) = self.earlier.take()
             && let Some(certificate) = earlier.state.certificate()
         {
             self.expectations.insert(&"the earlier audit".into(), certificate, None)?;
             if !self.is_full
                 && self.expectations.can_start_at(certificate.checkpoint())
-                && let Some(all_items) = read_sources(&earlier)?
+                && let sources = self.list_continuing_sources(&earlier)?
+                && !sources.is_empty()
+                && let Some(all_items) = read_sources(&sources, &earlier)?
             {
+                self.sources = sources;
                 return Ok((earlier, all_items));
             }
         }
         let start = AuditCheckpoint::from_genesis(self.genesis.clone());
-        let all_items = read_sources(&start)?.expect("every source starts at genesis");
+        let all_items =
+            read_sources(&self.sources, &start)?.expect("every source starts at genesis");
         Ok((start, all_items))
+    }
+
+    /// Leaves out the archived copies that end within `earlier`, such as that of a replaced node.
+    fn list_continuing_sources(
+        &self,
+        earlier: &AuditCheckpoint,
+    ) -> Result<Vec<Source>, AuditError> {
+        let mut sources = Vec::new();
+        for source in &self.sources {
+            if !matches!(source, Source::Directory(copy) if copy.is_archive_before(earlier)?) {
+                sources.push(source.clone());
+            }
+        }
+        Ok(sources)
     }
 }
 
@@ -152,6 +174,7 @@ struct Comparison {
     expectations: Expectations,
     /// Of the blocks that all checks have passed.
     totals: Totals,
+    earlier_offsets: BTreeMap<u64, LogOffset>,
     last_timestamp_ms: u64,
     backward_time_positions: Vec<u64>,
 }
@@ -286,7 +309,7 @@ impl Comparison {
         AuditCheckpoint {
             state: last_copy.state().clone(),
             totals: self.totals,
-            block_offsets: offsets.collect(),
+            block_offsets: self.earlier_offsets.clone().into_iter().chain(offsets).collect(),
         }
     }
 }

@@ -72,11 +72,10 @@ impl DirectorySource {
         };
         let digest = certificate.committed_block().digest;
         let hint = start.block_offsets.get(&self.log.log_id());
-        let searches =
-            hint.map(|hint| (*hint, 1)).into_iter().chain([(LogOffset::START, usize::MAX)]);
-        for (start, item_count) in searches {
+        // The hint precedes the block if another copy was longer at the time.
+        for start in hint.copied().into_iter().chain([LogOffset::START]) {
             for source in self.joined.as_deref().into_iter().chain([self]) {
-                if let Some(offset) = source.find_block(digest, start, item_count)? {
+                if let Some(offset) = source.find_block(digest, start)? {
                     // A block follows its parent in the log, so no descendant precedes this offset.
                     return source.read_from(offset).map(Some);
                 }
@@ -85,14 +84,32 @@ impl DirectorySource {
         Ok(None)
     }
 
-    /// Searches `item_count` items from `start` on, and hashes only their headers.
+    /// Whether this is an archive whose last segment has only blocks before the last one of `start`.
+    pub(crate) fn is_archive_before(&self, start: &AuditCheckpoint) -> Result<bool, StorageError> {
+        if !self.is_archive {
+            return Ok(false);
+        }
+        let (log, mut last_slot) = (&self.joined.as_deref().unwrap_or(self).log, None);
+        for item in log.scan_segment(log.get_segment_range()?.end.saturating_sub(1)) {
+            if let LogItem::Record(record) = item?
+                && record.kind == RecordKind::Block
+                && let Ok(StoredBlock { block, .. }) = StoredBlock::decode(record.body)
+            {
+                last_slot = last_slot.max(Some((block.header.epoch, block.header.height)));
+            }
+        }
+        let certificate = start.state.certificate();
+        let slot = certificate.map(|it| (it.header.epoch, it.committed_block().height));
+        Ok(last_slot.is_some() && last_slot < slot)
+    }
+
+    /// Searches from `start` on, and hashes only headers.
     fn find_block(
         &self,
         digest: Digest,
         start: LogOffset,
-        item_count: usize,
     ) -> Result<Option<LogOffset>, StorageError> {
-        for item in self.log.scan_existing_segments(start)?.take(item_count) {
+        for item in self.log.scan_existing_segments(start)? {
             if let LogItem::Record(record) = item?
                 && record.kind == RecordKind::Block
                 && let Ok(stored) = StoredBlock::decode(record.body)

@@ -21,7 +21,9 @@ fn the_archive_of_a_replaced_node_is_not_truncated_if_another_copy_continues_it(
     let earlier = audit_receipt(open_both()).outcome.unwrap();
     let checkpoint = earlier.totals.checkpoint;
     let resumed = Audit { earlier: Some(earlier), ..Audit::new(build_genesis(), open_both()) };
-    expect_checkpoint(&run_audit(resumed), checkpoint);
+    let report = run_audit(resumed);
+    expect_checkpoint(&report, checkpoint);
+    assert_eq!(report.skipped.checkpoint, checkpoint);
 
     let report = audit_receipt(vec![short.open_as_archive()]);
     let size = report.verified.checkpoint.size;
