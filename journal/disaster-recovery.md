@@ -23,10 +23,10 @@ Call a log *missing* if its node is lost or faulty. At most `n - s + t = quorum 
 or a descendant. One voter's log is not missing, and by S3 it holds H and all of H's ancestors. A report
 cannot add an invalid block, because C6 verifies proposals, justifications, member signatures and execution.
 
-**The state at `tip` is true.** `tip` is committed, so by the same count an honest report has it, or has the
-blocks from its own tip up to it. That report's stream heads are true at `tip`. If all reports that reach `tip`
-agree, their heads are true, and so are those of more than `t` that agree. An epoch without a commit is no
-exception: its first block needs a view certificate, so an honest survivor has entered it (C3).
+**The state at `tip` is true.** A report *reaches* `tip` if the reported blocks lead there from its state, through any epoch
+ends. An honest report that does has the true stream heads at `tip`, and an honest survivor that voted for `tip` does. C6 requires
+that all reports that reach `tip` agree, and that more than `t` survivors reach it or have a vote in its certificate. One of those
+is honest, so the agreed heads are true. A certificate of the newest epoch always has such votes, by the same count as above.
 
 **No honest survivor is named.** A certified block executes on every true state. An honest node logs only blocks
 that are valid on the true state, leaves an epoch when it commits its last leaf, and proposes one chain per view.
@@ -81,6 +81,18 @@ Options for the stream heads:
 | Commit to the heads in the header | Changes the version 1 header |
 | Execute every report up to `tip` and compare | **Chosen.** With the last 192 committed blocks in each report, a survivor that lags by less is a witness too. One against one remains a refusal |
 
+The first comparison covered only the reports of the newest epoch. I had argued that an honest survivor has entered an epoch
+without a commit, because its first block needs a view certificate. But an epoch needs no block to exist: one faulty node can hold the
+only certificate that ends the previous one. Its report was then compared with nothing, and the operators signed its heads. The
+exhaustive test had one epoch, and neither it nor the simulator looked at the planned heads.
+
+| Option | Verdict |
+|---|---|
+| Refuse if fewer than `t + 1` reports are in the newest epoch | Refuses honest reports after every disaster during a change |
+| Execute the reports of earlier epochs too | Fixes the reported case. If the change replaced voters or keys, or was itself a recovery, no honest report need reach the epoch |
+| That, and require `t + 1` reports that reach `tip` | Sound. A faulty voter that omits its state then forces a refusal, although its vote shows that it is the faulty one |
+| That, and count the survivors that voted for `tip` as well | **Chosen.** The code checks the count that the argument needs, and no longer derives it from quorum sizes |
+
 An equivocating leader among the survivors is named instead of ignored. Ignoring it would give the same chain, but
 the operators must retire its keys, which leaving it out forces.
 
@@ -109,19 +121,22 @@ its parent there, and a new record kind changes the segment format.
 ## Check
 
 `crates/consensus/tests/rebuild/exhaustive.rs` enumerates the survivors' logs over a tree of 10 blocks, each
-tampering, and for each case all votes of the lost nodes. No case drops an acknowledged block or names an honest node.
+tampering, and for each case all votes of the lost nodes. No case drops an acknowledged block, plans false stream heads or names an honest node.
 
 | Nodes, faulty survivors | Planned | Planned without a named report | Ambiguous | Disputed heads |
 |---|---|---|---|---|
-| 4, none | 95 | | 20 | |
-| 4, the leader | 6,367 | 1,743 | 1,593 | 128 |
-| 7, none | 503 | | 30 | |
-| 7, the leader | 23,227 | 8,810 | 1,716 | 2 |
-| 7, a follower | 23,227 | 8,306 | 2,220 | 2 |
-| 7, both, with equal reports | 22,894 | 8,615 | 2,220 | 26 |
+| 4, none | 190 | | 40 | |
+| 4, the leader | 6,625 | 2,375 | 1,832 | 273 |
+| 7, none | 1,006 | | 60 | |
+| 7, the leader | 23,355 | 14,325 | 2,106 | 4 |
+| 7, a follower | 23,355 | 13,821 | 2,610 | 4 |
+| 7, both, with equal reports | 23,022 | 14,100 | 2,610 | 58 |
 
 It fails if a holder does not count for the ancestors, if the highest report's state is trusted, and if one more
 holder is required. It does not check that each ambiguous case is truly undecidable.
+
+`stream_heads.rs` beside it enumerates the lengths of four survivors' logs across an epoch end, for four kinds of end, with true and
+false heads in one report. The simulator compares the heads of every rebuilt chain with those of its own ledger.
 
 One simulator seed in four has disasters with installed plans. Dropping `!is_epoch_terminated()` from the signing
 permission once passed every seed, for two reasons: no seed installed a plan, and a peer's proof also restarted the

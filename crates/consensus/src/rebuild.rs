@@ -16,7 +16,9 @@ mod uncertified;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId};
+use nuvale_execution::{
+    CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
+};
 use nuvale_types::{
     Batch, BlockRef, Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch,
     EpochChain, Height, NodeId, RecoveryPlan,
@@ -81,6 +83,11 @@ impl RebuiltChain {
     /// The size of the longest ledger for which a survivor holds a commit certificate.
     pub fn get_certified_size(&self) -> u64 {
         self.state.tip().checkpoint.size
+    }
+
+    /// The stream heads of that ledger.
+    pub fn get_certified_heads(&self) -> &StreamTable {
+        self.state.streams()
     }
 
     /// The configuration record in the rebuilt chain, if it has one. It may be committed, so it

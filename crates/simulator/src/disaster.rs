@@ -151,8 +151,8 @@ impl Simulation {
         has_epoch.then_some(Reports { by_node, faulty_id })
     }
 
-    /// Leaves out a report that the rebuild names, and checks that the chain has every block that
-    /// votes can commit.
+    /// Leaves out a report that the rebuild names, and checks that the chain has the true stream
+    /// heads and every block that votes can commit.
     fn rebuild_chain(
         &mut self,
         reports: &mut Reports,
@@ -161,7 +161,8 @@ impl Simulation {
         let committee = checker.get_newest_committee();
         let chain = match RebuiltChain::new(&reports.by_node) {
             Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
-            Ok(_) | Err(RebuildError::Ambiguous { .. }) => {
+            Ok(_)
+            | Err(RebuildError::Ambiguous { .. } | RebuildError::UnconfirmedStreamHeads { .. }) => {
                 return Ok((None, RecoveryOutcome::Refused));
             }
             Err(RebuildError::DisputedStreamHeads { .. }) if reports.faulty_id.is_some() => {
@@ -182,6 +183,7 @@ impl Simulation {
         };
         let RecoveryPlan { header, .. } = chain.build_plan(committee.configuration().clone());
         let committable = checker.check_rebuilt_tip(header.epoch, header.prepared)?;
+        checker.check_stream_heads(chain.get_certified_size(), chain.get_certified_heads())?;
         let outcome = match committable.checkpoint.size > chain.get_certified_size() {
             true => RecoveryOutcome::Uncertified,
             false => RecoveryOutcome::Certified,

@@ -1,13 +1,13 @@
 //! Derives the state after the highest block that a report certifies.
 //!
-//! No certificate covers the stream heads, so no single report may supply them. An honest survivor
-//! voted for that block, so its report reaches it. The heads are therefore true if all reports that
-//! reach the block agree on them.
+//! No certificate covers the stream heads, so they count only if an honest report must be among those
+//! that give them. A report gives them if the certified blocks lead from its state to that block,
+//! through any number of epochs. An honest report does if its node has voted for the block.
 
 use std::sync::Arc;
 
 use nuvale_execution::{Commit, CommittedState, ExecutedBlock, FullBlock};
-use nuvale_types::{ControlRecord, NodeId};
+use nuvale_types::{Certificate, ControlRecord, Height, NodeId, VerifiedCertificate};
 
 use super::{RebuildError, ReportedBlocks, Survivors, get_min_survivor_count};
 
@@ -15,6 +15,12 @@ use super::{RebuildError, ReportedBlocks, Survivors, get_min_survivor_count};
 struct Group {
     state: CommittedState,
     node_ids: Vec<NodeId>,
+}
+
+impl Group {
+    fn list_ids(&self) -> Vec<u16> {
+        self.node_ids.iter().map(|node_id| node_id.0).collect()
+    }
 }
 
 pub(super) fn derive_state(
@@ -34,23 +40,46 @@ pub(super) fn derive_state(
     if actual < required {
         return Err(RebuildError::TooFewSurvivors { actual, required });
     }
+    check_epoch_is_open(survivors, highest, reported)?;
 
-    // A survivor in an earlier epoch has signed nothing in this one (C3), and still counts.
-    let mut states: Vec<_> =
-        survivors.iter().map(|(node_id, survivor)| (*node_id, &survivor.state)).collect();
-    states.retain(|(_, state)| state.committee().epoch() == highest.committee().epoch());
-    let lowest_height = states.iter().map(|(_, state)| state.tip().height).min();
-    let chain = reported.list_chain(highest.tip(), lowest_height.expect("one state is highest"));
-    check_epoch_is_open(&states, &chain)?;
     let mut groups: Vec<Group> = Vec::new();
-    for (node_id, state) in states {
-        let Some(state) = advance_state(node_id, state, &chain, highest)? else { continue };
+    for (&node_id, survivor) in survivors {
+        let Some(state) = advance_state(node_id, survivor.state.clone(), highest, reported)? else {
+            continue;
+        };
         match groups.iter_mut().find(|group| group.state.streams() == state.streams()) {
             Some(group) => group.node_ids.push(node_id),
             None => groups.push(Group { state, node_ids: vec![node_id] }),
         }
     }
-    select_group(groups, actual - required)
+    let max_faulty_count = actual - required;
+    let group = select_group(groups, max_faulty_count)?;
+    // A voter whose report does not reach the block is one of the faulty survivors.
+    let is_witness = |id: &&NodeId| group.node_ids.contains(id) || has_voted_for_tip(**id, highest);
+    if survivors.keys().filter(is_witness).count() <= max_faulty_count {
+        let (epoch, node_ids) = (highest.committee().epoch(), group.list_ids());
+        return Err(RebuildError::UnconfirmedStreamHeads { epoch, node_ids, max_faulty_count });
+    }
+    Ok(group.state)
+}
+
+/// Whether the certificate that commits the state's tip has a vote of the node's current key.
+fn has_voted_for_tip(node_id: NodeId, state: &CommittedState) -> bool {
+    let certificate = match (find_current_certificate(state), state.epochs().proofs().last()) {
+        (Some(certificate), _) => certificate.as_shared(),
+        (None, Some(proof)) if !proof.certificate.header.is_recovery() => &proof.certificate,
+        (None, _) => return false,
+    };
+    let find_key = |epoch| {
+        let voter = state.epochs().get_committee(epoch).ok()?.get_voter(node_id).ok()?;
+        Some(&voter.enclave_key)
+    };
+    certificate.has_vote_of(node_id)
+        && find_key(certificate.header.epoch) == find_key(state.committee().epoch())
+}
+
+pub(super) fn find_current_certificate(state: &CommittedState) -> Option<&VerifiedCertificate> {
+    state.certificate().filter(|certificate| certificate.header.epoch == state.committee().epoch())
 }
 
 /// Both states have verified epoch proofs and certificates, so a conflict is a fork.
@@ -76,9 +105,12 @@ fn check_committed_chain(
 /// C2: a node that commits a configuration record leaves the epoch. A report that claims otherwise
 /// would make the plan start a second epoch with the same number.
 fn check_epoch_is_open(
-    states: &[(NodeId, &CommittedState)],
-    chain: &[Arc<FullBlock>],
+    survivors: &Survivors,
+    highest: &CommittedState,
+    reported: &ReportedBlocks,
 ) -> Result<(), RebuildError> {
+    let (epoch, chain) =
+        (highest.committee().epoch(), reported.list_chain(highest.tip(), Height(0)));
     let has_record = |block: &&Arc<FullBlock>| {
         let mut records = block.batches.iter().flat_map(|batch| &batch.header().control_records);
         records.any(|record| matches!(record, ControlRecord::Configuration(_)))
@@ -86,21 +118,53 @@ fn check_epoch_is_open(
     let Some(height) = chain.iter().find(has_record).map(|block| block.id.height) else {
         return Ok(());
     };
-    let hiding = states.iter().find(|(_, state)| state.tip().height >= height);
-    Err(RebuildError::HiddenEpoch { node_id: hiding.expect("the chain ends at a tip").0, height })
+    let hiding =
+        survivors.iter().find(|(_, report)| report.state.get_epoch_and_height() >= (epoch, height));
+    Err(RebuildError::HiddenEpoch { node_id: *hiding.expect("the chain ends at a tip").0, height })
 }
 
-/// Executes the certified `chain` on a survivor's state. Returns `None` if it starts above that state.
+/// Executes the certified blocks from a survivor's state to the tip of `highest`. Returns `None` if
+/// the reported blocks do not lead there.
 fn advance_state(
     node_id: NodeId,
-    state: &CommittedState,
-    chain: &[Arc<FullBlock>],
+    mut state: CommittedState,
     highest: &CommittedState,
+    reported: &ReportedBlocks,
 ) -> Result<Option<CommittedState>, RebuildError> {
-    let lag = highest.tip().height.0 - state.tip().height.0;
-    let Some(start) = (chain.len() as u64).checked_sub(lag) else { return Ok(None) };
+    for proof in &highest.epochs().proofs()[state.epochs().proofs().len()..] {
+        let epoch = state.committee().epoch();
+        let top = highest.epochs().find_last_proposed_block(epoch).expect("the epoch has ended");
+        let Some(mut chain) = reported.find_chain_between(state.tip(), top) else {
+            return Ok(None);
+        };
+        if proof.certificate.header.is_recovery() {
+            chain.push(Arc::new(FullBlock::from_recovery_proof(proof)));
+        }
+        let certificate = Certificate::clone(&proof.certificate).verify(state.committee());
+        commit_chain(node_id, &mut state, chain, certificate.expect("the proof is verified"))?;
+        // The report has passed the epoch's last leaf, and hides that.
+        if state.committee().epoch() == epoch {
+            return Ok(None);
+        }
+    }
+    if let Some(certificate) = find_current_certificate(highest) {
+        let Some(chain) = reported.find_chain_between(state.tip(), highest.tip()) else {
+            return Ok(None);
+        };
+        commit_chain(node_id, &mut state, chain, certificate.clone())?;
+    }
+    Ok(Some(state))
+}
+
+/// `chain` leads from the state's tip to the block that `certificate` commits.
+fn commit_chain(
+    node_id: NodeId,
+    state: &mut CommittedState,
+    chain: Vec<Arc<FullBlock>>,
+    certificate: VerifiedCertificate,
+) -> Result<(), RebuildError> {
     let mut blocks: Vec<Arc<ExecutedBlock>> = Vec::new();
-    for full_block in chain[start as usize..].iter().cloned() {
+    for full_block in chain {
         let ancestors: Vec<_> = blocks.iter().rev().map(|block| &block.execution).collect();
         let execution = state.execute(&ancestors, &full_block.batches);
         if execution.checkpoint != full_block.block.header.checkpoint {
@@ -108,35 +172,27 @@ fn advance_state(
         }
         blocks.push(Arc::new(ExecutedBlock { full_block, execution }));
     }
-    let mut state = state.clone();
-    let epoch = state.committee().epoch();
-    if let Some(certificate) = highest.certificate().filter(|known| known.header.epoch == epoch) {
-        state.apply_commit(&Commit { blocks, certificate: certificate.clone() });
-    }
-    Ok(Some(state))
+    state.apply_commit(&Commit { blocks, certificate });
+    Ok(())
 }
 
 /// At most `max_faulty_count` reports are false, so a larger group has the true state.
-fn select_group(
-    mut groups: Vec<Group>,
-    max_faulty_count: usize,
-) -> Result<CommittedState, RebuildError> {
+fn select_group(mut groups: Vec<Group>, max_faulty_count: usize) -> Result<Group, RebuildError> {
     groups.sort_by_key(|group| std::cmp::Reverse(group.node_ids.len()));
-    let list_ids = |group: &Group| group.node_ids.iter().map(|node_id| node_id.0).collect();
     let height = groups[0].state.tip().height;
     let total_count: usize = groups.iter().map(|group| group.node_ids.len()).sum();
     match &groups[..] {
-        [_] => Ok(groups.remove(0).state),
+        [_] => Ok(groups.remove(0)),
         [largest, other, ..]
             if largest.node_ids.len() > max_faulty_count
                 && total_count - largest.node_ids.len() <= max_faulty_count =>
         {
-            let (node_id, others) = (other.node_ids[0], list_ids(largest));
+            let (node_id, others) = (other.node_ids[0], largest.list_ids());
             Err(RebuildError::OutnumberedStreamHeads { node_id, height, others, max_faulty_count })
         }
         _ => Err(RebuildError::DisputedStreamHeads {
             height,
-            groups: groups.iter().map(list_ids).collect(),
+            groups: groups.iter().map(Group::list_ids).collect(),
         }),
     }
 }

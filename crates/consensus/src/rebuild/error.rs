@@ -44,6 +44,12 @@ pub enum RebuildError {
     )]
     DisputedStreamHeads { height: Height, groups: Vec<Vec<u16>> },
     #[error(
+        "only the reports of nodes {node_ids:?} reach the start of epoch {epoch}, and \
+         {max_faulty_count} may be false, so its stream heads are unconfirmed; leave out none of \
+         them: start the survivors so that the others catch up, stop them, and export all reports again"
+    )]
+    UnconfirmedStreamHeads { epoch: Epoch, node_ids: Vec<u16>, max_faulty_count: usize },
+    #[error(
         "no report has the committed header at height {0}, so every report that reaches that \
          height is incomplete"
     )]

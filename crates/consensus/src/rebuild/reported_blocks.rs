@@ -60,6 +60,13 @@ impl ReportedBlocks {
         self.list_accepted_chain(top, floor, |_| true)
     }
 
+    /// The blocks from the child of `base` up to `top`, if the reports have all with their batches.
+    pub fn find_chain_between(&self, base: BlockRef, top: BlockRef) -> Option<Vec<Arc<FullBlock>>> {
+        let chain = self.list_chain(top, base.height);
+        let parent = chain.first().map_or(top.digest, |first| first.block.header.parent);
+        (parent == base.digest).then_some(chain)
+    }
+
     /// Like [`ReportedBlocks::list_chain`], with the signatures that a node needs to accept each.
     pub fn list_signed_chain(
         &self,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use nuvale_execution::{Ancestry, CommittedState, ExecutedBlock, FullBlock, validate_block};
 use nuvale_types::{Digest, Header, NodeId, VerifyError};
 
+use super::certified::find_current_certificate;
 use super::reported_blocks::ReportedCopy;
 use super::{
     RebuildError, ReportedBlocks, Survivors, get_lowest_threshold, get_min_survivor_count,
@@ -102,8 +103,7 @@ impl BlockTree<'_> {
     fn select_tip(&self, survivors: &Survivors) -> Result<Digest, RebuildError> {
         let committee = self.state.committee();
         // The base of a view with a view certificate extends all commits of earlier views (V5).
-        let certified = self.state.certificate().map(|certificate| &certificate.header);
-        let certified = certified.filter(|header| header.epoch == committee.epoch());
+        let certified = find_current_certificate(self.state).map(|certificate| &certificate.header);
         let headers = self.blocks.values().map(HeldBlock::get_header).chain(certified);
         let view = headers.map(|header| header.view).max();
         let mut candidates: Vec<_> =

@@ -17,7 +17,7 @@ use nuvale_types::fixtures::{build_certificate, build_committee};
 use nuvale_types::{Committee, Digest, NodeId, View};
 use rayon::prelude::*;
 
-use crate::get_tip;
+use crate::{assert_true_snapshot, count_outcomes, get_tip, list_multisets};
 
 /// A set of blocks. Bit `index` stands for the tip of `Tree::branches[index]`.
 type BlockSet = u16;
@@ -50,17 +50,6 @@ struct Log {
 
 fn iter_indexes(set: BlockSet) -> impl Iterator<Item = usize> {
     (0..BlockSet::BITS as usize).filter(move |index| set & 1 << index != 0)
-}
-
-/// Every multiset of `size` indexes below `count`.
-fn list_multisets(count: usize, size: usize) -> Vec<Vec<usize>> {
-    (0..size).fold(vec![Vec::new()], |multisets, _| {
-        let extend = |multiset: &Vec<usize>| {
-            let indexes = multiset.last().copied().unwrap_or(0)..count;
-            indexes.map(|index| [&multiset[..], &[index]].concat()).collect::<Vec<_>>()
-        };
-        multisets.iter().flat_map(extend).collect()
-    })
 }
 
 impl Tree {
@@ -190,7 +179,9 @@ impl Tree {
                 }
             }
         };
-        let kept = self.chains[self.find_index(get_tip(&chain).digest)];
+        let tip_index = self.find_index(get_tip(&chain).digest);
+        assert_true_snapshot(&chain, &self.branches[tip_index].blocks, description);
+        let kept = self.chains[tip_index];
         assert_eq!(case.acknowledged & !kept, 0, "{description}: the plan drops these blocks");
         outcome
     }
@@ -240,7 +231,10 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
                     honest: &honest,
                     faulty_ids,
                     faulty_report,
-                    has_false_heads: *tampering == Some(Tampering::OmitStreamHeads),
+                    has_false_heads: matches!(
+                        tampering,
+                        Some(Tampering::OmitStreamHeads | Tampering::AddStreamHead)
+                    ),
                     acknowledged,
                     description: format!("logs {indexes:?} and {faulty_index} with {tampering:?}"),
                 })
@@ -249,10 +243,7 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
         outcomes
     };
     let cases = list_multisets(logs.len(), get_min_survivor_count(&tree.committee));
-    let mut counts = BTreeMap::new();
-    for outcome in cases.into_par_iter().flat_map_iter(check_survivors).collect::<Vec<_>>() {
-        *counts.entry(outcome).or_default() += 1;
-    }
+    let counts = count_outcomes(cases.into_par_iter().flat_map_iter(check_survivors).collect());
     eprintln!("{node_count} nodes, faulty survivors {faulty_ids:?}: {counts:?}");
     counts
 }

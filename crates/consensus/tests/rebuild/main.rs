@@ -4,12 +4,14 @@ mod exhaustive;
 mod false_reports;
 mod install;
 mod plans;
+mod stream_heads;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_consensus::{RebuildError, RebuiltChain};
-use nuvale_execution::Recovered;
 use nuvale_execution::fixtures::Branch;
+use nuvale_execution::{ExecutedBlock, Recovered, SnapshotId, StreamTable};
 use nuvale_types::fixtures::{build_committee, build_configuration, derive_operator_key};
 use nuvale_types::{BlockRef, EpochProof, NodeId, OperatorId, RecoveryPlan};
 
@@ -33,4 +35,37 @@ fn sign_plan(plan: &RecoveryPlan, operator_ids: std::ops::Range<u32>) -> Arc<Epo
     let sign = |id| plan.sign(id, &derive_operator_key(id));
     let signatures: Vec<_> = operator_ids.map(OperatorId).map(sign).collect();
     Arc::new(plan.build_proof(&build_committee(7, 1), &signatures).unwrap())
+}
+
+/// Asserts that the plan's snapshot has the heads after the last of `blocks` that the plan keeps.
+fn assert_true_snapshot(chain: &RebuiltChain, blocks: &[Arc<ExecutedBlock>], description: &str) {
+    let plan = chain.build_plan(chain.epochs().current().configuration().clone());
+    let next = plan.validate(chain.epochs().current()).unwrap();
+    let mut streams = StreamTable::default();
+    for block in blocks {
+        if block.execution.checkpoint.size <= plan.header.prepared.checkpoint.size {
+            streams.apply_block(block);
+        }
+    }
+    let expected = SnapshotId::compute(next.epoch(), next.genesis_block(), &streams);
+    assert_eq!(chain.compute_snapshot_id(&next), expected, "{description}");
+}
+
+/// Every multiset of `size` indexes below `count`.
+fn list_multisets(count: usize, size: usize) -> Vec<Vec<usize>> {
+    (0..size).fold(vec![Vec::new()], |multisets, _| {
+        let extend = |multiset: &Vec<usize>| {
+            let indexes = multiset.last().copied().unwrap_or(0)..count;
+            indexes.map(|index| [&multiset[..], &[index]].concat()).collect::<Vec<_>>()
+        };
+        multisets.iter().flat_map(extend).collect()
+    })
+}
+
+fn count_outcomes<Outcome: Ord>(outcomes: Vec<Outcome>) -> BTreeMap<Outcome, usize> {
+    let mut counts = BTreeMap::new();
+    for outcome in outcomes {
+        *counts.entry(outcome).or_default() += 1;
+    }
+    counts
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nuvale_execution::{Commit, ExecutedBlock};
+use nuvale_execution::{Commit, ExecutedBlock, StreamTable};
 use nuvale_types::merkle::Frontier;
-use nuvale_types::{BlockId, Checkpoint, Digest, EpochProof, StreamKey};
+use nuvale_types::{BlockId, Checkpoint, Digest, EpochProof, StreamHead, StreamKey};
 
 use super::{Checker, Violation};
 use crate::Acknowledgement;
@@ -15,6 +15,8 @@ use crate::Acknowledgement;
 pub(super) struct Ledger {
     leaf_hashes: Vec<Digest>,
     next_sequences: BTreeMap<StreamKey, u64>,
+    /// The head that each submission gives its stream, by its first position.
+    heads: BTreeMap<u64, (StreamKey, StreamHead)>,
 }
 
 impl Ledger {
@@ -37,6 +39,7 @@ impl Ledger {
                     return Err(Violation::NotExactlyOnce(position.0));
                 }
                 *next_sequence += submission.entry_count();
+                self.heads.insert(position.0, (submission.stream(), submission.get_next_head()));
             }
         }
         if let Some(seal) = &block.execution.seal {
@@ -109,6 +112,15 @@ impl Checker {
         frontier.push_leaves(prefix.unwrap_or_default());
         let is_prefix = frontier.compute_checkpoint() == checkpoint;
         is_prefix.then_some(()).ok_or(Violation::ForkedLedger(checkpoint.size))
+    }
+
+    /// C6: `streams` has the heads after the first `size` leaves.
+    pub fn check_stream_heads(&self, size: u64, streams: &StreamTable) -> Result<(), Violation> {
+        let mut expected = BTreeMap::new();
+        expected.extend(self.ledger.heads.range(..size).map(|(_, head)| *head));
+        (BTreeMap::from_iter(streams.iter_heads()) == expected).then_some(()).ok_or_else(|| {
+            Violation::FailedRecovery(format!("the plan has false stream heads at size {size}"))
+        })
     }
 
     pub fn check_entry_count(&self, expected: u64) -> Result<(), Violation> {

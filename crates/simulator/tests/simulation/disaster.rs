@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_simulator::{RecoveryOutcome, Scenario, Simulation, Violation};
+use nuvale_consensus::Message;
+use nuvale_simulator::{Change, RecoveryOutcome, Scenario, Simulation, Violation};
+use nuvale_types::Epoch;
 use rayon::prelude::*;
 
 const DISASTERS_PER_RUN: usize = 12;
@@ -40,4 +42,29 @@ fn rebuilt_chains_keep_every_committable_block() {
     }
     eprintln!("{counts:?}");
     assert!(counts.contains_key(&RecoveryOutcome::Uncertified), "{counts:?}");
+}
+
+#[test]
+fn the_only_survivor_in_the_newest_epoch_cannot_choose_the_stream_heads() -> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(7, 0));
+    simulation.submit_random_entries();
+    simulation.run_for(Duration::from_secs(4))?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let byzantine = (leader + 3) % 7;
+    simulation.corrupt_host(byzantine)?;
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        let is_vote = matches!(packet.find_message(), Some(Message::Votes(_)));
+        sender != byzantine && (recipient == byzantine || !is_vote)
+    });
+    simulation.submit_change(Change::AddStandby, 0);
+    simulation.run_for(Duration::from_secs(1))?;
+    let epochs = [leader, byzantine].map(|host| simulation.get_status(host).epoch);
+    assert_eq!(epochs, [Epoch(0), Epoch(1)]);
+    // Each export draws another tampering.
+    let mut outcomes = Vec::new();
+    for _ in 0..DISASTERS_PER_RUN {
+        outcomes.extend(simulation.check_disaster_recovery()?);
+    }
+    assert!(outcomes.contains(&RecoveryOutcome::Certified), "{outcomes:?}");
+    Ok(())
 }
