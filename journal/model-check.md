@@ -96,7 +96,7 @@ which the exhaustive runs exceed.
 ## Old and empty disks
 
 A lost counter breaks the first reduction, because a node no longer signs in ascending order of view. `src/rejoin` therefore
-has two models of its own. The first checks that an honest node's statements never conflict, unless it resumed from an old
+has three models of its own. The first checks that an honest node's statements never conflict, unless it resumed from an old
 counter. It then acts like an intact enclave, which is what the main model assumes.
 
 | Reduction | Why no execution is lost |
@@ -118,9 +118,13 @@ No violation, for any number of restarts and losses:
 | 10 | 3 | 2 | 1 | 5 | 3,124,173 |
 
 Each of the nine `SigningMutation`s gets a node named within 3 views. The second model has one node and a chain of up to 5
-commits (420,643 states), and each of its three `ServingMutation`s serves a stale ledger. Neither model has epochs.
+commits (420,643 states), and each of its three `ServingMutation`s serves a stale ledger.
+
+The third has one node with any role in each of 6 epochs, any restarts with old logs and counters, and no views (156,478 states). The node
+never trusts its counter in an epoch whose statements it has forgotten, and once it is ready it can report in the next epoch without
+a commit. Each of the five `EpochMutation`s breaks one of the two.
 
 ## Not covered
 
-Liveness, epoch changes, evidence and data availability. The
+Liveness, commits across epoch changes, evidence and data availability. The
 reductions are argued, not machine-checked. Apart from `select_base`, the model does not run production code.

@@ -34,7 +34,7 @@ still be in flight. R4 counts the node as a fault until it votes above them. The
 
 ### Across epochs
 
-The poll bounds the views of one epoch, and the model has only one. A second review found what that misses. A node alone commits
+The poll bounds the views of one epoch, and the first model had only one. A second review found what that misses. A node alone commits
 the end of epoch 0, signs in epoch 1 and is wiped. The others are still in epoch 0, so it rejoins there, and its first vote clears
 `has_lost_state`. In epoch 1 it then resumes from a counter that lacks its statements. No random seed had produced this.
 
@@ -45,6 +45,28 @@ the end of epoch 0, signs in epoch 1 and is wiped. The others are still in epoch
 | **With lost state, sign nothing until the record has committed** | Chosen. That commit shows that no later epoch had begun. The node is one of the `f` faults, so the others commit without it |
 
 The rule only removes executions, so the model's results still hold.
+
+### Lost state without a vote
+
+At first only a vote cleared `has_lost_state`. A standby node never votes, so one start with `--restored` marked it forever, and
+nothing showed that. Three such nodes replaced three of seven voters, and the ledger stopped for good: the first view needed five
+reports, their reports needed a vote, and a vote needed a view. A voter whose epoch ends between its record and its vote has the same cycle.
+
+| Option | Verdict |
+|---|---|
+| Refuse the promotion in `submit` | The node would need new keys, and the voter's case remains |
+| Record no loss on a standby node | It cannot know its role. With an old disk, a promoted node looks like a standby node |
+| Let the enclave report in any epoch above its counter's | A lost counter is in epoch 0, so that permits every epoch |
+| Remember in the host that the record committed before the epoch | A restart during the change stops the ledger again |
+| **Clear the loss in the counter, and move the counter to the current epoch** | Chosen |
+
+The argument. Let the node's fresh record commit in epoch `e`. No later epoch had begun at its start, so every statement and timeout
+that it has forgotten is of `e` or earlier, and of an earlier one if it has no vote in `e`. It clears the loss in an epoch `c` that is
+later than `e`, or is `e` and gives it no vote. The empty counter of `c` is then the true one, and E1 forbids every earlier epoch, also after a
+later rollback of the log. A malicious host gains nothing: any vote already cleared the loss, and the request erases no vote of the counter's epoch.
+
+A standby node with lost state reports `rejoining`, so a node that `submit` counts as ready can report in the next epoch, whatever
+restarts follow. A loss after that check is a fault of the new epoch. No rule can excuse it, because that node may have signed there.
 
 ## When a node serves
 

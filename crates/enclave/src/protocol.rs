@@ -20,7 +20,8 @@ pub struct Counter {
     pub report: Option<Statement>,
     /// The view start of `view`, once signed.
     pub view_start: Option<Statement>,
-    /// R2: `last_vote` may be older than the true last vote. The next vote clears this.
+    /// R2: `last_vote` may be older than the true last vote. The next vote clears this, and so does
+    /// [`Request::ClearLostState`].
     pub has_lost_state: bool,
     /// V1: the host's highest timeout. No signing rule reads it. It is the last field, so that the
     /// zeros that follow a counter without it decode as no timeout.
@@ -69,6 +70,11 @@ pub enum Request {
     RecordTimeout {
         epoch: Epoch,
         view: View,
+    },
+    /// R2: the host knows that this key has signed nothing in `epoch` or later before the loss. The
+    /// enclave leaves the earlier epochs, whose statements it has forgotten.
+    ClearLostState {
+        epoch: Epoch,
     },
 }
 

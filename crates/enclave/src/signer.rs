@@ -63,6 +63,13 @@ impl Signer {
                 self.counter.has_lost_state = true;
                 return Ok(self.get_counter_response());
             }
+            Request::ClearLostState { epoch } => {
+                if epoch != self.counter.epoch {
+                    self.enter_view(epoch, View(0))?;
+                }
+                self.counter.has_lost_state = false;
+                return Ok(self.get_counter_response());
+            }
             Request::RecordTimeout { epoch, view } => {
                 self.counter.timeout = self.counter.timeout.max((epoch, view));
                 return Ok(self.get_counter_response());

@@ -163,6 +163,19 @@ fn e2_lost_state_prevents_reports_until_the_next_vote() {
 }
 
 #[test]
+fn e2_clearing_lost_state_ends_the_earlier_epochs() {
+    let mut signer = start_signer(None);
+    signer.handle_request(&Request::ClearLostState { epoch: Epoch(1) });
+    let mut signer = restart_signer(&signer);
+    assert_refused(&mut signer, request_report(9), Refusal::StaleView);
+    assert_signed(&mut signer, Request::Report { epoch: Epoch(1), view: View(1) });
+
+    signer.handle_request(&Request::DeclareLostState);
+    assert_refused(&mut signer, Request::ClearLostState { epoch: Epoch(0) }, Refusal::StaleView);
+    assert!(signer.counter().has_lost_state);
+}
+
+#[test]
 fn e3_a_repeated_request_gets_the_same_signature_after_a_restart() {
     let mut signer = create_signer();
     let requests =

@@ -5,12 +5,14 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use nuvale_model::rejoin::{
-    NO_CONFLICT, NO_STALE_READ, ServingMutation, ServingScope, SigningMutation, SigningScope,
+    EpochMutation, EpochScope, NO_CONFLICT, NO_FORGOTTEN_EPOCH, NO_STALE_READ,
+    READY_NODE_CAN_REPORT, ServingMutation, ServingScope, SigningMutation, SigningScope,
 };
 use nuvale_types::Quorums;
 use stateright::{Checker, HasDiscoveries, Model};
 
 const MAX_THREADS: usize = 4;
+const EPOCH_SCOPE: EpochScope = EpochScope { epoch_count: 6, mutation: None };
 const SERVING_SCOPE: ServingScope = ServingScope { max_blocks: 5, max_restarts: 2, mutation: None };
 
 /// Stops at the first violation, which a breadth-first search keeps short.
@@ -103,5 +105,25 @@ fn each_serving_mutation_serves_a_stale_ledger() {
     for mutation in [ServeAtHighestCertificate, ServeAfterCommitInView, ReuseNonce] {
         let checker = run_checker(ServingScope { mutation: Some(mutation), ..SERVING_SCOPE });
         println!("{:?}", checker.assert_any_discovery(NO_STALE_READ).into_actions());
+    }
+}
+
+#[test]
+fn lost_state_neither_names_a_node_nor_blocks_a_later_epoch() {
+    run_checker(EPOCH_SCOPE).assert_properties();
+}
+
+#[test]
+fn each_epoch_mutation_names_a_node_or_blocks_an_epoch() {
+    use EpochMutation::*;
+    for (mutation, property) in [
+        (ClearBeforeRecord, NO_FORGOTTEN_EPOCH),
+        (ClearAsVoter, NO_FORGOTTEN_EPOCH),
+        (KeepCounterEpoch, NO_FORGOTTEN_EPOCH),
+        (VoteBeforeRecord, NO_FORGOTTEN_EPOCH),
+        (ReadyWithLostState, READY_NODE_CAN_REPORT),
+    ] {
+        let checker = run_checker(EpochScope { mutation: Some(mutation), ..EPOCH_SCOPE });
+        println!("{:?}", checker.assert_any_discovery(property).into_actions());
     }
 }

@@ -186,6 +186,18 @@ impl Core {
         }
     }
 
+    /// R2: has the counter leave the epochs whose statements it has lost. Like a signature, that
+    /// waits for the epoch's proof.
+    pub fn clear_lost_state(&mut self, outbox: &mut Outbox) {
+        if self.counter().has_lost_state
+            && !self.enclave.is_counter_request_in_flight
+            && self.log.is_epoch_end_durable()
+        {
+            let request = Request::ClearLostState { epoch: self.config.epoch() };
+            self.enclave.send_counter_request(request, outbox);
+        }
+    }
+
     pub fn can_request_proposal(&self, permission: SigningPermission) -> bool {
         !self.enclave.is_proposal_in_flight && self.can_sign(permission)
     }

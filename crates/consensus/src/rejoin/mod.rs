@@ -183,6 +183,12 @@ impl Rejoin {
         self.lost_view.is_some()
     }
 
+    /// R2: whether the node's record has committed, in an earlier epoch or in one in which the node
+    /// has no vote. It must then be able to report without a commit, which may need that report.
+    pub fn may_clear_lost_state(&self) -> bool {
+        self.is_ledger_current && self.phase == Phase::Rejoined
+    }
+
     fn has_lost_state(&self, context: &Context) -> bool {
         self.has_detected_lost_state() || context.counter.has_lost_state
     }
@@ -191,9 +197,10 @@ impl Rejoin {
         view <= self.ended_view
     }
 
-    pub fn get_node_state(&self, is_voter: bool) -> NodeState {
+    pub fn get_node_state(&self, is_voter: bool, counter: &Counter) -> NodeState {
         match self {
             Self { is_serving: false, .. } => NodeState::CatchingUp,
+            _ if counter.has_lost_state => NodeState::Rejoining,
             _ if !is_voter => NodeState::Standby,
             Self { is_active: true, .. } => NodeState::Active,
             _ => NodeState::Rejoining,

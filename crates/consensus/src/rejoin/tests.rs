@@ -131,7 +131,8 @@ impl TestNode {
     }
 
     fn get_state(&self) -> NodeState {
-        self.rejoin.get_node_state(true)
+        let Surroundings { config, counter, .. } = &self.surroundings;
+        self.rejoin.get_node_state(config.is_voter, counter)
     }
 
     fn get_rejoin_timeout(&self) -> Duration {
@@ -171,7 +172,29 @@ fn a_standby_node_does_not_count_itself() {
     assert_eq!(node.record_nonce, None);
     node.deliver_reply(NodeId(5), VIEW, false);
     assert_eq!(node.commit_record(STANDBY_ID, node.record_nonce.unwrap()), None);
-    assert_eq!(node.rejoin.get_node_state(false), NodeState::Standby);
+    assert_eq!(node.get_state(), NodeState::Standby);
+}
+
+#[test]
+fn lost_state_is_cleared_after_the_record_of_a_standby_node_or_of_an_earlier_epoch() {
+    let mut standby = TestNode::start(STANDBY_ID);
+    standby.surroundings.counter.has_lost_state = true;
+    (1..6).for_each(|peer| standby.deliver_reply(NodeId(peer), VIEW, false));
+    assert!(!standby.rejoin.may_clear_lost_state());
+    standby.commit_record(STANDBY_ID, standby.record_nonce.unwrap());
+    assert!(standby.rejoin.may_clear_lost_state());
+    assert_eq!(standby.get_state(), NodeState::Rejoining);
+
+    for is_committed in [false, true] {
+        let mut voter = TestNode::start_with_replies();
+        voter.surroundings.counter.has_lost_state = true;
+        if is_committed {
+            voter.commit_own_record();
+        }
+        assert!(!voter.rejoin.may_clear_lost_state());
+        voter.rejoin.enter_epoch();
+        assert_eq!(voter.rejoin.may_clear_lost_state(), is_committed);
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Replica {
     pub(super) fn get_node_state(&self) -> NodeState {
         match self.is_epoch_terminated() {
             true => NodeState::CatchingUp,
-            false => self.rejoin.get_node_state(self.config.is_voter),
+            false => self.rejoin.get_node_state(self.config.is_voter, self.core.counter()),
         }
     }
 
@@ -52,6 +52,9 @@ impl Replica {
                 }
                 Event::SubmitRecord { nonce } => self.submit_rejoin_record(nonce),
             }
+        }
+        if self.rejoin.may_clear_lost_state() {
+            self.core.clear_lost_state(&mut self.environment.outbox);
         }
     }
 
