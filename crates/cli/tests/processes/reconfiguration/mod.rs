@@ -11,3 +11,4 @@ mod nodes;
 mod operators;
 mod proposals;
 mod replacement;
+mod standby;

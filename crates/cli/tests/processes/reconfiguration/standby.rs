@@ -1,0 +1,47 @@
+//! What a standby node needs before its promotion, and what its start leaves in the ledger.
+
+use std::path::PathBuf;
+
+use nuvale_types::NodeId;
+
+use crate::support::{TIMEOUT, TestCluster};
+
+#[tokio::test]
+async fn restored_standby_nodes_replace_more_voters_than_may_fail() {
+    let mut cluster = TestCluster::start(4).await;
+    let edits = cluster.generate_nodes(&[4, 5]).await;
+    cluster.change_configuration(&edits).await;
+    for node_id in [4, 5].map(NodeId) {
+        cluster.start_restored_node(node_id).unwrap();
+    }
+    cluster.change_configuration("--replace 2=4 --replace 3=5").await;
+    let receipts = cluster.append_lines(0, "needs the vote of a restored node").await;
+    cluster.verify_from_genesis(&receipts).await;
+}
+
+/// The changelog has an advisory for the first, and an upgrade step for the second.
+#[tokio::test]
+#[ignore = "needs version 0.1.0 in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn the_previous_release_ignores_recorded_at_and_rejects_the_record_of_a_standby_node() {
+    let previous = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
+    let mut cluster = TestCluster::start(4).await;
+    let executables = [previous, cluster.client_executable.clone()];
+    let expect_exit_codes = async |cluster: &mut TestCluster, arguments, exit_codes: [i32; 2]| {
+        for (executable, exit_code) in executables.iter().zip(exit_codes) {
+            cluster.client_executable = executable.clone();
+            cluster.invoke_from_genesis(arguments).run().await.expect_exit_code(exit_code);
+        }
+    };
+    let mut receipt = cluster.append_lines(0, "entry").await.remove(0);
+    receipt["recorded_at"] = "2000-01-01T00:00:00.000Z".into();
+    std::fs::write(cluster.resolve_path("altered.jsonl"), receipt.to_string()).unwrap();
+    expect_exit_codes(&mut cluster, "verify altered.jsonl", [0, 1]).await;
+
+    let audit = "audit --timeout 60s --key auditor.key";
+    expect_exit_codes(&mut cluster, audit, [0, 0]).await;
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.append_lines(0, "follows the record").await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    expect_exit_codes(&mut cluster, audit, [1, 0]).await;
+}
