@@ -198,12 +198,14 @@ impl Rejoin {
     }
 
     pub fn get_node_state(&self, is_voter: bool, counter: &Counter) -> NodeState {
-        match self {
-            Self { is_serving: false, .. } => NodeState::CatchingUp,
-            _ if counter.has_lost_state => NodeState::Rejoining,
-            _ if !is_voter => NodeState::Standby,
-            Self { is_active: true, .. } => NodeState::Active,
-            _ => NodeState::Rejoining,
+        if !self.is_serving {
+            NodeState::CatchingUp
+        } else if counter.has_lost_state || is_voter && !self.is_active {
+            NodeState::Rejoining
+        } else if is_voter {
+            NodeState::Active
+        } else {
+            NodeState::Standby
         }
     }
 

@@ -50,10 +50,14 @@ impl Poll {
     /// A voter whose counter may be current counts itself, because `f` others may never reply.
     pub fn find_view_bound(&self, context: &Context, has_lost_state: bool) -> Option<View> {
         let own_count = usize::from(context.config.is_voter && !has_lost_state);
+        let required_count = context.config.quorums().quorum - own_count;
         let mut views: Vec<_> =
             self.replies.values().filter_map(|reply| reply.highest_view).collect();
+        if views.len() < required_count {
+            return None;
+        }
         views.sort_unstable();
-        views.get(context.config.quorums().quorum - own_count - 1).copied()
+        Some(views.into_iter().take(required_count).fold(View(0), Ord::max))
     }
 
     /// Whether too many voters are starting for the others to commit, and no further reply is expected.
