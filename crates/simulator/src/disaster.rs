@@ -7,6 +7,9 @@ use std::time::Duration;
 use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
 use nuvale_execution::fixtures::Tampering;
+use nuvale_operator_rules::{
+    PlanError, ReportKind, SurvivorError, check_certified_tip, check_counter, check_retired_keys,
+};
 use nuvale_types::fixtures::derive_operator_key;
 use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
 
@@ -30,6 +33,7 @@ pub enum RecoveryOutcome {
 /// The reports of the fewest honest survivors that C6 allows, and of at most one faulty survivor.
 struct Reports {
     by_node: BTreeMap<NodeId, Recovered>,
+    kinds: BTreeMap<NodeId, ReportKind>,
     faulty_id: Option<NodeId>,
 }
 
@@ -94,8 +98,10 @@ impl Simulation {
                 self.hosts[index].install_plans(plans.clone());
             }
         }
-        let is_served =
-            |index: &HostIndex| !lagging_survivors.contains(&self.hosts[*index].identity.node_id());
+        let is_served = |index: &HostIndex| {
+            let identity = &self.hosts[*index].identity;
+            identity.is_listed(committee) && !lagging_survivors.contains(&identity.node_id())
+        };
         let served: Vec<_> = survivors.honest.iter().copied().filter(is_served).collect();
         if let Some(&index) = self.environment.random.choose_item(&served) {
             self.check_install_without_peers(index, committee)?;
@@ -132,11 +138,27 @@ impl Simulation {
 
     /// Returns `None` if no survivor has reached the epoch from which they were chosen.
     fn export_reports(&mut self, survivors: &Survivors) -> Option<Reports> {
-        let mut by_node = BTreeMap::new();
+        let (mut by_node, mut kinds) = (BTreeMap::new(), BTreeMap::new());
         for &index in survivors.honest.iter().chain(&survivors.faulty) {
             let (host, environment) = (&self.hosts[index], &mut self.environment);
             let (mut report, committed, _) =
                 host.take_backup().disk.replay_log(&environment.genesis).ok()?;
+            if check_certified_tip(&report.state).is_err() {
+                continue;
+            }
+            // The operators override each refusal, also for the faulty survivor's incomplete log.
+            let counter = host.enclave.stored_counter.ok_or(SurvivorError::LostCounter);
+            let kind = match counter.and_then(|counter| check_counter(&counter, &report)) {
+                Ok(()) => ReportKind::Ordinary,
+                Err(error) => {
+                    let has_lost_data = environment.checker.has_lost_data(&host.identity);
+                    let is_expected =
+                        host.is_byzantine || has_lost_data || host.enclave.has_lost_state();
+                    assert!(is_expected, "the export refuses intact host {index}: {error}");
+                    ReportKind::CounterIgnored
+                }
+            };
+            kinds.insert(host.identity.node_id(), kind);
             // Small counts stand for the export's limit, and 0 for a report of version 0.1.0.
             let committed_count = environment.random.choose_from([0, 2, 192]);
             report.uncommitted_blocks.splice(0..0, committed.list_last_blocks(committed_count));
@@ -148,7 +170,7 @@ impl Simulation {
         let epoch = self.environment.checker.get_newest_committee().epoch();
         let faulty_id = survivors.faulty.map(|index| self.hosts[index].identity.node_id());
         let has_epoch = by_node.values().any(|report| report.state.committee().epoch() == epoch);
-        has_epoch.then_some(Reports { by_node, faulty_id })
+        has_epoch.then_some(Reports { by_node, kinds, faulty_id })
     }
 
     /// Leaves out a report that the rebuild names, and checks that the chain has the true stream
@@ -171,7 +193,9 @@ impl Simulation {
             Err(error) => {
                 let named =
                     error.find_faulty_survivor().filter(|id| reports.faulty_id == Some(*id));
-                reports.by_node.remove(&named.ok_or(Violation::FailedRecovery(error.to_string()))?);
+                let named = named.ok_or(Violation::FailedRecovery(error.to_string()))?;
+                reports.by_node.remove(&named);
+                reports.kinds.remove(&named);
                 self.environment.coverage.record_event("disaster: a report is named");
                 let has_epoch =
                     |report: &Recovered| report.state.committee().epoch() == committee.epoch();
@@ -191,7 +215,7 @@ impl Simulation {
         Ok((Some(chain), outcome))
     }
 
-    /// Signs the plan that gives each node without a report new keys and a new host.
+    /// Signs the plan that replaces only the keys that must be retired. A survivor keeps its disk.
     fn end_epoch(
         &mut self,
         chain: &RebuiltChain,
@@ -199,12 +223,11 @@ impl Simulation {
     ) -> Result<EpochChain, Violation> {
         let committee = chain.epochs().current();
         let mut configuration = committee.configuration().clone();
-        for node in &mut configuration.nodes {
-            if !reports.by_node.contains_key(&node.id) {
-                let identity = self.operators.generate_identity(node.id);
-                *node = identity.public.clone();
-                self.hosts.push(Host::new(identity, &mut self.environment));
-            }
+        while let Err(PlanError::KeptKeys { node_id, .. }) =
+            check_retired_keys(committee.configuration(), &configuration, &reports.kinds)
+        {
+            let node = configuration.nodes.iter_mut().find(|node| node.id == node_id);
+            self.rekey_node(node.expect("the node votes"), reports.kinds.contains_key(&node_id));
         }
         let plan = chain.build_plan(configuration);
         let operators = committee.configuration().operators.iter();

@@ -1,16 +1,19 @@
 //! Operators who change the configuration (C1). No change lowers `f`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::Timestamp;
+use nuvale_consensus::{NodeState, Timestamp};
+use nuvale_operator_rules::{
+    HistoryChallenge, ReportedStatus, ReportedStatuses, check_readiness, find_reference_size,
+};
 use nuvale_types::fixtures::sign_configuration_record;
-use nuvale_types::{Configuration, ConfigurationRecord, NodeId};
+use nuvale_types::{Configuration, ConfigurationRecord, Digest, NodeId, NodeIdentity};
 
-use crate::Simulation;
-use crate::host::{Event, Host};
+use crate::host::{Environment, Event, Host};
 use crate::identity::Identity;
+use crate::{Simulation, StatePart};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -34,7 +37,7 @@ pub(crate) struct Operators {
 
 impl Operators {
     /// New keys for node `node_id`.
-    pub fn generate_identity(&mut self, node_id: NodeId) -> Identity {
+    fn generate_identity(&mut self, node_id: NodeId) -> Identity {
         let rekey_count = self.rekey_counts.entry(node_id).or_default();
         *rekey_count += 1;
         Identity::new(node_id, *rekey_count)
@@ -60,25 +63,70 @@ impl Simulation {
             ])
         };
         let voter_index = self.environment.random.draw_index(0..configuration.nodes.len());
-        let loses_disk = matches!(change, Change::Remove | Change::Rekey);
-        if !loses_disk || self.may_lose_disk(configuration.nodes[voter_index].id) {
+        let is_allowed = match change {
+            Change::Remove | Change::Rekey => {
+                self.may_lose_disk(configuration.nodes[voter_index].id)
+            }
+            Change::Promote => self.may_promote(),
+            Change::AddStandby | Change::ReuseKey => true,
+        };
+        if is_allowed {
             self.submit_change(change, voter_index);
+        }
+        // A standby node's lost state is none of the `f` faults of its epoch.
+        if matches!(change, Change::AddStandby) && self.environment.random.draw_bool(0.3) {
+            self.environment.coverage.record_event("configuration: a standby node has lost state");
+            self.wipe_host(self.hosts.len() - 1, StatePart::Counter);
         }
     }
 
-    /// J5: whether `f + 1` other nodes would answer a challenge.
+    /// C8. Operators skip the check while the next epoch has at most `f` faults without it.
+    fn may_promote(&self) -> bool {
+        let Environment { scenario, checker, .. } = &self.environment;
+        let (current, statuses) = (self.get_committee(), self.collect_statuses());
+        let mut next = current.configuration().clone();
+        next.nodes.append(&mut next.standby_nodes);
+        scenario.byzantine_count + checker.count_rejoining_nodes() <= scenario.get_max_faulty()
+            || find_reference_size(current, &statuses)
+                .is_some_and(|size| check_readiness(current, &next, &statuses, size).is_ok())
+    }
+
+    fn collect_statuses(&self) -> ReportedStatuses {
+        let committee = self.get_committee();
+        let listed =
+            self.hosts.iter().enumerate().filter(|(_, it)| it.identity.is_listed(committee));
+        let statuses = listed.clone().filter_map(|(index, host)| {
+            let status = host.find_status().filter(|status| status.epoch == committee.epoch())?;
+            let blocked =
+                listed.clone().filter(|(peer, _)| self.network.is_blocked((*peer, index)));
+            let status = ReportedStatus {
+                has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
+                committed_size: status.committed_size,
+                unavailable_ids: blocked.map(|(_, peer)| peer.identity.node_id()).collect(),
+            };
+            Some((host.identity.node_id(), status))
+        });
+        statuses.collect()
+    }
+
+    /// J5: whether the operators could remove the node.
     pub(crate) fn may_lose_disk(&self, node_id: NodeId) -> bool {
-        let is_holder = |host: &&Host| {
-            host.is_serving()
-                && host.identity.is_listed(self.get_committee())
-                && !host.disk.lacks_history()
+        let committee = self.get_committee();
+        let mut next = committee.configuration().clone();
+        next.nodes.append(&mut next.standby_nodes);
+        next.nodes.retain(|node| node.id != node_id);
+        let has_copies = |mut challenge: HistoryChallenge| {
+            for host in self.hosts.iter().filter(|host| host.identity.is_listed(committee)) {
+                if host.is_serving() && !host.disk.lacks_history() {
+                    challenge.record_answer(host.identity.node_id(), Digest::ZERO, None);
+                }
+            }
+            challenge.check_copies().is_ok()
         };
-        let mut holder_ids: BTreeSet<_> =
-            self.hosts.iter().filter(is_holder).map(|host| host.identity.node_id()).collect();
-        holder_ids.remove(&node_id);
-        let scenario = &self.environment.scenario;
-        scenario.min_join_lag_entries.is_none()
-            || holder_ids.len() > scenario.get_max_faulty() && self.operators.pending.is_none()
+        self.environment.scenario.min_join_lag_entries.is_none()
+            || self.operators.pending.is_none()
+                && HistoryChallenge::new(committee.configuration(), &next, None)
+                    .is_none_or(has_copies)
     }
 
     /// `voter_index` selects the node for `Remove` and `Rekey`. No other change may be pending.
@@ -107,20 +155,22 @@ impl Simulation {
             Change::ReuseKey => {
                 configuration.members[0].key = configuration.members.remove(1).key;
             }
-            // The old keys keep running on their machine. The new one may have a copy of its data.
             Change::Rekey => {
-                let node = &mut configuration.nodes[index];
-                let identity = self.operators.generate_identity(node.id);
-                let mut host = Host::new(identity, &mut self.environment);
-                let old_host = self.hosts.iter().find(|host| host.identity.public == *node);
-                if let Some(old_host) = old_host.filter(|_| self.environment.random.draw_bool(0.5))
-                {
-                    host.disk = old_host.take_backup().disk;
-                }
-                *node = host.identity.public.clone();
-                self.hosts.push(host);
+                let keeps_disk = self.environment.random.draw_bool(0.5);
+                self.rekey_node(&mut configuration.nodes[index], keeps_disk);
             }
         }
+    }
+
+    /// The old keys keep running on their machine. The new one has a copy of its data if `keeps_disk`.
+    pub(crate) fn rekey_node(&mut self, node: &mut NodeIdentity, keeps_disk: bool) {
+        let mut host = Host::new(self.operators.generate_identity(node.id), &mut self.environment);
+        let old_host = self.hosts.iter().find(|host| host.identity.public == *node);
+        if let Some(old_host) = old_host.filter(|_| keeps_disk) {
+            host.disk = old_host.take_backup().disk;
+        }
+        *node = host.identity.public.clone();
+        self.hosts.push(host);
     }
 
     pub(crate) fn resend_configuration(&mut self) {

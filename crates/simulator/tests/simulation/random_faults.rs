@@ -19,6 +19,7 @@ fn four_nodes_keep_every_invariant() {
     let coverage = check_seeds(4, 3200);
     let expected_events = [
         "commit: ends an epoch",
+        "configuration: a standby node has lost state",
         "disaster: Uncertified",
         "disaster: proof from a peer",
         "evidence: ConflictingProposals",

@@ -3,9 +3,8 @@
 mod carried_blocks;
 mod diff;
 mod edits;
-mod holders;
+mod preconditions;
 mod proposal;
-mod readiness;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -19,6 +18,7 @@ use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
 pub use self::diff::describe_quorums;
 pub use self::edits::Edits;
+use self::preconditions::check_preconditions;
 pub use self::proposal::{Action, Proposal};
 use crate::exit::ClassifyError;
 use crate::options::{ClientOptions, ClusterOption};
@@ -221,24 +221,10 @@ async fn submit_change(
     let (client, next) = (connect_client(options).await?, &record.change);
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
-        let timeout = options.timeout.duration;
-        let size = readiness::wait_until_ready(
-            &client,
-            proposal.committee(),
-            &next.configuration,
-            timeout,
-        )
-        .await
-        .context("the change was not submitted")?;
-        holders::check_history_holders(
-            &client,
-            proposal.committee(),
-            &next.configuration,
-            size,
-            min_history_copies,
-        )
-        .await
-        .context("the change was not submitted")?;
+        let (current, timeout) = (proposal.committee(), options.timeout.duration);
+        check_preconditions(&client, current, &next.configuration, timeout, min_history_copies)
+            .await
+            .context("the change was not submitted")?;
         client.change_configuration(&record).await?;
     }
     let epochs = client.cluster().get_epochs();

@@ -1,21 +1,16 @@
-//! Compares a survivor's log with its enclave's counter, which alone shows a wipe or a restore (R4).
+//! Finds a survivor's counter, which alone shows a wipe or a restore (R4).
 
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use nuvale_consensus::lacks_last_vote;
+use anyhow::Context;
 use nuvale_enclave::{Counter, read_counter};
-use nuvale_execution::Recovered;
 use nuvale_node::fetch_counter;
 use nuvale_types::EpochChain;
 
 use crate::commands::node::NodeLocation;
 use crate::output::print_progress;
-
-const LOST_COUNTER_REMEDY: &str =
-    "leave it out, or pass --ignore-counter if its data directory was neither wiped nor restored";
 
 /// Returns `None` if there is no `enclave_socket` and the enclave belongs to another user.
 pub fn find_counter(
@@ -41,25 +36,8 @@ pub fn find_counter(
     counter.map(Some).with_context(|| {
         format!(
             "node {node_id} has no counter in {path:?}; pass --enclave-socket if its enclave is a \
-             service, and otherwise {LOST_COUNTER_REMEDY}"
+             service, and otherwise leave it out, or pass --ignore-counter if its data directory was \
+             neither wiped nor restored"
         )
     })
-}
-
-/// A node that has lost state may have caught up, and still lack the last blocks that it voted for.
-/// With its old keys it also could not vote for the new epoch's first commit (R3).
-pub fn check_counter(counter: &Counter, recovered: &Recovered) -> anyhow::Result<()> {
-    ensure!(
-        !counter.has_lost_state,
-        "its counter was lost or restored, and it has not voted since; {LOST_COUNTER_REMEDY}"
-    );
-    let (epoch, height) = recovered.state.get_epoch_and_height();
-    ensure!(
-        counter.epoch <= epoch && !lacks_last_vote(recovered, counter),
-        "its log was wiped or restored: it certifies height {height} of epoch {epoch}, and lacks \
-         what its enclave has signed up to view {} of epoch {}; leave it out",
-        counter.view,
-        counter.epoch
-    );
-    Ok(())
 }

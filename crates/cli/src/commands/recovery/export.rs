@@ -7,11 +7,12 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
+use nuvale_operator_rules::{ReportKind, check_certified_tip, check_counter};
 use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, Height};
 
-use super::counter::{check_counter, find_counter};
-use super::report::{ReportKind, SurvivorReport};
+use super::counter::find_counter;
+use super::report::SurvivorReport;
 use crate::commands::node::NodeLocation;
 use crate::exit::ClassifyError;
 use crate::output::print_progress;
@@ -81,12 +82,7 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         !storage.has_lost_records && !has_damage,
         "its log has lost records; if {damage_path:?} is from an earlier, completed repair, delete it"
     );
-    // A report proves its tip with a certificate, which an adopted snapshot lacks (J1).
-    let state = &storage.recovered.state;
-    ensure!(
-        state.certificate().is_some() || state.tip().height == Height(0),
-        "it has logged no certificate since it joined from a snapshot; leave it out"
-    );
+    check_certified_tip(&storage.recovered.state)?;
     Ok(storage)
 }
 

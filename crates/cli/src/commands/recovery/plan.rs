@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{CarriedBlocks, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
+use nuvale_operator_rules::{ReportKind, check_known_epochs, check_retired_keys};
 use nuvale_types::{Committee, Configuration, Epoch, NodeId};
 
-use super::report::{ReportKind, SurvivorReport};
+use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
 use crate::options::ClusterOption;
@@ -50,13 +51,7 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         plan.header.prepared.checkpoint.size - chain.get_certified_size(),
     ));
     chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
-    if let Ok(known) = known_epochs.get_committee(committee.epoch().next()) {
-        ensure!(
-            known.genesis_block().checkpoint == plan.header.checkpoint,
-            "the survivors' logs do not reach epoch {}, which is known to have started",
-            known.epoch()
-        );
-    }
+    check_known_epochs(&plan, &known_epochs)?;
     let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
     if !lagging_survivors.is_empty() {
         let node_ids: Vec<_> = lagging_survivors.iter().map(|node_id| node_id.0).collect();
@@ -131,18 +126,6 @@ fn select_configuration(
     }
     let current = chain.epochs().current().configuration();
     let next = edits.apply(current)?;
-    for old in &current.nodes {
-        let cause = match survivors.kinds.get(&old.id) {
-            Some(ReportKind::Ordinary) => continue,
-            Some(ReportKind::CounterIgnored) => "was exported with --ignore-counter",
-            None => "has no report",
-        };
-        ensure!(
-            next.iter_all_nodes()
-                .all(|node| node.enclave_key != old.enclave_key && node.host_key != old.host_key),
-            "node {} {cause}, so its keys must be retired with --remove, --replace or --rekey",
-            old.id
-        );
-    }
+    check_retired_keys(current, &next, &survivors.kinds)?;
     Ok(next)
 }

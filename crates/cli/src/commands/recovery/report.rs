@@ -8,19 +8,12 @@ use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
+use nuvale_operator_rules::ReportKind;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-pub enum ReportKind {
-    Ordinary = 1,
-    /// The node may have lost state, and then cannot vote for a first commit with its old keys (R3).
-    CounterIgnored = 2,
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {

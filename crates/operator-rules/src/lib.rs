@@ -1,0 +1,18 @@
+//! What operators check before they end an epoch. No node can verify another's enclave, links or
+//! storage, so the command line and the simulator's operators apply these rules, and nodes do not.
+
+mod readiness;
+mod recovery;
+mod removal;
+#[cfg(test)]
+mod tests;
+
+pub use self::readiness::{
+    ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
+    find_reference_size,
+};
+pub use self::recovery::{
+    PlanError, ReportKind, SurvivorError, check_certified_tip, check_counter, check_known_epochs,
+    check_retired_keys,
+};
+pub use self::removal::{HistoryChallenge, TooFewCopiesError};

@@ -1,0 +1,92 @@
+//! C5 and C6: which nodes count as survivors, and which plans operators may sign.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_consensus::lacks_last_vote;
+use nuvale_enclave::Counter;
+use nuvale_execution::{CommittedState, Recovered};
+use nuvale_types::{Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum ReportKind {
+    Ordinary = 1,
+    /// The node may have lost state, and then cannot vote for a first commit with its old keys (R3).
+    CounterIgnored = 2,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SurvivorError {
+    #[error("it has logged no certificate since it joined from a snapshot; leave it out")]
+    UncertifiedTip,
+    #[error(
+        "its counter was lost or restored, and it has not voted since; leave it out, or pass \
+         --ignore-counter if its data directory was neither wiped nor restored"
+    )]
+    LostCounter,
+    #[error(
+        "its log was wiped or restored: it certifies height {height} of epoch {epoch}, and lacks what \
+         its enclave has signed up to view {counter_view} of epoch {counter_epoch}; leave it out"
+    )]
+    IncompleteLog { epoch: Epoch, height: Height, counter_epoch: Epoch, counter_view: View },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error(
+        "node {node_id} {cause}, so its keys must be retired with --remove, --replace or --rekey"
+    )]
+    KeptKeys { node_id: NodeId, cause: &'static str },
+    #[error("the survivors' logs do not reach epoch {0}, which is known to have started")]
+    ConflictingEpoch(Epoch),
+}
+
+/// A report proves its tip with a certificate, which an adopted snapshot lacks (J1).
+pub fn check_certified_tip(state: &CommittedState) -> Result<(), SurvivorError> {
+    let is_certified = state.certificate().is_some() || state.tip().height == Height(0);
+    is_certified.then_some(()).ok_or(SurvivorError::UncertifiedTip)
+}
+
+/// Only the counter shows a wipe or a restore (R4). A node that has lost state may have caught up,
+/// and still lack the last blocks that it voted for.
+pub fn check_counter(counter: &Counter, recovered: &Recovered) -> Result<(), SurvivorError> {
+    if counter.has_lost_state {
+        return Err(SurvivorError::LostCounter);
+    }
+    let (epoch, height) = recovered.state.get_epoch_and_height();
+    let (counter_epoch, counter_view) = (counter.epoch, counter.view);
+    (counter_epoch <= epoch && !lacks_last_vote(recovered, counter))
+        .then_some(())
+        .ok_or(SurvivorError::IncompleteLog { epoch, height, counter_epoch, counter_view })
+}
+
+/// `next` may keep the keys of a voting node only if `kinds` has an ordinary report of it.
+pub fn check_retired_keys(
+    current: &Configuration,
+    next: &Configuration,
+    kinds: &BTreeMap<NodeId, ReportKind>,
+) -> Result<(), PlanError> {
+    for old in &current.nodes {
+        let cause = match kinds.get(&old.id) {
+            Some(ReportKind::Ordinary) => continue,
+            Some(ReportKind::CounterIgnored) => "was exported with --ignore-counter",
+            None => "has no report",
+        };
+        let mut nodes = next.iter_all_nodes();
+        if nodes.any(|node| node.enclave_key == old.enclave_key || node.host_key == old.host_key) {
+            return Err(PlanError::KeptKeys { node_id: old.id, cause });
+        }
+    }
+    Ok(())
+}
+
+/// A plan for an epoch that has ended must start the same successor.
+pub fn check_known_epochs(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Result<(), PlanError> {
+    match known_epochs.get_committee(plan.header.epoch.next()) {
+        Ok(known) if known.genesis_block().checkpoint != plan.header.checkpoint => {
+            Err(PlanError::ConflictingEpoch(known.epoch()))
+        }
+        _ => Ok(()),
+    }
+}

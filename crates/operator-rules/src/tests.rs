@@ -1,0 +1,98 @@
+use nuvale_types::fixtures::build_configuration;
+use nuvale_types::{Committee, Configuration, Digest, NodeId};
+
+use super::ReadinessError::*;
+use super::*;
+
+const SIZE: u64 = 100;
+
+/// Seven voting nodes, of which the standby nodes 7, 8 and 9 replace nodes 4, 5 and 6.
+fn build_replacement() -> (Committee, Configuration) {
+    let mut current = Configuration { max_faulty: 2, ..build_configuration(10, 1) };
+    let mut next = current.clone();
+    current.standby_nodes = current.nodes.split_off(7);
+    next.nodes.drain(4..7);
+    (Committee::from_genesis(current).unwrap(), next)
+}
+
+/// Applies `edit` to the statuses of `node_ids`. All other nodes are ready.
+fn check_replacement(
+    node_ids: &[u16],
+    edit: impl Fn(NodeId, &mut ReportedStatus),
+) -> Result<(), ReadinessError> {
+    let (current, next) = build_replacement();
+    let build_status = |node_id: NodeId| {
+        let mut status = ReportedStatus {
+            has_rejoined: true,
+            committed_size: SIZE,
+            unavailable_ids: Vec::new(),
+        };
+        if node_ids.contains(&node_id.0) {
+            edit(node_id, &mut status);
+        }
+        (node_id, status)
+    };
+    let statuses = (0..10).map(NodeId).map(build_status).collect();
+    check_readiness(&current, &next, &statuses, find_reference_size(&current, &statuses).unwrap())
+}
+
+#[test]
+fn every_promoted_node_must_be_current_and_able_to_vote() {
+    let node_id = NodeId(8);
+    let behind = check_replacement(&[8], |_, status| status.committed_size = 3);
+    assert_eq!(behind, Err(Behind { node_id, actual: 3, expected: SIZE }));
+    let with_lost_state = check_replacement(&[8], |_, status| status.has_rejoined = false);
+    assert_eq!(with_lost_state, Err(Unavailable(node_id)));
+    let with_fault = check_replacement(&[8], |id, status| status.unavailable_ids.push(id));
+    assert_eq!(with_fault, Err(Unavailable(node_id)));
+}
+
+#[test]
+fn voting_nodes_that_report_a_fault_are_no_part_of_the_quorum() {
+    let check =
+        |node_ids| check_replacement(node_ids, |id, status| status.unavailable_ids.push(id));
+    assert_eq!(check(&[0, 1, 4]), Ok(()));
+    let unready_ids = vec![0, 1, 2];
+    assert_eq!(check(&[0, 1, 2]), Err(NoQuorum { quorum: 5, ready_count: 4, unready_ids }));
+}
+
+#[test]
+fn links_to_removed_nodes_do_not_count() {
+    let check = |node_ids| {
+        check_replacement(node_ids, |id, status| {
+            status.unavailable_ids =
+                if id.0 < 7 { [7, 8, 9] } else { [0, 1, 2] }.map(NodeId).into();
+        })
+    };
+    assert_eq!(check(&[9]), Err(Disconnected(NodeId(9))));
+    assert!(matches!(check(&[0, 1, 2]), Err(NoQuorum { ready_count: 4, .. })));
+}
+
+#[test]
+fn two_false_statuses_block_no_change() {
+    let result = check_replacement(&[0, 1], |id, status| {
+        status.committed_size = u64::MAX;
+        status.unavailable_ids = (0..10).map(NodeId).filter(|other| *other != id).collect();
+    });
+    assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn only_equal_answers_of_remaining_nodes_count_and_a_shared_archive_counts_once() {
+    let (current, next) = build_replacement();
+    assert!(HistoryChallenge::new(&next, &next, None).is_none());
+    let mut challenge = HistoryChallenge::new(current.configuration(), &next, None).unwrap();
+    let [answer, wrong_answer, archive_id] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+    for (node_id, digest, archive_id) in [
+        (0, answer, None),
+        (1, wrong_answer, None),
+        (4, answer, None),
+        (7, answer, Some(archive_id)),
+        (8, answer, Some(archive_id)),
+    ] {
+        challenge.record_answer(NodeId(node_id), digest, archive_id);
+    }
+    assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
+    challenge.record_answer(NodeId(2), answer, None);
+    assert_eq!(challenge.check_copies(), Ok(()));
+}
