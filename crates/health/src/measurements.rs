@@ -83,7 +83,6 @@ impl Measurements {
         let check_damage = |count: u64, subject| {
             (count > 0).then(|| DataDamaged.with_message(format!("{count} {subject} await repair")))
         };
-        let needs_enclave = state != NodeState::Standby;
         let progress = format!("it has {committed_size} of {cluster_size} entries");
         let causes = [
             self.removal_epoch.map(|epoch| {
@@ -94,10 +93,9 @@ impl Measurements {
             (self.disk_error.as_ref())
                 .map(|error| DiskUnavailable.with_message(format!("a disk write failed: {error}"))),
             check_age(self.step_age, ConsensusBlocked, "the consensus thread has been blocked"),
-            (needs_enclave && !self.is_enclave_connected)
+            (!self.is_enclave_connected)
                 .then(|| EnclaveUnavailable.with_message("the enclave is not connected")),
-            check_age(self.enclave_request_age, EnclaveUnavailable, "the enclave has not answered")
-                .filter(|_| needs_enclave),
+            check_age(self.enclave_request_age, EnclaveUnavailable, "the enclave has not answered"),
             (state == NodeState::CatchingUp).then(|| match committed_size < cluster_size {
                 true => CatchingUp.with_message(format!("the node is catching up: {progress}")),
                 false => AwaitingQuorum.with_message(format!(

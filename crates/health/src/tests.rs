@@ -76,11 +76,11 @@ fn each_own_cause_makes_a_node_unready_and_uses_up_one_failure() {
 }
 
 #[test]
-fn a_standby_node_needs_no_enclave() {
+fn a_standby_node_needs_its_enclave() {
     let health = assess_after(|own, _| {
-        (own.state, own.is_enclave_connected) = (NodeState::Standby, false);
+        (own.state, own.enclave_request_age) = (NodeState::Standby, OVERDUE);
     });
-    assert_eq!(health.cause, None);
+    assert_eq!(get_kind(health), Some(EnclaveUnavailable));
 }
 
 #[test]

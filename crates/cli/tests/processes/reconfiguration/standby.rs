@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use nuvale_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{TIMEOUT, TestCluster};
 
@@ -17,6 +18,21 @@ async fn restored_standby_nodes_replace_more_voters_than_may_fail() {
     cluster.change_configuration("--replace 2=4 --replace 3=5").await;
     let receipts = cluster.append_lines(0, "needs the vote of a restored node").await;
     cluster.verify_from_genesis(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_standby_node_with_a_hung_enclave_is_not_promoted() {
+    let (mut cluster, standby_id) = (TestCluster::start(4).await, NodeId(4));
+    cluster.start_standby_nodes(&[standby_id.0]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let enclave = Pid::from_raw(cluster.find_enclave_pid(standby_id).unwrap()).unwrap();
+    kill_process(enclave, Signal::STOP).unwrap();
+    cluster.prepare_change("--replace 3=4").await;
+    cluster.wait_for_cause(standby_id, Some("the enclave has not answered")).await;
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
+    submit.expect_error(1, "standby node 4 could not vote").await;
+    kill_process(enclave, Signal::CONT).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
 }
 
 /// The changelog has an advisory for the first, and an upgrade step for the second.
