@@ -1,24 +1,46 @@
-//! B1: the time for headers, which `f` wrong clocks do not disturb. No timer reads it.
+//! B1: the time for headers. Nodes that hear the same clocks agree on it, and `f` wrong clocks do not
+//! disturb it. No timer reads it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_types::{Committee, NodeId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::NodeId;
 
-use crate::{Message, Timestamp};
+use crate::Timestamp;
+use crate::epoch_config::EpochConfig;
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A silent peer stops counting, because a node that starts later does not know its clock.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(3500);
 /// A delay makes a peer's clock look slow, so the highest of this many samples counts.
 const SAMPLE_COUNT: usize = 8;
-/// Within this distance of the others, the node's own clock is the better estimate.
-const MAX_OWN_ERROR_MS: u64 = 500;
+/// B1: a clock within this distance of the median is correct.
+pub const MAX_CLOCK_OFFSET_MS: u64 = 500;
+
+/// How many milliseconds each known voter's clock is ahead of their median.
+pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
+
+/// B1: the sender's clock is the sum of `monotonic_ms` and `offset_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockAnnouncement {
+    pub monotonic_ms: i64,
+    pub offset_ms: i64,
+    /// B6: the sender has logged a block that it would refuse now.
+    pub requests_waiver: bool,
+}
 
 /// Every offset is a wall-clock time minus a monotonic one.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ClusterClock {
     own_offset_ms: i64,
+    requests_waiver: bool,
     peers: BTreeMap<NodeId, PeerClock>,
-    adopted_offset_ms: i64,
+    /// From when this node last knew `2f + 1` clocks.
+    adopted_offset_ms: Option<i64>,
+    offsets_from_median: ClockOffsets,
+    has_waiver: bool,
     announce_at: Timestamp,
 }
 
@@ -28,107 +50,187 @@ struct PeerClock {
     correction_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
+    requests_waiver: bool,
+    expires_at: Timestamp,
 }
 
 impl ClusterClock {
     /// Milliseconds since 1970.
     pub fn get_time_ms(&self, now: Timestamp) -> u64 {
-        (now.as_millis() as u64).saturating_add_signed(self.adopted_offset_ms)
+        (now.as_millis() as u64)
+            .saturating_add_signed(self.adopted_offset_ms.unwrap_or(self.own_offset_ms))
     }
 
-    pub fn set_own_offset(&mut self, offset_ms: i64, committee: &Committee) {
+    /// Whether the time rests on more than this node's own clock.
+    pub fn is_synchronized(&self) -> bool {
+        self.adopted_offset_ms.is_some()
+    }
+
+    /// B6: whether more than `f` voters request a waiver of the logging rules.
+    pub fn has_waiver(&self) -> bool {
+        self.has_waiver
+    }
+
+    pub fn get_offsets(&self) -> ClockOffsets {
+        self.offsets_from_median.clone()
+    }
+
+    pub fn set_own_offset(&mut self, offset_ms: i64, config: &EpochConfig, now: Timestamp) {
         self.own_offset_ms = offset_ms;
         self.announce_at = Timestamp::ZERO;
-        self.adopt_offset(committee);
+        self.evaluate_announcements(config, now);
     }
 
-    pub fn poll_announcement(&mut self, now: Timestamp) -> Option<Message> {
-        (now >= self.announce_at).then(|| {
-            self.announce_at = now + ANNOUNCEMENT_INTERVAL;
-            self.build_announcement(now)
-        })
+    pub fn is_announcement_due(&self, now: Timestamp) -> bool {
+        now >= self.announce_at
     }
 
-    pub fn build_announcement(&self, now: Timestamp) -> Message {
-        Message::Clock { monotonic_ms: now.as_millis() as i64, offset_ms: self.own_offset_ms }
+    /// Returns the announcement for all peers, and schedules the next one.
+    pub fn renew_announcement(
+        &mut self,
+        requests_waiver: bool,
+        config: &EpochConfig,
+        now: Timestamp,
+    ) -> ClockAnnouncement {
+        (self.requests_waiver, self.announce_at) = (requests_waiver, now + ANNOUNCEMENT_INTERVAL);
+        self.evaluate_announcements(config, now);
+        self.build_announcement(now)
+    }
+
+    pub fn build_announcement(&self, now: Timestamp) -> ClockAnnouncement {
+        ClockAnnouncement {
+            monotonic_ms: now.as_millis() as i64,
+            offset_ms: self.own_offset_ms,
+            requests_waiver: self.requests_waiver,
+        }
     }
 
     pub fn handle_announcement(
         &mut self,
         sender: NodeId,
-        (monotonic_ms, offset_ms): (i64, i64),
-        committee: &Committee,
+        ClockAnnouncement { monotonic_ms, offset_ms, requests_waiver }: ClockAnnouncement,
+        config: &EpochConfig,
         now: Timestamp,
     ) {
         let peer = self.peers.entry(sender).or_default();
         if std::mem::replace(&mut peer.correction_ms, offset_ms).abs_diff(offset_ms)
-            > MAX_OWN_ERROR_MS
+            > MAX_CLOCK_OFFSET_MS
         {
             peer.offsets_ms.clear();
         }
         let wall_time_ms = monotonic_ms.saturating_add(offset_ms);
         peer.offsets_ms.push_front(wall_time_ms.saturating_sub(now.as_millis() as i64));
         peer.offsets_ms.truncate(SAMPLE_COUNT);
-        self.adopt_offset(committee);
+        (peer.requests_waiver, peer.expires_at) = (requests_waiver, now + ANNOUNCEMENT_LIFETIME);
+        self.evaluate_announcements(config, now);
     }
 
-    /// Without the `f` lowest and the `f` highest clocks, all lie between two correct ones.
-    fn adopt_offset(&mut self, committee: &Committee) {
-        self.peers.retain(|node_id, _| committee.get_voter(*node_id).is_ok());
-        let peer_offsets = self.peers.values().filter_map(|peer| peer.offsets_ms.iter().max());
-        let mut offsets: Vec<_> = peer_offsets.copied().chain([self.own_offset_ms]).collect();
-        offsets.sort_unstable();
-        let (own, max_faulty) = (self.own_offset_ms, committee.quorums().max_faulty);
-        let nearest = match offsets.len() > 2 * max_faulty {
-            true => own.clamp(offsets[max_faulty], offsets[offsets.len() - 1 - max_faulty]),
-            false => own,
-        };
-        let adopted = if nearest.abs_diff(own) > MAX_OWN_ERROR_MS { nearest } else { own };
-        if adopted != own && adopted.abs_diff(self.adopted_offset_ms) > MAX_OWN_ERROR_MS {
-            let ahead_ms = own.saturating_sub(adopted);
-            tracing::warn!(
-                ahead_ms,
-                "the clock differs from those of the other nodes: using theirs"
-            );
+    /// The median of `2f + 1` or more clocks lies between two correct ones.
+    fn evaluate_announcements(&mut self, config: &EpochConfig, now: Timestamp) {
+        self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
+        let peers = self.peers.iter().filter(|(_, peer)| now < peer.expires_at);
+        let mut voters: Vec<_> = peers
+            .filter_map(|(id, it)| Some((*it.offsets_ms.iter().max()?, *id, it.requests_waiver)))
+            .chain([(self.own_offset_ms, config.node_id, self.requests_waiver)])
+            .filter(|(_, node_id, _)| config.committee.get_voter(*node_id).is_ok())
+            .collect();
+        let max_faulty = config.quorums().max_faulty;
+        self.has_waiver =
+            voters.iter().filter(|(.., requests_waiver)| *requests_waiver).count() > max_faulty;
+        if voters.len() <= 2 * max_faulty {
+            self.offsets_from_median = ClockOffsets::default();
+            return;
         }
-        self.adopted_offset_ms = adopted;
+        voters.sort_unstable();
+        let (median_ms, ..) = voters[(voters.len() - 1) / 2];
+        // The own clock has no error from a message's delay.
+        let is_own_correct = self.own_offset_ms.abs_diff(median_ms) <= MAX_CLOCK_OFFSET_MS;
+        self.adopted_offset_ms = Some(if is_own_correct { self.own_offset_ms } else { median_ms });
+        let offsets = (voters.into_iter())
+            .map(|(offset_ms, node_id, _)| (node_id, offset_ms.saturating_sub(median_ms)));
+        self.offsets_from_median = Arc::new(offsets.collect());
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nuvale_types::fixtures::build_committee;
-
     use super::*;
+    use crate::fixtures::build_config;
 
     const NOW: Timestamp = Duration::from_secs(100);
 
-    fn measure_time_ms(own_offset_ms: i64, peer_offsets_ms: &[i64]) -> u64 {
-        let (mut clock, committee) = (ClusterClock::default(), build_committee(7, 1));
-        clock.set_own_offset(own_offset_ms, &committee);
-        for (peer, offset_ms) in (1..).map(NodeId).zip(peer_offsets_ms) {
-            clock.handle_announcement(peer, (100_000, i64::MAX), &committee, NOW);
-            clock.handle_announcement(peer, (100_000, *offset_ms), &committee, NOW);
-            // This one was delayed.
-            clock.handle_announcement(peer, (90_000, *offset_ms), &committee, NOW);
+    fn announce_clock(clock: &mut ClusterClock, peer: u16, times_ms: (i64, i64), now: Timestamp) {
+        let (monotonic_ms, offset_ms) = times_ms;
+        let announcement = ClockAnnouncement { monotonic_ms, offset_ms, requests_waiver: false };
+        clock.handle_announcement(NodeId(peer), announcement, &build_config(NodeId(0)), now);
+    }
+
+    fn build_clock(own_offset_ms: i64, peer_offsets_ms: &[i64]) -> ClusterClock {
+        let mut clock = ClusterClock::default();
+        clock.set_own_offset(own_offset_ms, &build_config(NodeId(0)), NOW);
+        for (peer, &offset_ms) in (1..).zip(peer_offsets_ms) {
+            // The last one was delayed.
+            for times_ms in [(100_000, i64::MAX), (100_000, offset_ms), (90_000, offset_ms)] {
+                announce_clock(&mut clock, peer, times_ms, NOW);
+            }
         }
-        clock.get_time_ms(NOW)
+        clock
     }
 
     #[test]
     fn the_clock_is_announced_once_per_interval_and_after_a_correction() {
-        let mut clock = ClusterClock::default();
-        let times = (0..30).map(|step| NOW + step * ANNOUNCEMENT_INTERVAL / 10);
-        assert_eq!(times.filter_map(|now| clock.poll_announcement(now)).count(), 3);
-        clock.set_own_offset(1000, &build_committee(7, 1));
-        assert!(clock.poll_announcement(NOW).is_some());
+        let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
+        clock.renew_announcement(false, &config, NOW);
+        assert!(!clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL / 2));
+        assert!(clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL));
+        clock.set_own_offset(1000, &config, NOW);
+        assert!(clock.is_announcement_due(NOW));
     }
 
     #[test]
     fn two_wrong_clocks_change_nothing_even_if_one_is_the_own() {
-        assert_eq!(measure_time_ms(0, &[i64::MAX, i64::MAX, 3, 3]), 100_000);
-        assert_eq!(measure_time_ms(0, &[i64::MIN, i64::MIN, -3]), 100_000);
-        assert_eq!(measure_time_ms(-50_000, &[-50_000, 0, 0, 0]), 100_000);
-        assert_eq!(measure_time_ms(50_000, &[i64::MIN, 0, 0, 0, 0, 0]), 100_000);
+        for clock in [
+            build_clock(0, &[i64::MAX, i64::MAX, 3, 3]),
+            build_clock(0, &[i64::MIN, i64::MIN, -3]),
+            build_clock(-50_000, &[-50_000, 0, 0, 0]),
+            build_clock(50_000, &[i64::MIN, 0, 0, 0, 0, 0]),
+        ] {
+            assert_eq!(clock.get_time_ms(NOW), 100_000);
+        }
+    }
+
+    #[test]
+    fn all_nodes_adopt_the_median_of_any_clocks() {
+        let mut offsets_ms = [-90_000, -18_000, -18_000, 7_000, 18_000, 50_000, 90_000];
+        for _ in 0..offsets_ms.len() {
+            let clock = build_clock(offsets_ms[0], &offsets_ms[1..]);
+            assert_eq!(clock.get_time_ms(NOW), 107_000);
+            assert!(clock.get_offsets().values().copied().eq(offsets_ms.map(|it| it - 7_000)));
+            offsets_ms.rotate_left(1);
+        }
+    }
+
+    #[test]
+    fn silent_peers_stop_counting_and_an_isolated_node_keeps_the_adopted_time() {
+        let mut clock = build_clock(50_000, &[9_000, 9_000, 0, 0, 0, 0]);
+        let later = NOW + ANNOUNCEMENT_LIFETIME;
+        clock.renew_announcement(false, &build_config(NodeId(0)), later);
+        assert_eq!(clock.get_time_ms(NOW), 100_000);
+        for (peer, offset_ms) in (1..).zip([9_000, 9_000, 0, 0]) {
+            announce_clock(&mut clock, peer, (later.as_millis() as i64, offset_ms), later);
+        }
+        assert_eq!(clock.get_time_ms(NOW), 109_000);
+    }
+
+    #[test]
+    fn a_waiver_needs_more_requests_than_there_are_faulty_nodes() {
+        let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
+        let request = ClockAnnouncement { monotonic_ms: 0, offset_ms: 0, requests_waiver: true };
+        for peer in [1, 2, 2, 99] {
+            clock.handle_announcement(NodeId(peer), request, &config, NOW);
+        }
+        assert!(!clock.has_waiver());
+        clock.renew_announcement(true, &config, NOW);
+        assert!(clock.has_waiver());
     }
 }

@@ -38,6 +38,8 @@ pub enum Input {
     WallClockOffset {
         offset_ms: i64,
     },
+    /// B7: a client waits for a block with the present time.
+    RequestBlock,
     /// J3: while the node expects a snapshot, the replica requests no blocks and no batches.
     SuspendFetching {
         is_suspended: bool,

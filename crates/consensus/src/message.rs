@@ -10,7 +10,7 @@ use nuvale_types::{
     SignedStatement, Timeout, View,
 };
 
-use crate::{PollReply, Report, ShareCursor, StatementPage};
+use crate::{ClockAnnouncement, PollReply, Report, ShareCursor, StatementPage};
 
 /// The most blocks in one answer to [`Message::FetchCommitted`].
 pub const MAX_PAGE_BLOCKS: usize = 96;
@@ -104,11 +104,8 @@ pub enum Message {
     Statements(StatementPage),
     /// Answers a page with how much of the recipient's statements the sender has stored.
     HaveStatements(ShareCursor),
-    /// B1: the sender's clock is the sum of these.
-    Clock {
-        monotonic_ms: i64,
-        offset_ms: i64,
-    },
+    /// B1, B6.
+    Clock(ClockAnnouncement),
     Evidence(Box<Evidence>),
     /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.
     FetchEvidence,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nuvale_types::{Epoch, NodeId, View};
 
-use crate::Timestamp;
+use crate::{ClockOffsets, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeState {
@@ -18,7 +18,7 @@ pub enum NodeState {
     Standby,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub state: NodeState,
     pub epoch: Epoch,
@@ -35,4 +35,6 @@ pub struct Status {
     pub oldest_batch_at: Option<Timestamp>,
     /// The time from a batch's arrival to its commit, averaged.
     pub commit_latency: Duration,
+    /// B1. Empty while this node knows at most `2f` clocks.
+    pub clock_offsets_ms: ClockOffsets,
 }

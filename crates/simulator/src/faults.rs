@@ -34,6 +34,8 @@ pub enum Fault {
     StateLoss,
     /// Too many nodes lose their disks for good, and the operators install a recovery plan.
     Disaster,
+    /// Some wall clocks are set ahead or back, or corrected.
+    WrongClocks,
     /// Byzantine nodes run twice with one key, on the two sides of a partition.
     Twins,
     /// Byzantine nodes send correctly signed messages with wrong fields.
@@ -157,6 +159,7 @@ impl Simulation {
             Fault::ConfigurationChange => self.change_configuration(),
             Fault::StateLoss => self.lose_state(index, duration)?,
             Fault::Disaster => self.run_disaster()?,
+            Fault::WrongClocks => self.set_random_clock_errors(index),
             Fault::Twins => self.split_twins(duration)?,
             Fault::WrongFields => self.start_forging()?,
             Fault::Behaviors => self.start_behaviors()?,
@@ -267,10 +270,6 @@ impl Simulation {
     /// Delays the enclave's responses to the host's later requests on the counter channel.
     pub fn set_counter_channel_delay(&mut self, index: HostIndex, delay: Duration) {
         self.hosts[index].counter_channel_delay = delay;
-    }
-
-    pub fn set_clock_error(&mut self, index: HostIndex, error_ms: i64) {
-        self.hosts[index].set_clock_error(error_ms, self.environment.now);
     }
 
     /// Requires [`Fault::Behaviors`] in the scenario.

@@ -125,8 +125,9 @@ impl Forgery<'_> {
                 }
                 _ => alter_list(&mut page.records, self.random),
             },
-            Message::Clock { offset_ms, .. } => {
-                *offset_ms = i64::from_le_bytes(self.random.draw_bytes())
+            Message::Clock(announcement) => {
+                announcement.offset_ms = i64::from_le_bytes(self.random.draw_bytes());
+                announcement.requests_waiver = true;
             }
             Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
             Message::FetchBlocks { height, .. }
@@ -202,7 +203,10 @@ impl Forgery<'_> {
                 header.batch_list_digest = Header::hash_batch_list(&block.batch_digests);
             }
             // The block stays valid, so this is an equivocation.
-            _ => header.timestamp_ms += 1,
+            _ => {
+                let change_ms = self.random.choose_from([1, 1_900, -1_900, 1 << 31, -1 << 31]);
+                header.timestamp_ms = header.timestamp_ms.saturating_add_signed(change_ms);
+            }
         }
         if *header != original_header {
             block.proposal_signature =

@@ -6,6 +6,7 @@
 mod byzantine;
 mod checker;
 mod clients;
+mod clocks;
 mod conflicts;
 mod coverage;
 mod disaster;

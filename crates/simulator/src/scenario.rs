@@ -14,6 +14,8 @@ pub(crate) const MEMBER_COUNT: u32 = 4;
 const MAX_NODES_FOR_BOTH_ROUTINGS: u16 = 12;
 /// One seed in this many enables disasters. Each replaces most nodes, which ends other faults.
 const DISASTER_SEED_INTERVAL: u64 = 4;
+/// One seed in this many enables wrong clocks.
+const WRONG_CLOCKS_SEED_INTERVAL: u64 = 3;
 
 /// A deliberate error, which shows that the invariants can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,9 @@ impl Scenario {
         }
         if seed % DISASTER_SEED_INTERVAL == 1 {
             faults.push(Fault::Disaster);
+        }
+        if byzantine_count < max_faulty && seed.is_multiple_of(WRONG_CLOCKS_SEED_INTERVAL) {
+            faults.extend([Fault::WrongClocks; 2]);
         }
         Self {
             vote_routing: random.choose_from([default.vote_routing, VoteRouting::Leader]),

@@ -49,7 +49,7 @@ impl Cluster {
                 client_port: Listener::new(&interface),
                 interface,
                 disk: RefCell::new(Disk::new(&committee)),
-                status: Cell::new(None),
+                status: RefCell::new(None),
                 is_paused: Cell::new(false),
                 has_behavior: Cell::new(false),
                 logged_bytes: Cell::new(0),
@@ -87,7 +87,7 @@ pub struct Host {
     pub client_port: Listener<Caller, ClientRequest, NodeResponse>,
     pub disk: RefCell<Disk>,
     /// After the replica's last step. `None` while the process is down.
-    pub status: Cell<Option<Status>>,
+    pub status: RefCell<Option<Status>>,
     pub is_paused: Cell<bool>,
     /// Whether the node runs a behavior of `nuvale fault`.
     pub has_behavior: Cell<bool>,
@@ -100,7 +100,7 @@ pub struct Host {
 impl Host {
     /// Whether a step of the fault schedule is in effect on this node.
     pub fn has_fault(&self) -> bool {
-        self.status.get().is_none()
+        self.status.borrow().is_none()
             || self.is_paused.get()
             || self.has_behavior.get()
             || self.interface.partition_side.get() == Some(true)

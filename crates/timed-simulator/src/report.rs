@@ -79,7 +79,8 @@ pub struct NodeSecond {
 impl NodeSecond {
     /// Sums and utilizations are cumulative from the start of the simulation.
     fn read_counters(host: &Host, ledger_size: u64) -> Self {
-        let (interface, status) = (&host.interface, host.status.get());
+        let (interface, status) = (&host.interface, host.status.borrow());
+        let status = status.as_ref();
         let (profile, busy_ns) = (&interface.machine.profile, interface.machine.get_busy_ns());
         let [send_utilization, receive_utilization] =
             interface.get_byte_counts().map(|bytes| bytes as f64 / profile.network.bytes_per_s);

@@ -124,7 +124,7 @@ impl Simulation {
         let nodes = Nodes::start(cluster.clone());
         // A node that serves may still need one more view to rejoin.
         let is_active = |host: &Rc<Host>| {
-            host.status.get().is_some_and(|status| status.state == NodeState::Active)
+            host.status.borrow().as_ref().is_some_and(|status| status.state == NodeState::Active)
         };
         wait_until("every node is active", SETUP_TIMEOUT, || cluster.hosts.iter().all(is_active))
             .await?;
@@ -246,7 +246,7 @@ impl Nodes {
             (FaultAction::Kill {} | FaultAction::PowerLoss {}, Some((process, _))) => {
                 host.interface.has_power.set(*action == FaultAction::Kill {});
                 process.kill_tasks();
-                host.status.set(None);
+                host.status.replace(None);
                 *running = None;
             }
             (FaultAction::Pause {} | FaultAction::Resume {}, Some((process, _))) => {

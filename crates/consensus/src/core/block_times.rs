@@ -4,36 +4,70 @@ use std::ops::RangeInclusive;
 
 use nuvale_types::Header;
 
-use super::{BlockKey, Chain};
+use super::{BlockKey, Chain, get_parent_key, get_ref_key};
 
+/// B3: how far a block may move the time beyond the clock.
 const MAX_AHEAD_MS: u64 = 2_000;
-/// Above the longest view timeout, so that no view that could still commit loses a vote.
-const MAX_AGE_MS: u64 = 10_000;
+/// B4. It is above the longest view timeout, so that no view that could still commit loses a vote. It
+/// is far above `MAX_AHEAD_MS`, so that no correct clock finds a block this far ahead that another
+/// correct clock has allowed.
+const MAX_ERROR_MS: u64 = 10_000;
+
+/// Whether only a wrong clock explains that a block with `timestamp_ms` was logged.
+fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
+    timestamp_ms > clock_ms.saturating_add(MAX_ERROR_MS)
+}
 
 impl Chain {
-    /// B3: the times with which a child of `parent` may be logged.
-    pub fn get_allowed_times(&self, parent: BlockKey, clock_ms: u64) -> RangeInclusive<u64> {
-        let earliest_ms = match (self.find_valid_block(parent), self.state().certificate()) {
-            (Some(parent), _) => parent.header.timestamp_ms,
-            // The nodes may have ended the previous epoch with different certificates.
-            (None, Some(certificate)) => certificate.header.timestamp_ms.saturating_sub(MAX_AGE_MS),
-            (None, None) => 0,
-        };
-        let latest_ms = clock_ms.saturating_add(MAX_AHEAD_MS);
-        // A parent from the future, as before a correction of all clocks, does not bind its child.
-        (if earliest_ms > latest_ms { 0 } else { earliest_ms })..=latest_ms
+    /// For an epoch's genesis block, the time of the certificate that ended the previous epoch.
+    fn get_block_time(&self, key: BlockKey) -> u64 {
+        let header = self.find_valid_block(key).map(|block| &block.header);
+        header.or(self.state().certificate().map(|it| &it.header)).map_or(0, |it| it.timestamp_ms)
+    }
+
+    /// The time that a child of `parent` does not precede. A parent from before a correction of the
+    /// clocks does not bind its child.
+    fn get_binding_time(&self, parent: BlockKey, clock_ms: u64) -> u64 {
+        Some(self.get_block_time(parent)).filter(|it| !is_far_ahead(*it, clock_ms)).unwrap_or(0)
     }
 
     /// B2.
     pub fn choose_block_time(&self, parent: BlockKey, clock_ms: u64) -> u64 {
-        clock_ms.max(*self.get_allowed_times(parent, clock_ms).start())
+        clock_ms.max(self.get_binding_time(parent, clock_ms))
+    }
+
+    /// B3: the times with which a child of `parent` may be logged.
+    pub fn get_allowed_times(&self, parent: BlockKey, clock_ms: u64) -> RangeInclusive<u64> {
+        let parent_ms = self.get_binding_time(parent, clock_ms);
+        // Nodes may end an epoch with different certificates. The allowance grows with the clock, so
+        // that each of them comes to accept a first block that another has logged.
+        let allowance_ms = match self.find_valid_block(parent) {
+            Some(_) => 0,
+            None => clock_ms.saturating_add(MAX_ERROR_MS) - parent_ms,
+        };
+        parent_ms.saturating_sub(allowance_ms)
+            ..=parent_ms.max(clock_ms.saturating_add(MAX_AHEAD_MS))
+    }
+
+    /// B6: whether the log has a block that the logging rules refuse, although no difference between
+    /// correct clocks explains that.
+    pub fn needs_waiver(&self, clock_ms: u64) -> bool {
+        let mut uncertified = (self.iter_validated())
+            .filter(|block| block.full_block.id.height > self.get_certified_height());
+        is_far_ahead(self.get_block_time(get_ref_key(self.state().tip())), clock_ms)
+            || uncertified.any(|block| {
+                let header = &block.full_block.block.header;
+                let allowed = self.get_allowed_times(get_parent_key(header), clock_ms);
+                header.timestamp_ms < *allowed.start()
+                    || is_far_ahead(header.timestamp_ms, clock_ms)
+                    || block.execution.useless_batch_index.is_some()
+            })
     }
 }
 
 /// B4: whether a vote for `header` may be sent.
 pub(super) fn is_recent(header: &Header, clock_ms: u64) -> bool {
-    (clock_ms.saturating_sub(MAX_AGE_MS)..=clock_ms.saturating_add(MAX_AHEAD_MS))
-        .contains(&header.timestamp_ms)
+    header.timestamp_ms.abs_diff(clock_ms) <= MAX_ERROR_MS
 }
 
 #[cfg(test)]
@@ -42,18 +76,36 @@ mod tests {
     use nuvale_types::fixtures::build_committee;
 
     use super::*;
-    use crate::core::get_ref_key;
 
-    #[test]
-    fn a_child_is_no_older_than_its_parent_unless_that_is_from_the_future() {
+    /// The tip and its certificate are dated 50 s. Without its block, the tip is like a genesis block.
+    fn build_chain(has_block: bool) -> (BlockKey, Chain) {
         let mut builder = ChainBuilder::new(build_committee(4, 1));
         builder.timestamp_ms = 50_000;
         let block = builder.commit_batches(Vec::new()).blocks[0].full_block.block.clone();
-        let (parent, chain) =
-            (get_ref_key(builder.state.tip()), Chain::new(builder.state, vec![block]));
-        assert_eq!(chain.get_allowed_times(parent, 60_000), 50_000..=62_000);
-        let times_ms =
-            [60_000, 48_000, 47_999].map(|clock_ms| chain.choose_block_time(parent, clock_ms));
-        assert_eq!(times_ms, [60_000, 50_000, 47_999]);
+        let recent_blocks = Vec::from_iter(has_block.then_some(block));
+        (get_ref_key(builder.state.tip()), Chain::new(builder.state, recent_blocks))
+    }
+
+    #[test]
+    fn a_child_is_no_older_than_its_parent_unless_the_clocks_were_wrong() {
+        let (parent, chain) = build_chain(true);
+        for (clock_ms, allowed, chosen_ms, needs_waiver) in [
+            (60_000, 50_000..=62_000, 60_000, false),
+            (47_999, 50_000..=50_000, 50_000, false),
+            (40_000, 50_000..=50_000, 50_000, false),
+            (39_999, 0..=41_999, 39_999, true),
+        ] {
+            assert_eq!(chain.get_allowed_times(parent, clock_ms), allowed);
+            assert_eq!(chain.choose_block_time(parent, clock_ms), chosen_ms);
+            assert_eq!(chain.needs_waiver(clock_ms), needs_waiver);
+        }
+    }
+
+    #[test]
+    fn the_allowed_times_of_an_epochs_first_block_only_widen() {
+        let (genesis, chain) = build_chain(false);
+        assert_eq!(chain.get_allowed_times(genesis, 50_000), 40_000..=52_000);
+        assert_eq!(chain.get_allowed_times(genesis, 53_000), 37_000..=55_000);
+        assert_eq!(chain.choose_block_time(genesis, 49_000), 50_000);
     }
 }

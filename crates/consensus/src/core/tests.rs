@@ -49,7 +49,7 @@ fn validate_block(
     core.validate_next_block(
         &mut (Height(0), Digest::ZERO),
         find_batch,
-        |_| LoggingRules { refuses_useless_batches: !is_waste_tolerated, clock_ms: None },
+        |_| (!is_waste_tolerated).then_some(LoggingRules { clock_ms: 0 }),
         outbox,
     )
 }

@@ -20,13 +20,10 @@ pub(crate) struct ValidatedBlock {
     pub certificate: Option<VerifiedCertificate>,
 }
 
-/// The rules that bind a block only before it is committed.
-#[derive(Clone, Copy, Debug, Default)]
+/// The rules that bind a block only before it is committed: no useless batch (S2), and B3.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct LoggingRules {
-    /// S2.
-    pub refuses_useless_batches: bool,
-    /// B3 applies if this is set.
-    pub clock_ms: Option<u64>,
+    pub clock_ms: u64,
 }
 
 impl Core {
@@ -59,7 +56,7 @@ impl Core {
         &mut self,
         cursor: &mut BlockKey,
         find_batch: impl Fn(&Digest) -> Option<&'pool Arc<Batch>>,
-        get_rules: impl Fn(BlockId) -> LoggingRules,
+        get_rules: impl Fn(BlockId) -> Option<LoggingRules>,
         outbox: &mut Outbox,
     ) -> Option<ValidatedBlock> {
         loop {
@@ -75,7 +72,7 @@ impl Core {
             let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
             let full_block = Arc::new(FullBlock { id: pending.id, block: pending.block, batches });
             let is_replayed = pending.logged.is_some();
-            let rules = if is_replayed { LoggingRules::default() } else { get_rules(pending.id) };
+            let rules = get_rules(pending.id).filter(|_| !is_replayed);
             match self.accept_block(full_block, is_replayed, rules, outbox) {
                 Ok(validated) => return Some(validated),
                 Err(error) => {
@@ -93,7 +90,7 @@ impl Core {
     ) -> Result<ValidatedBlock, VerifyError> {
         full_block.verify_signatures(&self.config.committee)?;
         self.chain.remove_pending(get_key(full_block.id));
-        self.accept_block(full_block, false, LoggingRules::default(), outbox)
+        self.accept_block(full_block, false, None, outbox)
     }
 
     /// S2. The signatures of the leader and in the batches are verified.
@@ -101,16 +98,14 @@ impl Core {
         &mut self,
         full_block: Arc<FullBlock>,
         is_replayed: bool,
-        rules: LoggingRules,
+        rules: Option<LoggingRules>,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
         let executed = self.chain.validate_block(full_block.clone())?;
-        if let Some(index) =
-            executed.execution.useless_batch_index.filter(|_| rules.refuses_useless_batches)
-        {
-            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
-        }
-        if let Some(clock_ms) = rules.clock_ms {
+        if let Some(LoggingRules { clock_ms }) = rules {
+            if let Some(index) = executed.execution.useless_batch_index {
+                return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
+            }
             let header = &full_block.block.header;
             let allowed = self.chain.get_allowed_times(get_parent_key(header), clock_ms);
             if !allowed.contains(&header.timestamp_ms) {

@@ -159,24 +159,16 @@ impl Replica {
         }
     }
 
-    /// S2, B3: a block that breaks these rules may be committed, as in a ledger of an earlier version.
-    /// It may also be the only base that a leader change can find, which shows when views keep failing.
+    /// The logging rules (S2, B3) yield to a commit certificate and to a waiver (B6).
     fn validate_next_block(&mut self, cursor: &mut BlockKey) -> Option<ValidatedBlock> {
         let committed_height =
             self.find_recovered_height().unwrap_or(self.core.chain().get_certified_height());
-        let (view, backoff_level) = (self.core.view(), self.pacemaker.get_backoff_level());
-        let is_bound = |block: BlockId, max_backoff_level| {
-            block.height > committed_height
-                && (block.view >= view || backoff_level <= max_backoff_level)
-        };
-        let clock_ms = self.environment.get_wall_time_ms();
+        let rules = LoggingRules { clock_ms: self.environment.get_wall_time_ms() };
+        let has_waiver = self.environment.clock.has_waiver();
         self.core.validate_next_block(
             cursor,
             |digest| self.availability.find_batch(digest),
-            |block| LoggingRules {
-                refuses_useless_batches: is_bound(block, 0),
-                clock_ms: is_bound(block, 2).then_some(clock_ms),
-            },
+            |block| (block.height > committed_height && !has_waiver).then_some(rules),
             &mut self.environment.outbox,
         )
     }

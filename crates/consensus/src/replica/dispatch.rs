@@ -21,9 +21,8 @@ impl Replica {
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
                 if is_connected {
-                    self.environment
-                        .outbox
-                        .send(peer, self.environment.clock.build_announcement(now));
+                    let announcement = self.environment.clock.build_announcement(now);
+                    self.environment.outbox.send(peer, Message::Clock(announcement));
                     self.availability.handle_connection(peer, &mut self.environment);
                 }
             }
@@ -39,8 +38,9 @@ impl Replica {
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::SuspendFetching { is_suspended } => self.is_fetching_suspended = is_suspended,
             Input::WallClockOffset { offset_ms } => {
-                self.environment.clock.set_own_offset(offset_ms, &self.config.committee)
+                self.environment.clock.set_own_offset(offset_ms, &self.config, now)
             }
+            Input::RequestBlock => self.request_block(),
             Input::Shutdown => {
                 self.pacemaker.handle_shutdown();
                 self.witness.handle_shutdown();
@@ -59,14 +59,9 @@ impl Replica {
             | Message::HaveStatements(_)
             | Message::Evidence(_)
             | Message::FetchEvidence => {}
-            Message::Clock { monotonic_ms, offset_ms } => {
-                let (time, now) = ((monotonic_ms, offset_ms), self.environment.now());
-                self.environment.clock.handle_announcement(
-                    sender,
-                    time,
-                    &self.config.committee,
-                    now,
-                );
+            Message::Clock(announcement) => {
+                let now = self.environment.now();
+                self.environment.clock.handle_announcement(sender, announcement, &self.config, now);
             }
             Message::FetchCommitted { from_height, block_count } if epoch <= own_epoch => {
                 let outbox = &mut self.environment.outbox;
@@ -146,7 +141,7 @@ impl Replica {
             | Message::HaveStatements(_)
             | Message::Evidence(_)
             | Message::FetchEvidence
-            | Message::Clock { .. }
+            | Message::Clock(_)
             | Message::FetchCommitted { .. }
             | Message::EpochEnded => {}
         }

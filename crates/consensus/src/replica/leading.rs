@@ -103,7 +103,9 @@ impl Replica {
         else {
             return;
         };
-        if core.can_request_proposal(permission)
+        // B2.
+        if environment.clock.is_synchronized()
+            && core.can_request_proposal(permission)
             && let Some(header) = proposer
                 .poll_proposal(get_proposer_inputs(core, availability, pacemaker, now), environment)
         {

@@ -3,6 +3,7 @@
 //! handler that caused the change has returned.
 
 mod blocks;
+mod clock;
 mod disaster;
 mod dispatch;
 mod early_messages;
@@ -115,9 +116,7 @@ impl Replica {
             self.request_missing_data();
         }
         self.advance_witness();
-        if let Some(message) = self.environment.clock.poll_announcement(now) {
-            self.environment.outbox.broadcast(message);
-        }
+        self.announce_clock();
         let block_interval = self.config.settings.block_interval;
         if self.certificate_records.poll_idle(block_interval, &mut self.environment.timers) {
             self.core.log_certificate(&mut self.environment.outbox);
@@ -161,6 +160,7 @@ impl Replica {
             pool_bytes: self.availability.pool().uncommitted_bytes(),
             oldest_batch_at: self.availability.oldest_batch_at,
             commit_latency: self.pacemaker.get_commit_latency(),
+            clock_offsets_ms: self.environment.clock.get_offsets(),
             lag_entry_count: certified_size.unwrap_or(0).saturating_sub(committed_size),
         }
     }

@@ -63,7 +63,7 @@ impl Replica {
         ControlRecord::Rejoin(RejoinRecord::sign(&self.config.committee, *node_id, nonce, host_key))
     }
 
-    fn submit_rejoin_record(&mut self, nonce: Digest) {
+    pub(super) fn submit_rejoin_record(&mut self, nonce: Digest) {
         let (committee, node_id) = (&self.config.committee, self.options.node_id);
         let record = self.sign_rejoin_record(nonce);
         // The record is invalid if the epoch does not list this node's key.

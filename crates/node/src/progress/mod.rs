@@ -25,7 +25,7 @@ impl SharedStatus {
     }
 
     pub fn get_status(&self) -> Status {
-        *self.0.lock()
+        self.0.lock().clone()
     }
 
     pub fn publish_status(&self, status: Status) {
@@ -34,7 +34,7 @@ impl SharedStatus {
 
     /// R1.
     pub fn is_serving(&self) -> bool {
-        self.get_status().state != NodeState::CatchingUp
+        self.0.lock().state != NodeState::CatchingUp
     }
 }
 

@@ -5,8 +5,10 @@ mod evidence;
 mod ledger;
 mod poll;
 mod rejoin;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use nuvale_consensus::{Envelope, Message, Output, Timestamp};
@@ -21,6 +23,7 @@ pub(crate) use self::evidence::{Observation, Observations};
 use self::ledger::Ledger;
 pub(crate) use self::poll::ObservedPoll;
 use self::rejoin::StateLosses;
+use self::times::Clocks;
 use crate::identity::{EnclaveId, Identity};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,6 +66,8 @@ pub enum Violation {
         "C5: node {node_id} asked for a signature in epoch {epoch}, whose recovery proof it has"
     )]
     SignedInTerminatedEpoch { node_id: NodeId, epoch: Epoch },
+    #[error("B3: {block:?} committed with the time {actual_ms}, expected {expected_ms:?}")]
+    WrongBlockTime { block: BlockId, actual_ms: u64, expected_ms: RangeInclusive<u64> },
     #[error("J2: node {0} adopted a snapshot that the ledger does not give")]
     FalseSnapshot(NodeId),
     #[error("C6: the disaster recovery failed: {0}")]
@@ -83,6 +88,7 @@ pub(crate) struct Checker {
     ledger: Ledger,
     broken_enclaves: BTreeSet<EnclaveId>,
     state_losses: StateLosses,
+    pub clocks: Clocks,
     /// When an honest node last did more than an idle one does.
     pub last_activity_at: Timestamp,
 }
@@ -96,6 +102,7 @@ impl Checker {
             ledger: Ledger::default(),
             broken_enclaves: BTreeSet::new(),
             state_losses: StateLosses::default(),
+            clocks: Clocks::default(),
             last_activity_at: Timestamp::ZERO,
         }
     }

@@ -297,6 +297,7 @@ impl Host {
         environment: &mut Environment,
     ) -> Result<(), Violation> {
         environment.checker.check_commit(commit)?;
+        environment.checker.check_block_times(commit, super::START_TIME + environment.now)?;
         environment.has_topology_changed |= commit.ends_epoch();
         let process = self.process.as_mut().expect("the process is running");
         process.state.apply_commit(commit);

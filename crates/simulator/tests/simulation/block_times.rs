@@ -1,10 +1,12 @@
-//! B1 to B5.
+//! B1 to B7.
 
 use std::time::Duration;
 
+use nuvale_consensus::{Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
-use nuvale_simulator::{Fault, Scenario, Simulation, Violation};
-use nuvale_types::{Header, VerifiedCertificate};
+use nuvale_simulator::{Fault, Packet, Scenario, Simulation, Violation};
+use nuvale_types::fixtures::sign_statement;
+use nuvale_types::{Block, Header, Statement, VerifiedCertificate};
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
@@ -94,5 +96,116 @@ fn no_block_of_two_leaders_that_date_ahead_commits() -> Result<(), Violation> {
     }
     let times_ms = append_entries(&mut simulation, host, &[3000, 100, 3000])?;
     assert_times(&simulation, host, &times_ms, 2000);
+    Ok(())
+}
+
+#[test]
+fn three_wrong_clocks_stop_no_append_and_are_named() -> Result<(), Violation> {
+    for error_ms in [-MONTH_MS, -18_000, 18_000, MONTH_MS] {
+        let (mut simulation, site) = start_cluster()?;
+        site.iter().for_each(|host| simulation.set_clock_error(*host, error_ms));
+        let times_ms = append_entries(&mut simulation, site[2], &[100, 12_000])?;
+        assert_times(&simulation, site[2], &times_ms, 1000);
+        let offsets_ms = simulation.get_status(site[0]).clock_offsets_ms;
+        for (host, offset_ms) in offsets_ms.values().enumerate() {
+            let expected_ms = if site.contains(&host) { error_ms } else { 0 };
+            assert!(offset_ms.abs_diff(expected_ms) < 500, "{offsets_ms:?}");
+        }
+        assert_eq!(offsets_ms.len(), 7);
+    }
+    Ok(())
+}
+
+#[test]
+fn five_nodes_commit_with_five_different_clocks_and_after_their_correction() -> Result<(), Violation>
+{
+    let (mut simulation, _) = start_cluster()?;
+    (0..5).for_each(|host| simulation.set_clock_error(host, host as i64 * MONTH_MS));
+    (5..7).for_each(|host| simulation.stop_host(host));
+    // This node never learns the clocks of the two that have stopped.
+    simulation.restart_host(0);
+    for expected_size in [1, 2] {
+        simulation.run_for(Duration::from_secs(6))?;
+        simulation.submit_entries(0, 1, 1);
+        simulation.run_for(Duration::from_secs(6))?;
+        assert_eq!(simulation.get_status(1).committed_size, expected_size);
+        (0..5).for_each(|host| simulation.set_clock_error(host, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn appends_continue_however_many_nodes_logged_a_block_before_a_correction() -> Result<(), Violation>
+{
+    for holder_count in 1..=7 {
+        let (mut simulation, [leader, ..]) = start_cluster()?;
+        simulation.run_for(Duration::from_secs(1))?;
+        (0..7).for_each(|host| simulation.set_clock_error(host, MONTH_MS));
+        simulation.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
+            Some(Message::Votes(_)) => false,
+            Some(Message::Proposal { .. } | Message::Blocks(_)) => {
+                (recipient + 7 - leader) % 7 < holder_count
+            }
+            _ => true,
+        });
+        simulation.run_for(Duration::from_millis(10))?;
+        simulation.submit_entries(0, leader, 1);
+        simulation.run_for(Duration::from_millis(30))?;
+        let is_holder = |host: &usize| simulation.get_status(*host).uncommitted_entry_count == 1;
+        assert_eq!((0..7).filter(is_holder).count(), holder_count);
+        for host in 0..7 {
+            simulation.set_clock_error(host, 0);
+            simulation.restart_host(host);
+        }
+        simulation.run_liveness_phase()?;
+    }
+    Ok(())
+}
+
+fn find_last_header(simulation: &Simulation, host: usize) -> Option<Header> {
+    simulation.get_log_records(host).iter().rev().find_map(|record| match record {
+        LogRecord::Block(it) => Some(it.block.header),
+        _ => None,
+    })
+}
+
+/// Gives `host` an empty child of its last block, in the name of `leader`. Returns whether it logs that.
+fn propose_child(
+    simulation: &mut Simulation,
+    (leader, host): (usize, usize),
+    timestamp_ms: u64,
+) -> Result<bool, Violation> {
+    let mut header = find_last_header(simulation, host).expect("the view has a block");
+    (header.parent, header.height) = (header.compute_digest(), header.height.next());
+    (header.timestamp_ms, header.batch_list_digest) = (timestamp_ms, Header::hash_batch_list(&[]));
+    let (committee, statement) =
+        (simulation.get_committee(), Statement::Proposal(header.compute_id()));
+    let proposal_signature =
+        sign_statement(committee, committee.get_leader(header.view), statement).signature;
+    let block =
+        Block { header, batch_digests: Vec::new(), proposal_signature, justification: None };
+    let message = Message::Proposal { block: block.into(), origins: Vec::new() };
+    simulation.deliver_packet(
+        leader,
+        host,
+        Packet::Message(Envelope { epoch: header.epoch, message }),
+    );
+    simulation.run_for(Duration::from_millis(2))?;
+    Ok(find_last_header(simulation, host) == Some(header))
+}
+
+#[test]
+fn a_block_at_the_upper_limit_binds_its_child_on_a_slower_clock() -> Result<(), Violation> {
+    let (mut simulation, [leader, _, host]) = start_cluster()?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.corrupt_host(leader)?;
+    simulation.set_clock_error(host, 200);
+    let (now_ms, link) = (simulation.get_wall_time_ms(), (leader, host));
+    assert!(propose_child(&mut simulation, link, now_ms + 2_190)?);
+    simulation.set_clock_error(host, 0);
+    for timestamp_ms in [now_ms - MONTH_MS as u64, now_ms, now_ms + 2_189, now_ms + 2_191] {
+        assert!(!propose_child(&mut simulation, link, timestamp_ms)?, "{timestamp_ms}");
+    }
+    assert!(propose_child(&mut simulation, link, now_ms + 2_190)?);
     Ok(())
 }

@@ -18,6 +18,7 @@ fn check_seeds(node_count: u16, seeds_per_32_cores: u64) -> Coverage {
 fn four_nodes_keep_every_invariant() {
     let coverage = check_seeds(4, 3200);
     let expected_events = [
+        "clocks: more than f wrong",
         "commit: ends an epoch",
         "configuration: a standby node has lost state",
         "disaster: Uncertified",

@@ -1,6 +1,6 @@
 //! `misdate-blocks`: proposes blocks that are dated 30 days ahead, and reports them to the next leader.
 
-use nuvale_consensus::{Envelope, Input, Message};
+use nuvale_consensus::{ClockAnnouncement, Envelope, Input, Message};
 
 use super::behavior::{Behavior, Context};
 
@@ -13,7 +13,7 @@ pub(super) struct MisdateBlocks;
 impl Behavior for MisdateBlocks {
     fn handle_input(&mut self, context: &mut Context, mut input: Input) {
         if let Input::Message { envelope: Envelope { message, .. }, .. } = &mut input
-            && let Message::Clock { offset_ms, .. } = message
+            && let Message::Clock(ClockAnnouncement { offset_ms, .. }) = message
         {
             *offset_ms = offset_ms.saturating_add(ERROR_MS);
         }

@@ -55,7 +55,7 @@ impl Driver {
             thread.spend_time(0.0).await;
             self.perform_outputs(&mut thread).await;
             let status = self.replica.get_status();
-            resources.host.status.set(Some(status));
+            resources.host.status.replace(Some(status.clone()));
             resources.host.max_pool_bytes.update(|bytes| bytes.max(status.pool_bytes));
         }
     }

@@ -77,7 +77,7 @@ pub async fn run_node(cluster: Rc<Cluster>, host: Rc<Host>, events: Events) {
     };
     let enclave_key = derive_enclave_key(node_id);
     let replica = FaultyReplica::new(replica, Box::new(move |bytes| Some(enclave_key.sign(bytes))));
-    host.status.set(Some(replica.get_status()));
+    host.status.replace(Some(replica.get_status()));
 
     let (log, enclave) = (Log::start(resources.clone()), Enclave::start(resources.clone()));
     let peers = Rc::new(Peers::new(resources.clone()));

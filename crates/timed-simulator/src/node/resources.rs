@@ -43,7 +43,7 @@ impl Resources {
     }
 
     pub fn get_status(&self) -> Status {
-        self.host.status.get().expect("the process is running")
+        self.host.status.borrow().clone().expect("the process is running")
     }
 
     pub fn create_thread(&self, name: &'static str) -> Threads {

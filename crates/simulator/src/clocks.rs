@@ -1,0 +1,43 @@
+//! Sets the hosts' wall clocks.
+
+use crate::{HostIndex, Simulation};
+
+const HOUR_MS: i64 = 3600 * 1000;
+
+impl Simulation {
+    /// The error lasts until the next call, through restarts and the liveness phase.
+    pub fn set_clock_error(&mut self, index: HostIndex, error_ms: i64) {
+        self.hosts[index].set_clock_error(error_ms, self.environment.now);
+        let scenario = &self.environment.scenario;
+        let max_wrong_count = scenario.get_max_faulty().saturating_sub(scenario.byzantine_count);
+        self.environment.checker.clocks.record_error(index, error_ms, max_wrong_count);
+    }
+
+    /// Without Byzantine nodes, any clocks may be wrong. Otherwise they count toward `f`.
+    pub(crate) fn set_random_clock_errors(&mut self, target: HostIndex) {
+        let (mut hosts, mut error_ms) = (self.choose_hosts(), self.draw_clock_error_ms());
+        hosts.remove(&target);
+        let is_error_shared = self.environment.random.draw_bool(0.7);
+        for index in [target].into_iter().chain(hosts) {
+            let scenario = &self.environment.scenario;
+            let fault_count = scenario.byzantine_count
+                + self.environment.checker.clocks.count_other_wrong_clocks(index);
+            if scenario.byzantine_count == 0 || fault_count < scenario.get_max_faulty() {
+                self.set_clock_error(index, error_ms);
+            }
+            if !is_error_shared {
+                error_ms = self.draw_clock_error_ms();
+            }
+        }
+        if self.environment.checker.clocks.has_exceeded_fault_model {
+            self.environment.coverage.record_event("clocks: more than f wrong");
+        }
+    }
+
+    /// The errors lie around the limits of B1 to B4, and far beyond them.
+    fn draw_clock_error_ms(&mut self) -> i64 {
+        let random = &mut self.environment.random;
+        random.choose_from([0, 600, 2_000, 6_000, 10_000, 18_000, HOUR_MS, 720 * HOUR_MS])
+            * random.choose_from([1, -1])
+    }
+}
