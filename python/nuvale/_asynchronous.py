@@ -1,9 +1,9 @@
 """The asyncio API. It mirrors `_blocking`, which documents each method."""
 
 from collections.abc import AsyncIterator, Iterable
-from datetime import date
+from datetime import date, datetime
 
-from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time
+from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
 from ._native import Leaf, Receipt
@@ -61,7 +61,7 @@ class AsyncClient(BaseClient):
                 min_size,
                 follow=False,
                 since=convert_time(since),
-                until=convert_time(until),
+                until=convert_until(until),
             )
         )
 
@@ -97,12 +97,16 @@ class AsyncClient(BaseClient):
         """See `Client.list_receipts`."""
         reader = await wait_for_result(
             self._client.list_receipts(
-                stream_id, from_sequence, member_id, convert_time(since), convert_time(until)
+                stream_id, from_sequence, member_id, convert_time(since), convert_until(until)
             )
         )
         while page := await wait_for_result(reader.fetch_page()):
             for receipt in page:
                 yield receipt
+
+    async def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
+        """See `Client.get_block_times`."""
+        return await wait_for_result(self._client.get_block_times(list(positions)))
 
     async def prove_inclusion(self, position: int) -> str:
         """See `Client.prove_inclusion`."""

@@ -1,10 +1,12 @@
 """The parts of the blocking and asyncio classes that never wait."""
 
+import warnings
 from datetime import date, datetime, time, timezone
 from os import PathLike
 
 from . import _native
 from ._checkpoint import Checkpoint
+from .errors import OpenRangeWarning
 
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
@@ -20,6 +22,15 @@ def convert_time(value: date | None) -> datetime | None:
     if value.utcoffset() is None:
         raise ValueError(f"the time {value} has no time zone")
     return max(value, _UNIX_EPOCH)
+
+
+def convert_until(value: date | None) -> datetime | None:
+    """Like `convert_time`, and warns the client's caller if the range is open."""
+    until = convert_time(value)
+    if until is not None and not _native.has_range_ended(until):
+        message = f"the time range is open, because until={until} is in the future"
+        warnings.warn(message, OpenRangeWarning, stacklevel=3)
+    return until
 
 
 class BaseClient:

@@ -1,9 +1,9 @@
 """The blocking API. Every wait releases the GIL and can be interrupted by a signal."""
 
 from collections.abc import Iterable, Iterator
-from datetime import date
+from datetime import date, datetime
 
-from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time
+from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._native import Leaf, Receipt
 
@@ -66,7 +66,8 @@ class Client(BaseClient):
         """Reads up to `count` leaves of a prefix that includes this client's acknowledged appends.
 
         The prefix also has at least `min_size` leaves. `since` is inclusive, `until` is exclusive,
-        and each is a `datetime` with a time zone or a `date` in UTC.
+        and each is a `datetime` with a time zone or a `date` in UTC. If `until` has passed, the
+        range is complete, or the reader raises `UnavailableError`.
         """
         return Reader(
             self._client.read(
@@ -75,7 +76,7 @@ class Client(BaseClient):
                 min_size,
                 follow=False,
                 since=convert_time(since),
-                until=convert_time(until),
+                until=convert_until(until),
             )
         )
 
@@ -113,10 +114,14 @@ class Client(BaseClient):
     ) -> Iterator[Receipt]:
         """Yields the receipts of a stream up to its head, one page in memory at a time."""
         reader = self._client.list_receipts(
-            stream_id, from_sequence, member_id, convert_time(since), convert_time(until)
+            stream_id, from_sequence, member_id, convert_time(since), convert_until(until)
         ).wait()
         while page := reader.fetch_page().wait():
             yield from page
+
+    def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
+        """Returns each position's block time, by which `since` and `until` select."""
+        return self._client.get_block_times(list(positions)).wait()
 
     def prove_inclusion(self, position: int) -> str:
         """Returns a line of JSON that proves the leaf hash at `position`, and shows no payload."""

@@ -83,3 +83,7 @@ class IncompleteAppendError(NuvaleError):
     ) -> None:
         super().__init__(message, outcomes)
         self.outcomes = outcomes
+
+
+class OpenRangeWarning(UserWarning):
+    """`until` is in the future, so the result has only the entries so far."""

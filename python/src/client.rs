@@ -75,6 +75,14 @@ impl Client {
         })
     }
 
+    fn get_block_times(&self, positions: Vec<u64>) -> PyResult<Operation> {
+        self.start_request(move |client| async move {
+            let positions = Vec::from_iter(positions.into_iter().map(Position));
+            let times = client.get_block_times(&positions).await?;
+            Ok(Vec::from_iter(times.into_iter().map(SystemTime::from)))
+        })
+    }
+
     fn prove_inclusion(&self, position: u64) -> PyResult<Operation> {
         self.start_request(move |client| async move {
             let proof = client.prove_inclusion(Position(position)).await?;
@@ -151,6 +159,11 @@ impl Client {
     {
         Operation::new(request(self.client.get()?.clone()).map_err(convert_error))
     }
+}
+
+#[pyfunction]
+pub fn has_range_ended(until: SystemTime) -> bool {
+    TimeRange { since: None, until: Some(until) }.has_ended()
 }
 
 fn convert_timeout(seconds: f64) -> PyResult<Duration> {

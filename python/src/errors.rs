@@ -21,7 +21,7 @@ pub fn convert_error(error: Error) -> PyErr {
         Error::Timeout { .. } | Error::NoAgreement | Error::Shutdown => {
             UnavailableError::new_err(message)
         }
-        Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) => {
+        Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
             ConfigurationError::new_err(message)
         }
         Error::Fork(fork) if fork.is_proved() => ForkError::new_err((message, format_fork(&fork))),

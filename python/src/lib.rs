@@ -20,7 +20,7 @@ mod writer;
 #[pyo3::pymodule(name = "_native")]
 mod native {
     #[pymodule_export]
-    use crate::client::Client;
+    use crate::client::{Client, has_range_ended};
     #[pymodule_export]
     use crate::cluster::Cluster;
     #[pymodule_export]

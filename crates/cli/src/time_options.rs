@@ -3,19 +3,26 @@
 use nuvale_client::{TimeBound, TimeRange};
 
 use crate::exit::ClassifyError;
+use crate::output::print_progress;
 
 #[derive(clap::Args)]
 pub struct TimeOptions {
     /// Only entries from this time on: 2027-01-08T09:30:00+01:00, or a date in UTC
     #[arg(long, value_name = "TIME")]
     pub since: Option<TimeBound>,
-    /// Only entries before this time
+    /// Only entries before this time. If it has passed, the result is complete or the command fails
     #[arg(long, value_name = "TIME")]
     pub until: Option<TimeBound>,
 }
 
 impl TimeOptions {
     pub fn get_range(&self) -> anyhow::Result<TimeRange> {
-        TimeRange::from_bounds(self.since, self.until).or_usage_error()
+        let times = TimeRange::from_bounds(self.since, self.until).or_usage_error()?;
+        if times.until.is_some() && !times.has_ended() {
+            print_progress(format_args!(
+                "warning: the time range is open, because --until is in the future: it may gain entries"
+            ));
+        }
+        Ok(times)
     }
 }

@@ -36,10 +36,9 @@ impl CommittedEntry {
         &self.proof.certificate
     }
 
-    /// Extracts the proof that verifies offline. Needs no node.
-    pub fn build_receipt(&self) -> Receipt {
-        let StreamProof { stream, tree, certificate } = &*self.proof;
-        let entry = Entry {
+    pub(crate) fn build_entry(&self) -> Entry {
+        let stream = self.stream();
+        Entry {
             member_id: stream.member_id,
             stream_id: stream.stream_id,
             sequence: self.sequence,
@@ -48,7 +47,12 @@ impl CommittedEntry {
                 SaltSource::Submission(salt) => salt.derive_entry_salt(self.sequence),
             },
             payload: self.payload.clone(),
-        };
+        }
+    }
+
+    /// Extracts the proof that verifies offline. Needs no node.
+    pub fn build_receipt(&self) -> Receipt {
+        let (StreamProof { tree, certificate, .. }, entry) = (&*self.proof, self.build_entry());
         let inclusion_proof = prove_inclusion(tree, self.position.0, certificate.checkpoint().size)
             .expect("the verified tree holds the entry's path");
         let certificate = certificate.as_shared().clone();

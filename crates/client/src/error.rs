@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Refusal};
-use nuvale_types::{NodeId, Position, VerifyError};
+use nuvale_types::{MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
 use crate::Fork;
@@ -95,6 +95,8 @@ pub enum Error {
     NotMember,
     #[error("node {0} is not in the ledger's configuration")]
     UnknownNode(NodeId),
+    #[error("the ledger has never had a member {0}")]
+    UnknownMember(MemberId),
     #[error(
         "first_sequence {first_sequence} is past the head of the stream, which is {next_sequence}"
     )]

@@ -28,6 +28,7 @@ mod documents;
 mod error;
 mod line_formatter;
 mod line_reader;
+mod member_reader;
 mod proof_documents;
 mod proofs;
 mod queries;
@@ -56,9 +57,11 @@ pub use documents::{
 };
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{
-    format_line, format_receipts, format_receipts_in_parallel, format_self_contained_line,
+    format_dated_receipts, format_line, format_receipts, format_receipts_in_parallel,
+    format_self_contained_line,
 };
 pub use line_reader::{LineError, LineReader};
+pub use member_reader::MemberReader;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{EpochChain, EpochProof, Receipt};
+use nuvale_types::{BlockTime, EpochChain, EpochProof, Receipt};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::value::to_raw_value;
@@ -50,6 +50,22 @@ pub fn format_receipts(
         }
     }
     Ok(())
+}
+
+/// Appends one line per receipt, with its entry's block time. No receipt proves that time, so it stands
+/// beside the receipt.
+pub fn format_dated_receipts(
+    buffer: &mut Vec<u8>,
+    receipts: &[(BlockTime, Receipt)],
+) -> serde_json::Result<()> {
+    #[derive(Serialize)]
+    struct DatedReceipt<'line> {
+        block_time: &'line BlockTime,
+        receipt: &'line Receipt,
+    }
+    (receipts.iter()).try_for_each(|(block_time, receipt)| {
+        format_line(buffer, &DatedReceipt { block_time, receipt })
+    })
 }
 
 /// Formats one receipt per item, on all cores. Returns the text in parts.

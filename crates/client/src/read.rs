@@ -63,7 +63,7 @@ impl Client {
             end: Position(from.0.saturating_add(count)),
             min_size,
             is_following: false,
-            unresolved_times: None,
+            search: None,
             later_ranges: VecDeque::new(),
             first_certificate: None,
             prefetch: JoinSet::new(),
@@ -102,7 +102,7 @@ pub struct Reader {
     end: Position,
     min_size: u64,
     is_following: bool,
-    unresolved_times: Option<TimeRange>,
+    search: Option<TimeSearch>,
     /// Read after `end`.
     later_ranges: VecDeque<Range<u64>>,
     first_certificate: Option<VerifiedCertificate>,
@@ -110,12 +110,30 @@ pub struct Reader {
     prefetch: JoinSet<Result<Page, Error>>,
 }
 
+/// What remains to be found of a reader's time range.
+#[derive(Clone, Copy)]
+struct TimeSearch {
+    times: TimeRange,
+    /// Earlier positions are excluded, or were searched already.
+    start: u64,
+    remaining_count: u64,
+}
+
 impl Reader {
     /// Skips the leaves whose blocks have a time outside `times`. They do not count toward `count`, and
-    /// no node can omit others. A reader that follows stops at the present if `times` has an end.
+    /// no node can omit others. [`TimeRange::has_ended`] tells whether the result is complete. A reader
+    /// that follows ends when it is.
     #[must_use]
     pub fn restrict_to_times(self, times: TimeRange) -> Self {
-        Self { unresolved_times: times.is_bounded().then_some(times), ..self }
+        if !times.is_bounded() || self.position == self.end {
+            return self;
+        }
+        let (start, remaining_count) = (self.position.0, self.end.0 - self.position.0);
+        Self {
+            search: Some(TimeSearch { times, start, remaining_count }),
+            end: self.position,
+            ..self
+        }
     }
 
     /// Known after the first page.
@@ -124,36 +142,44 @@ impl Reader {
         self.end.0.saturating_sub(self.position.0) + later_count
     }
 
-    async fn resolve_times(&mut self, times: TimeRange) -> Result<(), Error> {
-        if self.min_size > 0 {
-            self.client.read(Position(0), 0, self.min_size).await?;
+    /// Queues the next positions of the time range. A follower waits for a new leaf or the range's end.
+    async fn continue_search(&mut self, mut search: TimeSearch) -> Result<(), Error> {
+        let (client, times) = (&self.client, search.times);
+        if self.min_size > client.get_highest_checkpoint().size {
+            client.read(Position(0), 0, self.min_size).await?;
         }
-        let (mut ranges, mut size) = self.client.find_positions(times).await?;
-        if self.is_following && times.until.is_none() && self.position < self.end {
-            while ranges.is_empty() {
+        let (remaining_duration, mut searched_size) = (times.get_remaining_duration(), None);
+        let ranges = if self.is_following && !remaining_duration.is_zero() {
+            let wait = client.wait_for_page(Position(search.start), 1, 0);
+            let Ok(page) = tokio::time::timeout(remaining_duration, wait).await else {
+                return Ok(());
+            };
+            searched_size = Some(page?.certificate.checkpoint().size);
+            let ranges = client.search_positions(times, searched_size).await?;
+            if ranges.is_empty() {
                 tokio::time::sleep(TIME_POLL_INTERVAL).await;
-                self.client.wait_for_page(Position(size), 1, 0).await?;
-                (ranges, size) = self.client.find_positions(times).await?;
             }
-            ranges.push(size..u64::MAX);
-        }
-        let mut remaining_count = self.end.0 - self.position.0;
+            ranges
+        } else {
+            client.find_positions(times).await?
+        };
         for range in ranges {
-            let start =
-                range.start.max(self.later_ranges.back().map_or(self.position.0, |last| last.end));
-            let count = range.end.saturating_sub(start).min(remaining_count);
+            let start = range.start.max(search.start);
+            let count = range.end.saturating_sub(start).min(search.remaining_count);
             self.later_ranges.extend((count > 0).then_some(start..start + count));
-            remaining_count -= count;
+            (search.start, search.remaining_count) =
+                (start + count, search.remaining_count - count);
         }
-        (self.end, self.unresolved_times) = (self.position, None);
+        self.search = (searched_size.filter(|_| search.remaining_count > 0))
+            .map(|start| TimeSearch { start, ..search });
         Ok(())
     }
 
     /// Returns `None` after the last page. The first page has no leaves if the range is empty.
     /// After an error or a cancellation, the next call continues at the same position.
     pub async fn next_page(&mut self) -> Result<Option<Page>, Error> {
-        if let Some(times) = self.unresolved_times {
-            Box::pin(self.resolve_times(times)).await?;
+        while let Some(search) = self.search.filter(|_| self.count_remaining_leaves() == 0) {
+            Box::pin(self.continue_search(search)).await?;
         }
         self.start_request();
         let Some(result) = self.prefetch.join_next().await else { return Ok(None) };

@@ -8,7 +8,7 @@ use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    Digest, Entry, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate,
+    Digest, Entry, Epoch, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate,
 };
 
 use crate::client::Node;
@@ -55,6 +55,7 @@ impl Client {
         max_count: u64,
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, Error> {
+        self.check_member(stream.member_id).await?;
         self.limit_unlinked_checkpoints().await?;
         let query = StreamQuery::Range { from_sequence, max_count };
         let pages = self
@@ -64,6 +65,7 @@ impl Client {
 
     /// The highest verified length of the stream among a quorum of nodes.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
+        self.check_member(stream.member_id).await?;
         let next_sequence = AtomicU64::new(0);
         let read_last = async |node: Node| {
             let page = match node.clone().read_last_entry(stream).await {
@@ -87,6 +89,7 @@ impl Client {
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs
     /// that the pinned node, or more than `max_faulty` nodes of a quorum, report.
     pub async fn list_streams(&self, member_id: MemberId) -> Result<Vec<StreamId>, Error> {
+        self.check_member(member_id).await?;
         let lists = self.ask_quorum(|node| node.list_streams(member_id), |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let required_count = lists.len().min(max_faulty + 1);
@@ -94,6 +97,23 @@ impl Client {
         stream_ids.sort_unstable();
         let reports = stream_ids.chunk_by(PartialEq::eq);
         Ok(reports.filter(|equal| equal.len() >= required_count).map(|equal| equal[0]).collect())
+    }
+
+    /// A mistyped `member_id` would otherwise look like a member without entries.
+    async fn check_member(&self, member_id: MemberId) -> Result<(), Error> {
+        let is_known = || {
+            let epochs = self.cluster().get_epochs();
+            (0..=epochs.current().epoch().0).rev().any(|epoch| {
+                epochs
+                    .get_committee(Epoch(epoch))
+                    .is_ok_and(|it| it.get_member_key(member_id).is_ok())
+            })
+        };
+        if self.cluster().get_committee().get_member_key(member_id).is_ok() || is_known() {
+            return Ok(());
+        }
+        Box::pin(self.refresh_epochs()).await?;
+        is_known().then_some(()).ok_or(Error::UnknownMember(member_id))
     }
 }
 

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use nuvale_types::{Receipt, StreamKey};
+use nuvale_types::{MemberId, Receipt, StreamKey};
 
 use crate::read_stream::CertificateChoice;
-use crate::{Client, Error, TimeRange};
+use crate::{Client, CommittedEntry, Error, TimeRange};
 
 impl Client {
     /// Reads the receipts of `stream` up to its head. A member reads its own streams, and an auditor all.
@@ -20,33 +20,64 @@ impl Client {
             client: self.clone(),
             stream,
             sequences: VecDeque::from_iter(Some(from_sequence..u64::MAX)),
-            unresolved_times: times.is_bounded().then_some(times),
+            unresolved: times.is_bounded().then_some(Selection::Times(times)),
         }
     }
+
+    /// Returns a reader for each stream of `member_id`. Together they read one prefix of the ledger.
+    pub async fn list_member_receipts(
+        &self,
+        member_id: MemberId,
+        times: TimeRange,
+    ) -> Result<Vec<ReceiptReader>, Error> {
+        // In this order, the list has every stream that starts within the range.
+        let positions = self.find_positions(times).await?;
+        let build_reader = |stream_id| ReceiptReader {
+            unresolved: Some(Selection::Positions(positions.clone())),
+            ..self.list_receipts(StreamKey { member_id, stream_id }, 0, times)
+        };
+        Ok(self.list_streams(member_id).await?.into_iter().map(build_reader).collect())
+    }
+}
+
+#[derive(Clone)]
+enum Selection {
+    Times(TimeRange),
+    Positions(Vec<Range<u64>>),
 }
 
 pub struct ReceiptReader {
     client: Client,
     stream: StreamKey,
-    /// What remains to be read. It is one range while `unresolved_times` is set.
+    /// What remains to be read. It is one range while `unresolved` is set.
     sequences: VecDeque<Range<u64>>,
-    unresolved_times: Option<TimeRange>,
+    unresolved: Option<Selection>,
 }
 
 impl ReceiptReader {
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation,
     /// the next call continues at the same entry.
     pub async fn next_page(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
-        if let Some(times) = self.unresolved_times {
-            (self.sequences, self.unresolved_times) = (self.find_sequences(times).await?, None);
+        let entries = self.read_entries(max_count, CertificateChoice::Earliest).await?;
+        Ok(entries.iter().map(CommittedEntry::build_receipt).collect())
+    }
+
+    pub(crate) async fn read_entries(
+        &mut self,
+        max_count: u64,
+        choice: CertificateChoice,
+    ) -> Result<Vec<CommittedEntry>, Error> {
+        if let Some(selection) = self.unresolved.clone() {
+            (self.sequences, self.unresolved) = (self.find_sequences(selection).await?, None);
         }
         while let Some(range) = self.sequences.front_mut().filter(|_| max_count > 0) {
             if range.start < range.end {
                 let count = max_count.min(range.end - range.start);
-                let receipts = self.client.read_stream(self.stream, range.start, count).await?;
-                range.start += receipts.len() as u64;
-                if !receipts.is_empty() {
-                    return Ok(receipts);
+                let entries =
+                    self.client.find_entries(self.stream, range.start, count, choice).await?;
+                range.start += entries.len() as u64;
+                if !entries.is_empty() {
+                    return Ok(entries);
                 }
             }
             self.sequences.pop_front();
@@ -54,8 +85,16 @@ impl ReceiptReader {
         Ok(Vec::new())
     }
 
-    async fn find_sequences(&self, times: TimeRange) -> Result<VecDeque<Range<u64>>, Error> {
-        let (positions, _) = self.client.find_positions(times).await?;
+    /// Known after the first page of a reader from [`Client::list_member_receipts`].
+    pub(crate) fn count_remaining_entries(&self) -> u64 {
+        self.sequences.iter().map(|range| range.end - range.start).sum()
+    }
+
+    async fn find_sequences(&self, selection: Selection) -> Result<VecDeque<Range<u64>>, Error> {
+        let positions = match selection {
+            Selection::Times(times) => self.client.find_positions(times).await?,
+            Selection::Positions(positions) => positions,
+        };
         let mut remaining =
             self.sequences[0].start..self.client.get_next_sequence(self.stream).await?;
         let mut sequences = VecDeque::new();
@@ -69,13 +108,15 @@ impl ReceiptReader {
 
     /// The first of `sequences` whose entry is at or above `position`, or their end.
     async fn find_sequence(&self, mut sequences: Range<u64>, position: u64) -> Result<u64, Error> {
-        while !sequences.is_empty() {
-            let middle = sequences.start.midpoint(sequences.end);
+        // Most ranges end after the stream's last entry, so that is the first probe.
+        let mut first_probe = sequences.end.checked_sub(1);
+        while !sequences.is_empty() && position > 0 {
+            let probe = first_probe.take().unwrap_or(sequences.start.midpoint(sequences.end));
             let entries =
-                self.client.find_entries(self.stream, middle, 1, CertificateChoice::Newest).await?;
+                self.client.find_entries(self.stream, probe, 1, CertificateChoice::Newest).await?;
             match entries.first().is_some_and(|entry| entry.position.0 < position) {
-                true => sequences.start = middle + 1,
-                false => sequences.end = middle,
+                true => sequences.start = probe + 1,
+                false => sequences.end = probe,
             }
         }
         Ok(sequences.start)

@@ -4,17 +4,24 @@
 //! client accepts the one that `max_faulty + 1` nodes give.
 
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_api::proto;
 use nuvale_flow::limits::CATCH_UP_WAIT;
-use nuvale_types::{BlockTime, NodeId};
+use nuvale_types::{BlockTime, NodeId, Position, Receipt};
 
 use crate::client::Node;
 use crate::read_confirmation::CONFIRMATION_TIMEOUT;
-use crate::{Client, Error, Leaf, NodeError};
+use crate::{Client, Error, NodeError};
+
+/// A read waits for a range that ends this soon, which has ended by another machine's clock.
+const MAX_END_WAIT: Duration = Duration::from_secs(5);
+/// The positions of one request for block times: as many as a page has if they are that close...
+const MAX_CLOSE_POSITIONS: u64 = 8192;
+/// ...and otherwise this many, each of which may cost the node a search.
+const MAX_SPARSE_POSITIONS: usize = 512;
 
 /// An absent bound leaves that side open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +33,19 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
+    /// Whether `until` is at most 5 s ahead of this machine's clock. A read of such a range that starts
+    /// now returns every entry that the range will ever have, or fails. A read of any other range
+    /// returns the entries so far.
+    pub fn has_ended(&self) -> bool {
+        self.get_remaining_duration() <= MAX_END_WAIT
+    }
+
+    /// `Duration::MAX` without `until`.
+    pub(crate) fn get_remaining_duration(&self) -> Duration {
+        let measure = |until: SystemTime| until.duration_since(SystemTime::now());
+        self.until.map_or(Duration::MAX, |until| measure(until).unwrap_or_default())
+    }
+
     pub(crate) fn is_bounded(&self) -> bool {
         self.since.is_some() || self.until.is_some()
     }
@@ -47,50 +67,96 @@ fn require_size(size: u64) -> Option<proto::Freshness> {
 }
 
 impl Client {
-    /// Returns the ascending ranges of the positions within `times`, and the size of the ledger that
-    /// was searched. That is the largest of a quorum, so that no node can omit the newest entries.
-    pub(crate) async fn find_positions(
-        &self,
-        times: TimeRange,
-    ) -> Result<(Vec<Range<u64>>, u64), Error> {
+    /// Returns the ascending ranges of the positions within `times`, which every later read of this
+    /// client includes. It searches at least the largest ledger of a quorum, so that no node can omit
+    /// the newest entries.
+    pub(crate) async fn find_positions(&self, times: TimeRange) -> Result<Vec<Range<u64>>, Error> {
         let size = self.fetch_highest_certificate(u64::MAX).await?.checkpoint().size;
-        let request = proto::FindPositionsRequest {
-            freshness: require_size(size),
-            since_ms: times.since.map_or(0, convert_to_timestamp_ms),
-            until_ms: times.until.map_or(u64::MAX, convert_to_timestamp_ms),
-        };
-        let ask_node = |mut node: Node| async move {
-            Ok(node.rpc.find_positions(request).await?.into_inner().ranges)
-        };
-        let ranges = self.ask_until_agreement(ask_node).await?;
-        Ok((ranges.into_iter().map(|range| range.start..range.end.min(size)).collect(), size))
+        if !times.is_bounded() {
+            return Ok(Vec::from_iter(Some(0..size)));
+        }
+        if !times.has_ended() {
+            return self.search_positions(times, Some(size)).await;
+        }
+        tokio::time::sleep(times.get_remaining_duration()).await;
+        let ranges = self.search_positions(times, None).await?;
+        if let Some(range) = ranges.last().filter(|range| range.end > size) {
+            self.read(Position(0), 0, range.end).await?;
+        }
+        Ok(ranges)
     }
 
-    /// Returns, for each of a page's `leaves` that has an entry, the time of the block that appended it.
-    pub async fn get_block_times(&self, leaves: &[Leaf]) -> Result<Vec<BlockTime>, Error> {
-        let positions =
-            leaves.iter().filter(|leaf| leaf.entry.is_some()).map(|leaf| leaf.position.0);
-        let Some((first, last)) = positions.clone().next().zip(positions.clone().next_back())
-        else {
-            return Ok(Vec::new());
+    /// Searches the first `size` leaves. Without a `size`, it waits until the range is complete.
+    pub(crate) async fn search_positions(
+        &self,
+        times: TimeRange,
+        size: Option<u64>,
+    ) -> Result<Vec<Range<u64>>, Error> {
+        let request = proto::FindPositionsRequest {
+            freshness: require_size(size.unwrap_or(0)),
+            since_ms: times.since.map_or(0, convert_to_timestamp_ms),
+            until_ms: times.until.map_or(u64::MAX, convert_to_timestamp_ms),
+            require_complete: size.is_none(),
         };
-        let request =
-            proto::GetBlockTimesRequest { freshness: require_size(last + 1), from_position: first };
         let ask_node = |mut node: Node| async move {
-            let blocks = node.rpc.get_block_times(request).await?.into_inner().blocks;
+            let response = node.rpc.find_positions(request).await?.into_inner();
+            if request.require_complete && !response.is_complete {
+                let detail = "the node's version cannot tell whether a time range is complete";
+                return Err(NodeError::Refused(detail.into()));
+            }
+            Ok(response.ranges)
+        };
+        let ranges = self.ask_until_agreement(ask_node).await?;
+        let size = size.unwrap_or(u64::MAX);
+        Ok(ranges.into_iter().map(|range| range.start..range.end.min(size)).collect())
+    }
+
+    /// Returns the block time of each of `positions`, which decides the time ranges that it is in. A
+    /// receipt's `recorded_at` is the time of a certificate, and may be later.
+    pub async fn get_block_times(&self, positions: &[Position]) -> Result<Vec<BlockTime>, Error> {
+        let mut ascending = Vec::from_iter(positions.iter().map(|position| position.0));
+        ascending.sort_unstable();
+        ascending.dedup();
+        let (mut remaining, mut blocks) = (&ascending[..], Vec::new());
+        while let Some(first) = remaining.first() {
+            let close_count = remaining.partition_point(|it| it - first < MAX_CLOSE_POSITIONS);
+            let count = close_count.max(MAX_SPARSE_POSITIONS).min(remaining.len());
+            blocks.extend(self.fetch_block_spans(&remaining[..count]).await?);
+            remaining = &remaining[count..];
+        }
+        let find_time = |position: &Position| {
+            let index = blocks.partition_point(|block| block.end_position <= position.0);
+            BlockTime::from_timestamp_ms(blocks[index].timestamp_ms)
+        };
+        Ok(positions.iter().map(find_time).collect())
+    }
+
+    /// Pairs each receipt with the block time of its entry.
+    pub async fn date_receipts(
+        &self,
+        receipts: Vec<Receipt>,
+    ) -> Result<Vec<(BlockTime, Receipt)>, Error> {
+        let positions = Vec::from_iter(receipts.iter().map(|receipt| receipt.position));
+        Ok(self.get_block_times(&positions).await?.into_iter().zip(receipts).collect())
+    }
+
+    /// `positions` are ascending, and at least one.
+    async fn fetch_block_spans(&self, positions: &[u64]) -> Result<Vec<proto::BlockSpan>, Error> {
+        let last = positions[positions.len() - 1];
+        let request = &proto::GetBlockTimesRequest {
+            freshness: require_size(last.saturating_add(1)),
+            from_position: positions[0],
+            positions: positions.to_vec(),
+        };
+        let ask_node = |mut node: Node| async move {
+            let blocks = node.rpc.get_block_times(request.clone()).await?.into_inner().blocks;
             let is_complete = blocks.is_sorted_by_key(|block| block.end_position)
                 && blocks.last().is_some_and(|block| block.end_position > last);
             is_complete
                 .then_some(blocks)
                 .ok_or_else(|| NodeError::from_violation("a block is missing"))
         };
-        let positions: Vec<_> = positions.collect();
-        let blocks = self.ask_until_agreement(ask_node).await?;
-        let find_time = |position| {
-            let index = blocks.partition_point(|block| block.end_position <= position);
-            BlockTime::from_timestamp_ms(blocks[index].timestamp_ms)
-        };
-        Ok(positions.into_iter().map(find_time).collect())
+        self.ask_until_agreement(ask_node).await
     }
 
     /// Returns the first answer that `max_faulty + 1` voting nodes, or the pinned node, have given.

@@ -115,7 +115,7 @@ impl From<Error> for ApiError {
             }
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
-            Error::BeyondLedger { .. } => ErrorCode::NotFound,
+            Error::BeyondLedger { .. } | Error::UnknownMember(_) => ErrorCode::NotFound,
             Error::Fork(_) => ErrorCode::Fork,
             Error::Timeout { .. }
             | Error::UnknownNode(_)

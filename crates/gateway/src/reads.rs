@@ -6,8 +6,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use nuvale_client::{
-    CheckpointLine, ReceiptReader, TimeBound, TimeRange, format_leaves, format_line,
-    format_receipts,
+    CheckpointLine, ReceiptReader, TimeBound, TimeRange, format_dated_receipts, format_leaves,
+    format_line, format_receipts,
 };
 use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
@@ -36,6 +36,8 @@ pub struct ReceiptsQuery {
     min_size: u64,
     #[serde(default)]
     from_sequence: u64,
+    #[serde(default)]
+    block_times: bool,
     count: Option<u64>,
     since: Option<TimeBound>,
     until: Option<TimeBound>,
@@ -73,6 +75,13 @@ fn build_time_range(
 ) -> Result<TimeRange, ApiError> {
     TimeRange::from_bounds(since, until)
         .map_err(|error| ErrorCode::InvalidRequest.with_message(error))
+}
+
+/// Call it before the read, which then treats the range as ended if the header does.
+fn build_range_header(times: TimeRange) -> Option<[(&'static str, &'static str); 1]> {
+    times
+        .until
+        .map(|_| [("nuvale-time-range", if times.has_ended() { "complete" } else { "open" })])
 }
 
 pub async fn list_streams(
@@ -119,20 +128,35 @@ pub async fn list_receipts(
     path: Parsed<Path<StreamId>>,
     query: Parsed<Query<ReceiptsQuery>>,
 ) -> Result<Response, ApiError> {
-    let Query(ReceiptsQuery { member_id, min_size, from_sequence, count, since, until }) = query?;
+    let Query(ReceiptsQuery {
+        member_id,
+        min_size,
+        from_sequence,
+        block_times,
+        count,
+        since,
+        until,
+    }) = query?;
     let member_id = gateway.prepare_read(MemberQuery { member_id, min_size }).await?;
     let stream = StreamKey { stream_id: path?.0, member_id };
-    let reader =
-        gateway.client.list_receipts(stream, from_sequence, build_time_range(since, until)?);
-    let read_page = async |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| {
+    let times = build_time_range(since, until)?;
+    let header = build_range_header(times);
+    let reader = gateway.client.list_receipts(stream, from_sequence, times);
+    let read_page = move |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| async move {
         let receipts = reader.next_page(count).await?;
         gateway.checkpoint_saver.save_checkpoint()?;
         let (remaining_count, mut text) = (count - receipts.len() as u64, Vec::new());
-        format_receipts(&mut text, receipts)?;
+        match block_times {
+            true => {
+                format_dated_receipts(&mut text, &gateway.client.date_receipts(receipts).await?)?
+            }
+            false => format_receipts(&mut text, receipts)?,
+        }
         Ok((remaining_count < count).then_some((text, (gateway, reader, remaining_count))))
     };
     let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
-    stream_pages(&gateway, delay_line_suffix(stream::try_unfold(state, read_page))).await
+    let pages = delay_line_suffix(stream::try_unfold(state, read_page));
+    Ok((header, stream_pages(&gateway, pages).await?).into_response())
 }
 
 pub async fn read_entries(
@@ -167,7 +191,10 @@ pub async fn read_entries(
     match follow {
         // A follower needs each whole line at once.
         true => stream_pages(&gateway, pages).await,
-        false => stream_pages(&gateway, delay_line_suffix(pages)).await,
+        false => {
+            let header = build_range_header(times);
+            Ok((header, stream_pages(&gateway, delay_line_suffix(pages)).await?).into_response())
+        }
     }
 }
 

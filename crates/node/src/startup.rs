@@ -23,7 +23,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::api::{
-    Admin, ClientPort, ConnectionTable, ReadPool, ServedLedger, Service, serve_clients,
+    Admin, BlockRequester, ClientPort, ConnectionTable, ReadPool, ServedLedger, Service,
+    serve_clients,
 };
 use crate::clock::Clock;
 use crate::committer::{BatchOutcome, Committer};
@@ -391,7 +392,12 @@ impl Wiring {
             table: ConnectionTable::new(limits.client_connections, &self.metrics),
         };
         let task = tokio::spawn(serve_clients(
-            Service { served, ingress: self.ingress.clone(), admin },
+            Service {
+                served,
+                ingress: self.ingress.clone(),
+                admin,
+                block_requester: BlockRequester::new(self.events.clone()),
+            },
             port,
         ));
         self.outcomes.push(async { task.await.context("the API stopped")? }.boxed());

@@ -1,5 +1,8 @@
 //! Sets the hosts' wall clocks.
 
+use nuvale_consensus::Input;
+
+use crate::host::Event;
 use crate::{HostIndex, Simulation};
 
 const HOUR_MS: i64 = 3600 * 1000;
@@ -11,6 +14,11 @@ impl Simulation {
         let scenario = &self.environment.scenario;
         let max_wrong_count = scenario.get_max_faulty().saturating_sub(scenario.byzantine_count);
         self.environment.checker.clocks.record_error(index, error_ms, max_wrong_count);
+    }
+
+    /// B7: as when a client waits for the end of a time range.
+    pub fn request_block(&mut self, index: HostIndex) {
+        self.hosts[index].schedule_event(self.environment.now, Event::Input(Input::RequestBlock));
     }
 
     /// Without Byzantine nodes, any clocks may be wrong. Otherwise they count toward `f`.

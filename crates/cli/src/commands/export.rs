@@ -3,12 +3,12 @@
 use std::io::Write;
 use std::pin::pin;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use futures::{TryStreamExt, stream};
-use nuvale_client::Client;
-use nuvale_types::{BlockTime, ClientRole, Entry, Epoch, MemberId, Position};
+use futures::{StreamExt, TryStreamExt, stream};
+use nuvale_client::{Client, MemberReader, Reader, TimeRange};
+use nuvale_types::{BlockTime, ClientRole, Entry, MemberId, Position};
 
 use crate::options::ClientOptions;
 use crate::output::{is_stdout_closed, print_in_parallel, print_line, start_progress_bar};
@@ -51,27 +51,26 @@ pub async fn run(Arguments { times, member, format, client }: Arguments) -> anyh
     let times = times.get_range()?;
     let mut session = Session::open(&client).await?;
     let client = session.client.clone();
-    check_access(&client, member).await?;
-    let progress = &start_progress_bar("positions");
-    let reader = client.read_range(Position(0), u64::MAX, 0).restrict_to_times(times);
-    let pages = stream::try_unfold(reader, async |mut reader| {
-        let Some(page) = reader.next_page().await? else { return anyhow::Ok(None) };
-        progress.inc(page.leaves.len() as u64);
-        progress.set_length(progress.position() + reader.count_remaining_leaves());
-        Ok(Some((page.leaves, reader)))
+    let source = Source::open(&client, member, times).await?;
+    let progress = &start_progress_bar("entries");
+    let pages = stream::try_unfold(source, async |mut source| {
+        let Some(entries) = source.read_page().await? else { return anyhow::Ok(None) };
+        progress.inc(entries.len() as u64);
+        progress.set_length(progress.position() + source.count_remaining_entries());
+        Ok(Some((entries, source)))
     });
-    let tables = pages.map_ok(|mut leaves| {
+    let tables = pages.map_ok(|entries| {
         let client = client.clone();
-        let is_selected = move |entry: &Entry| member.is_none_or(|id| id == entry.member_id);
         let task = tokio::spawn(async move {
-            leaves.retain(|leaf| leaf.entry.as_ref().is_some_and(is_selected));
-            let times = client.get_block_times(&leaves).await?;
-            let entries = leaves.into_iter().filter_map(|leaf| Some((leaf.position, leaf.entry?)));
-            anyhow::Ok(Vec::from_iter(entries.zip(times)))
+            let positions = Vec::from_iter(entries.iter().map(|(position, _)| *position));
+            let times = client.get_block_times(&positions).await?;
+            anyhow::Ok(Vec::from_iter(entries.into_iter().zip(times)))
         });
         async { task.await? }
     });
-    let mut tables = pin!(tables.try_buffered(PIPELINED_PAGE_COUNT));
+    // The last table gives an export without rows its header.
+    let mut tables =
+        pin!(tables.try_buffered(PIPELINED_PAGE_COUNT).chain(stream::iter([Ok(Vec::new())])));
     let mut needs_header = format == Format::Csv;
     while !is_stdout_closed()
         && let Some(rows) = tables.try_next().await.context("the export is incomplete")?
@@ -90,24 +89,48 @@ pub async fn run(Arguments { times, member, format, client }: Arguments) -> anyh
     Ok(())
 }
 
-/// A key that may not see the entries would get an empty table.
-async fn check_access(client: &Client, member: Option<MemberId>) -> anyhow::Result<()> {
-    let may_read = match client.get_role().await? {
-        ClientRole::Auditor(_) => true,
-        ClientRole::Member(own_id) => member.is_none_or(|member_id| member_id == own_id),
-        ClientRole::Operator(_) => false,
-    };
-    ensure!(may_read, "only a member and the auditors may export that member's entries");
-    if let Some(member_id) = member {
-        client.refresh_epochs().await?;
-        let epochs = client.cluster().get_epochs();
-        let mut committees = (0..).map_while(|epoch| epochs.get_committee(Epoch(epoch)).ok());
-        ensure!(
-            committees.any(|it| it.get_member_key(member_id).is_ok()),
-            "the ledger has never had a member {member_id}"
-        );
+enum Source {
+    Ledger(Box<Reader>),
+    Member(MemberReader),
+}
+
+impl Source {
+    async fn open(
+        client: &Client,
+        member: Option<MemberId>,
+        times: TimeRange,
+    ) -> anyhow::Result<Self> {
+        let (member, start) = match client.get_role().await? {
+            ClientRole::Auditor(_) => (member, Position(0)),
+            ClientRole::Member(own_id) if member.is_none_or(|member_id| member_id == own_id) => {
+                (Some(own_id), client.cluster().get_epochs().get_member_start(own_id))
+            }
+            _ => bail!("only a member and the auditors may export that member's entries"),
+        };
+        // C7: where an older ledger reused the member's ID, its streams start with another's entries.
+        Ok(match member.filter(|_| start == Position(0)) {
+            Some(member_id) => Self::Member(client.read_member(member_id, times).await?),
+            None => {
+                Self::Ledger(client.read_range(start, u64::MAX, 0).restrict_to_times(times).into())
+            }
+        })
     }
-    Ok(())
+
+    async fn read_page(&mut self) -> anyhow::Result<Option<Vec<(Position, Entry)>>> {
+        Ok(match self {
+            Self::Ledger(reader) => reader.next_page().await?.map(|page| {
+                page.leaves.into_iter().filter_map(|it| Some((it.position, it.entry?))).collect()
+            }),
+            Self::Member(reader) => Some(reader.next_page().await?).filter(|it| !it.is_empty()),
+        })
+    }
+
+    fn count_remaining_entries(&self) -> u64 {
+        match self {
+            Self::Ledger(reader) => reader.count_remaining_leaves(),
+            Self::Member(reader) => reader.count_remaining_entries(),
+        }
+    }
 }
 
 /// No value has a character that JSON or CSV must escape.

@@ -1,10 +1,11 @@
 //! `nuvale list`.
 
 use anyhow::Context;
+use nuvale_client::format_dated_receipts;
 use nuvale_types::{MemberId, Receipt, StreamId, StreamKey};
 
 use crate::options::ClientOptions;
-use crate::output::{is_stdout_closed, start_progress_counter};
+use crate::output::{is_stdout_closed, print_in_parallel, start_progress_counter};
 use crate::proof_printer::print_receipts;
 use crate::session::Session;
 use crate::time_options::TimeOptions;
@@ -30,6 +31,10 @@ pub struct Arguments {
     /// The most receipts to print [default: all]
     #[arg(long, value_name = "N")]
     count: Option<u64>,
+    /// Print {"block_time", "receipt"} per line. --since and --until select by that time, and a receipt's
+    /// recorded_at may be later
+    #[arg(long)]
+    block_times: bool,
     #[command(flatten)]
     times: TimeOptions,
     #[command(flatten)]
@@ -44,14 +49,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(member_id) => member_id,
         None => client.get_member_id().await.context("name a member with --member")?,
     };
-    let stream_ids = match arguments.stream {
-        Some(stream_id) => vec![stream_id],
-        None => client.list_streams(member_id).await?,
+    let readers = match arguments.stream.map(|stream_id| StreamKey { member_id, stream_id }) {
+        Some(stream) => vec![client.list_receipts(stream, arguments.from_sequence, times)],
+        None => client.list_member_receipts(member_id, times).await?,
     };
     let progress = start_progress_counter("receipts listed");
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
-    for stream in stream_ids.into_iter().map(|stream_id| StreamKey { member_id, stream_id }) {
-        let mut reader = client.list_receipts(stream, arguments.from_sequence, times);
+    for mut reader in readers {
         while remaining_count > 0 && !is_stdout_closed() {
             let receipts = reader.next_page(remaining_count).await?;
             let receipt_count = receipts.len() as u64;
@@ -59,7 +63,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 break;
             }
             session.save_checkpoint().await?;
-            print_receipts(&receipts, Receipt::clone)?;
+            if arguments.block_times {
+                print_in_parallel(&client.date_receipts(receipts).await?, |receipts, buffer| {
+                    format_dated_receipts(buffer, receipts)
+                })?;
+            } else {
+                print_receipts(&receipts, Receipt::clone)?;
+            }
             progress.inc(receipt_count);
             remaining_count -= receipt_count;
         }

@@ -7,7 +7,8 @@ use nuvale_client::{
 };
 use nuvale_types::fixtures::{derive_auditor_key, derive_member_key};
 use nuvale_types::{
-    AuditorId, Checkpoint, ClientIdentity, Digest, Epoch, MemberId, NodeId, Position,
+    AuditorId, Checkpoint, ClientIdentity, Digest, Epoch, MemberId, NodeId, Position, StreamId,
+    StreamKey,
 };
 use parking_lot::Mutex;
 
@@ -265,7 +266,41 @@ async fn one_node_can_neither_shorten_a_time_range_nor_misdate_an_entry() {
             (mock.build_client(), TimeRange { since: Some(SystemTime::UNIX_EPOCH), until: None });
         let mut reader = client.read_range(Position(0), u64::MAX, 0).restrict_to_times(times);
         let leaves = reader.next_page().await.unwrap().unwrap().leaves;
-        let times = client.get_block_times(&leaves).await.unwrap();
+        let positions = Vec::from_iter(leaves.iter().map(|leaf| leaf.position));
+        let times = client.get_block_times(&positions).await.unwrap();
         assert!(times.into_iter().map(SystemTime::from).eq([SystemTime::UNIX_EPOCH; 3]));
     }
+}
+
+#[tokio::test]
+async fn an_ended_range_fails_unless_the_nodes_confirm_that_it_is_complete() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 2));
+    let times = TimeRange { since: None, until: Some(SystemTime::now()) };
+    let reader = mock.build_client().read_range(Position(0), u64::MAX, 0);
+    let error = reader.restrict_to_times(times).next_page().await.unwrap_err();
+    assert!(error.to_string().contains("whether a time range is complete"), "{error}");
+}
+
+#[tokio::test]
+async fn a_members_entries_are_merged_without_reading_the_other_leaves() {
+    let (mock, mut expected) = (MockCluster::start().await, Vec::new());
+    for (stream_id, count) in [(2, 3), (0, 1), (2, 40), (1, 2), (0, 30)] {
+        let mut ledger = mock.lock_ledger();
+        let start = ledger.get_size();
+        let stream = StreamKey { stream_id: StreamId(stream_id), ..STREAM };
+        ledger.commit_entries(stream, &build_payloads("own", count));
+        expected.extend(start..ledger.get_size());
+        let other = StreamKey { member_id: MemberId(STREAM.member_id.0 ^ 1), ..STREAM };
+        ledger.commit_entries(other, &build_payloads("other", 50));
+    }
+    let client = mock.build_client();
+    let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+    let mut positions = Vec::new();
+    while let page = reader.next_page().await.unwrap()
+        && !page.is_empty()
+    {
+        positions.extend(page.into_iter().map(|(position, _)| position.0));
+    }
+    assert_eq!((positions, mock.count_served_leaves()), (expected, 0));
 }

@@ -111,7 +111,7 @@ impl Call {
     pub async fn wait_for_size(&self, freshness: Freshness) -> Result<(), Status> {
         let size = freshness.known_size.max(freshness.min_size);
         let committed_size = &self.served.committed_size;
-        let wait = Duration::from_millis(freshness.wait_ms.into()).min(MAX_WAIT);
+        let wait = get_wait(freshness);
         if committed_size.get_size() < size
             && tokio::time::timeout(wait, committed_size.wait_for_size(size)).await.is_err()
         {
@@ -175,6 +175,10 @@ impl Call {
             result => result.map(Some).map_err(convert_storage_error),
         }
     }
+}
+
+pub fn get_wait(freshness: Freshness) -> Duration {
+    Duration::from_millis(freshness.wait_ms.into()).min(MAX_WAIT)
 }
 
 /// Also accepts a node's host key, so that its machine needs no client key to learn the epochs.

@@ -37,6 +37,7 @@ use self::grpc::GrpcServer;
 use self::message::MAX_REQUEST_BYTES;
 pub use self::read_pool::ReadPool;
 pub use self::starting::serve_start_status;
+pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
 use crate::listener::{accept_connections, accept_tls};
 use crate::threads::{ConnectionThreads, DedicatedRuntime};
@@ -92,6 +93,7 @@ pub struct Service {
     pub served: Arc<ServedLedger>,
     pub ingress: Arc<Ingress>,
     pub admin: Admin,
+    pub block_requester: BlockRequester,
 }
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -127,7 +129,9 @@ impl Ledger for Service {
         request: Request<FindPositionsRequest>,
     ) -> Reply<FindPositionsResponse> {
         let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(times::find_positions(call, request.into_inner()).await?))
+        Ok(Response::new(
+            times::find_positions(call, &self.block_requester, request.into_inner()).await?,
+        ))
     }
 
     async fn get_block_times(

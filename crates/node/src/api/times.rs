@@ -1,46 +1,130 @@
 //! The methods about block times. Every honest node gives the same answer, which has no proof.
 
+use std::time::Duration;
+
 use nuvale_api::proto;
+use nuvale_consensus::Input;
 use nuvale_storage::{BlockSpan, MAX_READ_LEAVES};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::call::Call;
+use super::call::{Call, get_wait};
+use crate::events::EventSender;
 
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
+/// How often a call tests whether its time range is complete.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// B7.
+const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+/// B7: asks the replica for a block, at a rate that no client can raise.
+pub struct BlockRequester {
+    events: EventSender,
+    allowed_at: Mutex<Instant>,
+}
+
+impl BlockRequester {
+    pub fn new(events: EventSender) -> Self {
+        Self { events, allowed_at: Mutex::new(Instant::now()) }
+    }
+
+    fn request_block(&self, now: Instant) {
+        let mut allowed_at = self.allowed_at.lock();
+        if now >= *allowed_at {
+            *allowed_at = now + BLOCK_REQUEST_INTERVAL;
+            self.events.send_input(Input::RequestBlock);
+        }
+    }
+}
+
+/// Waits for a committed block at or after `until_ms`. A ledger that is in use needs no request.
+async fn wait_until_complete(
+    call: &Call,
+    requester: &BlockRequester,
+    until_ms: u64,
+    deadline: Instant,
+) -> Result<(), Status> {
+    let is_complete =
+        || call.read_briefly(0, move |reader| Ok(reader.get_tip_time_ms()? >= until_ms));
+    let mut has_waited = false;
+    while !is_complete().await? {
+        let has_expired = Instant::now() >= deadline;
+        if std::mem::replace(&mut has_waited, true) || has_expired {
+            requester.request_block(Instant::now());
+        }
+        if has_expired {
+            return Err(Status::unavailable(
+                "the time range is still open, because no block from after its end is committed",
+            ));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
 
 pub async fn find_positions(
     call: Call,
+    requester: &BlockRequester,
     request: proto::FindPositionsRequest,
 ) -> Result<proto::FindPositionsResponse, Status> {
-    let (freshness, times_ms) =
-        (request.freshness.unwrap_or_default(), request.since_ms..request.until_ms);
+    let proto::FindPositionsRequest { freshness, since_ms, until_ms, require_complete } = request;
+    let freshness = freshness.unwrap_or_default();
+    let deadline = Instant::now() + get_wait(freshness);
     call.wait_for_size(freshness).await?;
+    if require_complete {
+        wait_until_complete(&call, requester, until_ms, deadline).await?;
+    }
+    let size = if require_complete { u64::MAX } else { freshness.min_size };
     let ranges = call
         .read_ledger(MAX_RESPONSE_BYTES, move |reader| {
-            reader.find_positions(times_ms.clone(), freshness.min_size)
+            reader.find_positions(since_ms..until_ms, size)
         })
         .await?;
     let ranges =
         ranges.into_iter().map(|range| proto::PositionRange { start: range.start, end: range.end });
-    Ok(proto::FindPositionsResponse { ranges: ranges.collect() })
+    Ok(proto::FindPositionsResponse { ranges: ranges.collect(), is_complete: require_complete })
 }
 
 pub async fn get_block_times(
     call: Call,
     request: proto::GetBlockTimesRequest,
 ) -> Result<proto::GetBlockTimesResponse, Status> {
-    let freshness = request.freshness.unwrap_or_default();
-    let (start, end) = (request.from_position, freshness.min_size);
-    if !(1..=MAX_READ_LEAVES).contains(&end.saturating_sub(start)) {
+    let (freshness, mut positions) = (request.freshness.unwrap_or_default(), request.positions);
+    let range = request.from_position..freshness.min_size;
+    if positions.is_empty() {
+        positions.extend(range.clone().take(MAX_READ_LEAVES as usize + 1));
+    }
+    let is_valid = (1..=MAX_READ_LEAVES).contains(&(positions.len() as u64))
+        && positions.is_sorted()
+        && positions.iter().all(|position| range.contains(position));
+    if !is_valid {
         return Err(Status::invalid_argument(format!(
-            "min_size is {end}, expected 1 to {MAX_READ_LEAVES} above from_position {start}"
+            "expected 1 to {MAX_READ_LEAVES} ascending positions in from_position..min_size, \
+             which is {range:?}"
         )));
     }
     call.wait_for_size(freshness).await?;
     let spans = call
-        .read_ledger(MAX_RESPONSE_BYTES, move |reader| reader.list_block_spans(start..end))
+        .read_ledger(MAX_RESPONSE_BYTES, move |reader| {
+            reader.list_block_spans(positions.iter().copied())
+        })
         .await?;
     let convert_span =
         |BlockSpan { end_position, timestamp_ms }| proto::BlockSpan { end_position, timestamp_ms };
     Ok(proto::GetBlockTimesResponse { blocks: spans.into_iter().map(convert_span).collect() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::events::create_event_queue;
+
+    #[test]
+    fn a_thousand_calls_in_a_second_request_five_blocks() {
+        let (events, receiver) = create_event_queue();
+        let (requester, start) = (BlockRequester::new(events), Instant::now());
+        (0..1000).for_each(|ms| requester.request_block(start + Duration::from_millis(ms)));
+        assert_eq!(receiver.len(), 5);
+    }
 }

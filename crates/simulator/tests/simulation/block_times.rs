@@ -209,3 +209,22 @@ fn a_block_at_the_upper_limit_binds_its_child_on_a_slower_clock() -> Result<(), 
     assert!(propose_child(&mut simulation, link, now_ms + 2_190)?);
     Ok(())
 }
+
+#[test]
+fn an_idle_ledger_commits_one_block_for_concurrent_requests() -> Result<(), Violation> {
+    let (mut simulation, [_, successor, host]) = start_cluster()?;
+    [successor, (host + 1) % 7].into_iter().for_each(|index| simulation.stop_host(index));
+    simulation.run_for(Duration::from_secs(30))?;
+    let (view, requested_ms) = (simulation.get_status(host).view, simulation.get_wall_time_ms());
+    let record_count = simulation.get_log_records(host).len();
+    (0..100).for_each(|_| simulation.request_block(host));
+    simulation.run_for(Duration::from_secs(10))?;
+
+    let mut replay = Replay::new(CommittedState::new(simulation.get_committee().clone()));
+    let records = simulation.get_log_records(host);
+    let commits = records.iter().filter_map(|record| replay.push_record(record.clone()).unwrap());
+    let tip = commits.flat_map(|commit| commit.blocks).last().unwrap().full_block.block.header;
+    assert!(tip.timestamp_ms >= requested_ms && (tip.view, tip.checkpoint.size) == (view, 0));
+    assert!(records.len() <= record_count + 6, "{} records", records.len() - record_count);
+    Ok(())
+}

@@ -73,14 +73,24 @@ impl TimeIndex {
 }
 
 impl Ledger {
-    /// The runs that may have a block within `times_ms`.
-    pub(super) fn list_runs(&self, times_ms: &Range<u64>) -> Result<Vec<Run>, StorageError> {
+    /// The runs of all committed blocks.
+    pub(super) fn list_runs(&self) -> Result<Vec<Run>, StorageError> {
         let (last_heights, index) = (self.list_last_heights(), self.time_index.lock());
-        if index.find_gap(&last_heights).is_some() {
-            return Err(StorageError::IncompleteTimeIndex);
+        if index.find_gap(&last_heights).is_none() {
+            return Ok(index.0.clone());
         }
-        let overlaps = |run: &&Run| run.first_ms < times_ms.end && times_ms.start <= run.last_ms;
-        Ok(index.0.iter().filter(overlaps).cloned().collect())
+        drop(index);
+        Err(match self.find_history_status().is_some_and(|history| !history.is_complete) {
+            true => StorageError::MissingHistory,
+            false => StorageError::IncompleteTimeIndex,
+        })
+    }
+
+    /// The lowest block time that a new entry can get, to within the last blocks. It reads no disk.
+    pub fn estimate_block_time_ms(&self) -> u64 {
+        let (epoch, index) = (self.get_epochs().current().epoch(), self.time_index.lock());
+        let start = index.0.partition_point(|run| run.epoch < epoch).saturating_sub(1);
+        index.0[start..].iter().map(|run| run.last_ms).max().unwrap_or(0)
     }
 
     fn get_time_index_path(&self) -> PathBuf {

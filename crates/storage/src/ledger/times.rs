@@ -1,11 +1,19 @@
 //! Finds entries by the times of their blocks, and those times by position.
+//!
+//! A *block time* is the highest time of the headers from the block that ended the previous epoch up to
+//! the block itself. Whatever a later header says, its entries thus join no range that has ended.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use nuvale_types::{Epoch, Header, Height};
 
+use super::time_index::Run;
 use super::{Ledger, LedgerReader};
 use crate::StorageError;
+
+/// A binary search costs about as much as reading this many consecutive headers.
+const MAX_SCANNED_HEADERS: usize = 16;
 
 /// The leaves that one block appended end at `end_position`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,20 +47,34 @@ impl Ledger {
 }
 
 impl LedgerReader<'_> {
-    /// The positions below `size` whose blocks have a time within `times_ms`, in ascending order.
+    /// The time in the last committed header of the current epoch, or 0. No later block has an earlier
+    /// block time. That does not hold for the blocks that follow the last leaf of an ended epoch (C3).
+    pub fn get_tip_time_ms(self) -> Result<u64, StorageError> {
+        let last_heights = self.ledger.list_last_heights();
+        let epoch = Epoch(last_heights.len() as u64 - 1);
+        match last_heights[epoch.0 as usize] {
+            0 => Ok(0),
+            height => self.get_header_time_ms(epoch, height),
+        }
+    }
+
+    /// The positions below `size` whose block times are within `times_ms`, in ascending order.
     pub fn find_positions(
         self,
         times_ms: Range<u64>,
         size: u64,
     ) -> Result<Vec<Range<u64>>, StorageError> {
-        let mut ranges = Vec::<Range<u64>>::new();
-        for run in self.ledger.list_runs(&times_ms)? {
-            let find_position = |time_ms| {
-                let is_late = |header: &Header| header.timestamp_ms >= time_ms;
-                let height = self.search_heights(run.epoch, run.heights.clone(), is_late)?;
-                self.get_size_before(run.epoch, height).map(|position| position.min(size))
-            };
-            let range = find_position(times_ms.start)?..find_position(times_ms.end)?;
+        let (runs, mut ranges) = (self.ledger.list_runs()?, Vec::<Range<u64>>::new());
+        let mut ended_runs = &runs[..0];
+        for runs in runs.chunk_by(|left, right| left.epoch == right.epoch) {
+            let ended_runs = std::mem::replace(&mut ended_runs, runs);
+            let start = self.find_first_height(ended_runs, runs, times_ms.start)?;
+            let end = self.find_first_height(ended_runs, runs, times_ms.end)?;
+            if start >= end {
+                continue;
+            }
+            let get_position = |height| self.get_size_before(runs[0].epoch, height);
+            let range = get_position(start)?..get_position(end)?.min(size);
             match ranges.last_mut() {
                 _ if range.is_empty() => {}
                 Some(last) if last.end == range.start => last.end = range.end,
@@ -62,19 +84,89 @@ impl LedgerReader<'_> {
         Ok(ranges)
     }
 
-    /// The blocks that appended `positions`, which must end with an entry.
-    pub fn list_block_spans(self, positions: Range<u64>) -> Result<Vec<BlockSpan>, StorageError> {
-        let (mut spans, mut position) = (Vec::new(), positions.start);
-        let mut headers = self.iter_headers_from(position)?;
-        while position < positions.end
-            && let Some(header) = headers.next().transpose()?
-        {
-            if header.checkpoint.size > position {
-                position = header.checkpoint.size;
-                spans.push(BlockSpan { end_position: position, timestamp_ms: header.timestamp_ms });
+    /// The first height of one epoch's `runs` whose block time is at least `time_ms`, or their end.
+    fn find_first_height(
+        self,
+        ended_runs: &[Run],
+        runs: &[Run],
+        time_ms: u64,
+    ) -> Result<u64, StorageError> {
+        if time_ms <= runs[0].first_ms || time_ms <= self.get_start_time_ms(ended_runs, time_ms)? {
+            return Ok(1);
+        }
+        for run in runs.iter().filter(|run| time_ms <= run.last_ms) {
+            let is_late = |header: &Header| header.timestamp_ms >= time_ms;
+            let height = self.search_heights(run.epoch, run.heights.clone(), is_late)?;
+            if height < run.heights.end {
+                return Ok(height);
             }
         }
+        Ok(runs[runs.len() - 1].heights.end)
+    }
+
+    /// The blocks that appended the ascending `positions`.
+    pub fn list_block_spans(
+        self,
+        positions: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<BlockSpan>, StorageError> {
+        let (runs, mut spans) = (self.ledger.list_runs()?, Vec::<BlockSpan>::new());
+        let (mut headers, mut run_index, mut timestamp_ms) = (None, None, 0);
+        for position in positions {
+            if spans.last().is_some_and(|span| position < span.end_position) {
+                continue;
+            }
+            let mut nearby = headers.iter_mut().flatten().take(MAX_SCANNED_HEADERS);
+            let is_match = |header: &Result<Header, _>| {
+                header.as_ref().ok().is_none_or(|header| header.checkpoint.size > position)
+            };
+            let header = match nearby.find(is_match) {
+                None => headers.insert(self.iter_headers_from(position)?).next(),
+                header => header,
+            };
+            let Some(header) = header.transpose()? else { break };
+            let block = (header.epoch, header.height.0);
+            let index = runs.partition_point(|run| (run.epoch, run.heights.end) <= block);
+            if run_index.replace(index) != Some(index) {
+                timestamp_ms = self.get_block_time_ms(&header, &runs[..index])?;
+            }
+            timestamp_ms = timestamp_ms.max(header.timestamp_ms);
+            spans.push(BlockSpan { end_position: header.checkpoint.size, timestamp_ms });
+        }
         Ok(spans)
+    }
+
+    /// Reads no other header unless times have decreased.
+    fn get_block_time_ms(self, header: &Header, earlier_runs: &[Run]) -> Result<u64, StorageError> {
+        let (ended_runs, runs) =
+            earlier_runs.split_at(earlier_runs.partition_point(|run| run.epoch < header.epoch));
+        let mut time_ms = header.timestamp_ms;
+        time_ms = time_ms.max(self.get_start_time_ms(ended_runs, time_ms)?);
+        let mut runs = Vec::from_iter(runs.iter().filter(|run| run.last_ms > time_ms));
+        runs.sort_unstable_by_key(|run| Reverse(run.last_ms));
+        for run in runs {
+            if run.last_ms > time_ms {
+                time_ms = time_ms.max(self.get_header_time_ms(run.epoch, run.heights.end - 1)?);
+            }
+        }
+        Ok(time_ms)
+    }
+
+    /// The time at which the epoch after `ended_runs` starts: that of the header with the last leaf, or
+    /// after a disaster of the last header. It may be given as 0 if it is below `min_time_ms`.
+    fn get_start_time_ms(self, ended_runs: &[Run], min_time_ms: u64) -> Result<u64, StorageError> {
+        let Some(Run { epoch, heights, .. }) = ended_runs.last() else { return Ok(0) };
+        let mut runs = ended_runs.iter().rev().take_while(|run| run.epoch == *epoch);
+        if runs.all(|run| run.last_ms < min_time_ms) {
+            return Ok(0);
+        }
+        let size = self.get_size_before(epoch.next(), 1)?;
+        let has_last_leaf = |header: &Header| header.checkpoint.size >= size;
+        let height = self.search_heights(*epoch, 1..heights.end - 1, has_last_leaf)?;
+        self.get_header_time_ms(*epoch, height)
+    }
+
+    fn get_header_time_ms(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {
+        Ok(self.get_first_header(epoch, height..height + 1)?.timestamp_ms)
     }
 
     /// The header of the block that appended `position`, and all later ones.
@@ -139,7 +231,7 @@ impl LedgerReader<'_> {
         let epochs = self.ledger.get_epochs();
         Ok(epochs
             .get_committee(epoch)
-            .expect("the epoch has a block")
+            .expect("the epoch has started")
             .genesis_block()
             .checkpoint
             .size)

@@ -80,13 +80,15 @@ fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
     let status = joined.find_history_status().unwrap();
     let missing = status.snapshot_size - status.missing_entry_count..status.snapshot_size;
     let (readers, size) = ([joined, complete].map(Ledger::get_reader), history.leaves.len() as u64);
+    wait_until("the time index has the history", || {
+        !status.is_complete || readers.iter().all(|it| it.list_block_spans([]).is_ok())
+    });
     let near_snapshot = missing.end.saturating_sub(130)..size.min(missing.end + 130);
     for position in (0..size).step_by(37).chain(near_snapshot) {
         let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
         assert_answer(leaves, missing.contains(&position));
         let spans = readers.map(|it| it.list_block_spans(position..size));
-        let is_refused = !status.is_complete && position < missing.end && spans[0].is_err();
-        assert_answer(spans, is_refused);
+        assert_answer(spans, !status.is_complete);
         if status.is_complete || position >= missing.end {
             let groups = readers.map(|it| it.certify_first_entries(&[Position(position)]).unwrap());
             assert_eq!(groups[0].certificate, groups[1].certificate);

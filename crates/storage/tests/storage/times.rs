@@ -8,17 +8,23 @@ use nuvale_types::Position;
 
 use crate::harness::{History, TestNode, build_options, build_records, wait_until};
 
-/// Returns the history and each leaf's time. The epoch ends with each hundredth block.
+/// Returns the history and each leaf's block time. The epoch ends with each hundredth block.
 fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
     let (mut history, mut leaf_times_ms) = (History::with_blocks(0), Vec::new());
+    let mut block_time_ms = 0;
     for (index, timestamp_ms) in times_ms.into_iter().enumerate() {
         history.builder.timestamp_ms = timestamp_ms;
-        if index % 100 == 99 {
+        let ends_epoch = index % 100 == 99;
+        if ends_epoch {
             history.end_epoch()
         } else {
             history.add_blocks(1)
         }
-        leaf_times_ms.resize(history.leaves.len(), timestamp_ms);
+        block_time_ms = timestamp_ms.max(block_time_ms);
+        leaf_times_ms.resize(history.leaves.len(), block_time_ms);
+        if ends_epoch {
+            block_time_ms = timestamp_ms;
+        }
     }
     (history, leaf_times_ms)
 }
@@ -44,13 +50,22 @@ fn assert_searches(ledger: &Ledger, leaf_times_ms: &[u64]) {
         actual.resize(span.end_position as usize, span.timestamp_ms);
     }
     assert_eq!(actual, leaf_times_ms);
+    for step in [7, size as usize / 9] {
+        let spans = reader.list_block_spans((0..size).step_by(step)).unwrap();
+        assert!(spans.len() <= (0..size).step_by(step).count());
+        for position in (0..size).step_by(step) {
+            let span = spans.iter().find(|span| span.end_position > position).unwrap();
+            assert_eq!(span.timestamp_ms, leaf_times_ms[position as usize]);
+        }
+    }
 }
 
 #[test]
 fn a_search_is_exact_with_any_times_and_any_state_of_the_index_file() {
     let (history, leaf_times_ms) = build_history((0..250).map(|index| match index {
         30 | 170..180 => 1 << 60,
-        60..70 | 100 => 3,
+        10 | 120 => index / 2 + 8,
+        60..70 | 100 | 200..205 | 230 => 3,
         _ => index / 2,
     }));
     let directory = tempfile::tempdir().unwrap();
@@ -100,5 +115,26 @@ fn an_entry_gets_the_first_record_or_justification_that_commits_it() {
                 (commit.certificate.header, start as u64)
             );
         }
+    }
+}
+
+#[test]
+fn no_later_header_adds_an_entry_to_a_range_that_the_tip_has_ended() {
+    let (history, _) = build_history((0..110).map(|index| match index {
+        50 | 100..103 => 3,
+        _ => 10 + index,
+    }));
+    let directory = tempfile::tempdir().unwrap();
+    let (mut node, mut answers) = (TestNode::open(directory.path(), build_options()), Vec::new());
+    for commit in history.commits.chunks(1) {
+        node.commit(commit);
+        let reader = node.storage.ledger.get_reader();
+        let times_ms = 0..reader.get_tip_time_ms().unwrap();
+        answers.push((times_ms.clone(), reader.find_positions(times_ms, u64::MAX).unwrap()));
+    }
+    assert_eq!(answers.last().unwrap().0, 0..119);
+    for (times_ms, expected) in answers {
+        let reader = node.storage.ledger.get_reader();
+        assert_eq!(reader.find_positions(times_ms, u64::MAX).unwrap(), expected);
     }
 }

@@ -53,6 +53,8 @@ pub struct MockNode {
     ledger: Arc<Mutex<MockLedger>>,
     behavior: Mutex<Behavior>,
     submission_count: AtomicUsize,
+    /// The leaves that reads by position have returned.
+    leaf_count: AtomicUsize,
 }
 
 pub struct MockCluster {
@@ -75,8 +77,13 @@ impl MockCluster {
         let ledger = Arc::new(Mutex::new(MockLedger::new(&cluster.get_committee())));
         let start_node = |(id, listener)| {
             let (behavior, submission_count) = (Mutex::new(Behavior::Honest), AtomicUsize::new(0));
-            let node =
-                Arc::new(MockNode { id, ledger: ledger.clone(), behavior, submission_count });
+            let node = Arc::new(MockNode {
+                id,
+                ledger: ledger.clone(),
+                behavior,
+                submission_count,
+                leaf_count: 0.into(),
+            });
             tokio::spawn(serve_node(node.clone(), listener));
             node
         };
@@ -101,6 +108,10 @@ impl MockCluster {
 
     pub fn set_all_behaviors(&self, behavior: &Behavior) {
         (0..self.nodes.len()).for_each(|index| self.set_behavior(index, behavior.clone()));
+    }
+
+    pub fn count_served_leaves(&self) -> usize {
+        self.nodes.iter().map(|node| node.leaf_count.load(Ordering::Relaxed)).sum()
     }
 
     pub fn get_submission_count(&self, node_index: usize) -> usize {

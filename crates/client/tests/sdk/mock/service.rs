@@ -126,6 +126,7 @@ impl Ledger for MockService {
         self.wait_for_size(request.get_ref().freshness).await?;
         let from_position = request.get_ref().from_position;
         let mut response = self.get_ledger()?.lock().read(request.into_inner());
+        self.0.leaf_count.fetch_add(response.leaves.len(), Ordering::Relaxed);
         if let Behavior::Corrupt = self.get_behavior()
             && let Some(Leaf { content: Some(leaf::Content::Entry(entry)) }) =
                 response.leaves.last_mut()
@@ -160,7 +161,10 @@ impl Ledger for MockService {
     ) -> Answer<FindPositionsResponse> {
         let size = request.get_ref().freshness.unwrap().min_size;
         let end = size - u64::from(matches!(self.get_behavior(), Behavior::Corrupt));
-        Ok(Response::new(FindPositionsResponse { ranges: vec![PositionRange { start: 0, end }] }))
+        Ok(Response::new(FindPositionsResponse {
+            ranges: vec![PositionRange { start: 0, end }],
+            is_complete: false,
+        }))
     }
 
     async fn get_block_times(
