@@ -17,6 +17,49 @@ With B3 alone, an honest leader with a slow clock still repeats its parent's tim
 adopt their peers' time (B1). Two wrong clocks then cause not even a leader change. A late block cannot be told from a backdated
 one, so a faulty leader can still date a block back to its parent.
 
+### Two holes in the first rules
+
+- A parent more than 2 s ahead did not bind its child, and 2 s was also the limit for logging it. A block dated 1,998 ms ahead thus
+  committed, and a node whose clock was 20 ms behind logged a child dated 30 days back. The others refused it until five views had
+  failed, when B3 yielded to the backoff level.
+- Each node kept its own clock if that lay between the `f + 1`-th lowest and highest. With three of seven clocks 18 s off, both groups
+  did, and neither had a quorum.
+
+The median fixes the second, but only if nodes take it over the same clocks. A node that has restarted does not know the clock of one
+that is down, so silent peers must stop counting. For the first, the two limits are now 2 s and 10 s. That leaves the question of how a
+leader change ends when honest nodes have logged a block that the others refuse, as after a correction of all clocks.
+
+| Option | Outcome |
+|---|---|
+| Yield after failed views, or after some seconds without a commit | Removed. Faulty nodes can cause both, and one block dated years ahead would then misdate every later entry |
+| Never let a header decrease | Not built. It needs no clock for the lower limit, but receipts would stay 30 days ahead after a correction of the clocks |
+| Yield to a block that `f + 1` nodes have logged | Not built. Two forks with two and one holders leave four acceptable reports |
+| Yield while `f + 1` nodes hold any such block (B6) | Chosen. One bit per announcement, which faulty nodes alone cannot set. It replaces the backoff level for useless batches too |
+
+The cost: if at most `f` nodes hold such a block and the quorum needs one of them, appends wait for the nodes that are down. That state
+cannot be told from `f` faulty nodes beside slow honest ones. It needs more than `f` wrong clocks, or an upgrade from 0.1.0 with such
+a block in flight.
+
+A fixed allowance for an epoch's first block would be a permanent stall without the backoff level, because nodes end an epoch with
+different certificates and a faulty leader can aim between their limits. So the allowance grows with the clock.
+
+Known gap, from reading: the logging rules exempt every block at or below a certified height. A lagging node can so log a block of an
+equivocating leader's losing fork. If it restarts before it commits that height, it requests a waiver until it learns the certificate again.
+
+## Complete ranges
+
+An export of a range that had ended 12 s earlier exited 0 while an entry of that range was uncommitted, and the next range lacked it too.
+
+| Question | Options |
+|---|---|
+| Which time selects | The header's own time follows a correction of the clocks at once, but after a step back it adds entries to ranges that were complete. The highest time so far never does, but one jump ahead would spoil every later range for good. Chosen: the highest time, restarted at each epoch from the header that ended the previous one, so that operators have a remedy |
+| Which block completes a range | Only the current epoch's tip. Nodes commit different empty blocks after an epoch's last leaf |
+| How an idle ledger gets that block | A request to the leader needs a message, a rule in the proposer, and another that replaces a leader who ignores it. A rejoin record that names no view has all three already, and is valid for earlier auditors |
+| An end in the future | Failing would break `--until 9999-12-31` and the export of today so far. It is answered and said to be open. An end within 5 s is awaited, because the caller's clock may be another machine's |
+| A receipt's day | A field in the receipt would pass `verify` unproved. Proving it takes the headers up to the certificate, a few hundred under load. It stands beside the receipt, on request |
+
+A member's export scanned every leaf hash. It now merges the member's streams, and asks for the times of just those positions.
+
 ## Search
 
 A plain binary search is silently wrong on ledgers of 0.1.0. The index of runs has one row per epoch and per decrease, and is
