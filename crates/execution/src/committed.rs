@@ -214,8 +214,13 @@ impl CommittedState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_with_proofs(self.epochs.proofs())
+    }
+
+    /// Has only `epoch_proofs`, so [`CommittedState::decode_with_tip`] needs the earlier ones.
+    pub fn encode_with_proofs(&self, epoch_proofs: &[Arc<EpochProof>]) -> Vec<u8> {
         encode(&EncodedState {
-            epoch_proofs: self.epochs.proofs().to_vec(),
+            epoch_proofs: epoch_proofs.to_vec(),
             certificate: self
                 .certificate
                 .as_ref()
@@ -227,18 +232,20 @@ impl CommittedState {
 
     /// The inverse of [`CommittedState::encode`]. Verifies the epoch proofs and the certificate.
     pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
-        Self::decode_with_tip(genesis, bytes, None)
+        Self::decode_with_tip(genesis, Vec::new(), bytes, None)
     }
 
     /// Without a certificate of its epoch, the state's tip is `tip`, or else the genesis block.
-    pub(crate) fn decode_with_tip(
+    /// `earlier_proofs` precede the epoch proofs in `bytes`.
+    pub fn decode_with_tip(
         genesis: Committee,
+        earlier_proofs: Vec<Arc<EpochProof>>,
         bytes: &[u8],
         tip: Option<BlockRef>,
     ) -> Result<Self, VerifyError> {
         let encoded: EncodedState = decode(bytes)?;
         let mut state = Self::new(genesis);
-        for proof in encoded.epoch_proofs {
+        for proof in earlier_proofs.into_iter().chain(encoded.epoch_proofs) {
             state.epochs.extend(proof)?;
         }
         state.tip = tip.unwrap_or(state.committee().genesis_block());

@@ -80,7 +80,7 @@ impl JoinSnapshot {
     pub fn decode(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
         let (state, blocks): (Vec<u8>, Vec<Arc<Block>>) = decode(bytes)?;
         let tip = blocks.last().map(|block| block.header.compute_ref());
-        let state = CommittedState::decode_with_tip(genesis, &state, tip)?;
+        let state = CommittedState::decode_with_tip(genesis, Vec::new(), &state, tip)?;
         if state.certificate().is_some() || blocks.len() != count_blocks(&state) {
             return Err(VerifyError::InvalidBlock(
                 "a snapshot has other blocks than its last ones",

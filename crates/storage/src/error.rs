@@ -51,6 +51,11 @@ pub enum StorageError {
     DamagedBlock { epoch: Epoch, height: Height },
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]
     DamagedIndex { path: PathBuf, page: u64 },
+    #[error(
+        "the log has another intact record at {0} than the index says, so it is not repaired: \
+         stop the node and delete index/"
+    )]
+    StaleIndex(LogOffset),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("{0} and its copy are damaged: restore one from a backup, or empty the data directory")]

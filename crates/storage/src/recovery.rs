@@ -44,7 +44,14 @@ pub(crate) fn recover(
     let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
     let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
-        let snapshot = load_snapshot(&index_files, segments, initial_state)?;
+        let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
+        if let Some(loaded) = &snapshot
+            && !loaded.matches_log(segments)?
+        {
+            tracing::error!("the snapshot describes another continuation of this log");
+            (snapshot, has_lost_records) = (None, true);
+        }
+        let snapshot = snapshot.map_or_else(|| clear_index(&index_files, initial_state), Ok)?;
         let bounds = snapshot.get_bounds();
         let mut share =
             progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
@@ -72,19 +79,19 @@ pub(crate) fn recover(
     })
 }
 
-/// Returns a snapshot that the table files match: the local one, an archived one, or an empty one.
+/// Returns a snapshot that the table files match: the local one, or else an archived one.
 fn load_snapshot(
     files: &IndexFiles,
     segments: &SegmentDirectory,
     initial_state: &CommittedState,
-) -> Result<Snapshot, StorageError> {
+) -> Result<Option<Snapshot>, StorageError> {
     let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
     if let Some(mut snapshot) = Snapshot::read(files, segments.log_id, genesis)? {
         if snapshot.index.add_entry_ends(snapshot.state.frontier().size()) {
             files.clear_entry_ends(&snapshot.index)?;
         }
         if files.truncate_to(&snapshot.index)? {
-            return Ok(snapshot);
+            return Ok(Some(snapshot));
         }
     }
     Snapshot::remove(files)?;
@@ -94,12 +101,16 @@ fn load_snapshot(
         && files.truncate_to(&snapshot.index)?
     {
         tracing::info!(offset = %snapshot.replay_offset, "replaying from an archived snapshot");
-        return Ok(snapshot);
+        return Ok(Some(snapshot));
     }
+    Ok(None)
+}
+
+/// Returns the snapshot from which the whole log is replayed.
+fn clear_index(files: &IndexFiles, state: &CommittedState) -> Result<Snapshot, StorageError> {
     tracing::info!("there is no usable snapshot: building the indexes from the whole log");
-    let snapshot = Snapshot::from_initial_state(initial_state);
-    files.truncate_to(&snapshot.index)?;
-    Ok(snapshot)
+    files.remove_local_tables()?;
+    Snapshot::remove(files).map(|()| Snapshot::from_initial_state(state))
 }
 
 /// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the

@@ -3,16 +3,23 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use nuvale_execution::{Commit, CommittedState};
-use nuvale_types::{Committee, VoteProof};
+use nuvale_types::{Committee, EpochProof, Height, VoteProof};
 
 use crate::file_id::FileId;
 use crate::index::{IndexFiles, IndexState, TableId};
 use crate::log::{LogId, SegmentDirectory};
-use crate::{LogOffset, StorageError, file};
+use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock, file};
 
-const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSNP";
+const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSN2";
+/// Of versions up to 0.2.0. They archived a snapshot before the segments that it describes, so after
+/// a restore it may describe a lost log. Only a local one is used.
+const EARLIER_SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSNP";
+const EPOCHS_MAGIC: [u8; 8] = *b"NUVALEPO";
+const EPOCHS_FILE_NAME: &str = "epochs";
+/// The archive has one snapshot for this many segments, which bounds the rebuild of an index page.
+pub(crate) const SEGMENTS_PER_SNAPSHOT: u32 = 16;
 /// Replay verifies a certificate per block, which takes as long as hashing this many bytes.
 const BLOCK_COST_BYTES: usize = 128 << 10;
 /// The same for the salt, the Merkle nodes and the index rows of an entry.
@@ -29,7 +36,7 @@ pub(crate) fn estimate_replay_cost(commit: &Commit) -> u64 {
 }
 
 /// `State` is a [`CommittedState`] or its encoding.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub(crate) struct Snapshot<State = CommittedState> {
     /// At or before the first record that `Replay::new` needs for `state`.
     pub replay_offset: LogOffset,
@@ -38,13 +45,6 @@ pub(crate) struct Snapshot<State = CommittedState> {
     pub last_vote: Option<Arc<VoteProof>>,
     pub index: IndexState,
     pub state: State,
-}
-
-impl<State> Snapshot<State> {
-    fn with_state<Other>(self, state: Other) -> Snapshot<Other> {
-        let Self { replay_offset, log_end, last_vote, index, .. } = self;
-        Snapshot { replay_offset, log_end, last_vote, index, state }
-    }
 }
 
 impl Snapshot {
@@ -66,57 +66,94 @@ impl Snapshot {
         genesis: &Committee,
     ) -> Result<Option<Self>, StorageError> {
         let path = get_path(files);
-        match file::read_envelope_file(&path) {
-            Err(error) if error.is_not_found() => Ok(None),
-            bytes => Self::decode(&bytes?, &path, log_id, genesis),
-        }
+        let bytes = read_optional_file(&path)?;
+        let decoded = match Snapshot::decode(SNAPSHOT_MAGIC, &bytes, &path, log_id)? {
+            None => Snapshot::decode(EARLIER_SNAPSHOT_MAGIC, &bytes, &path, log_id)?,
+            decoded => decoded,
+        };
+        let Some(snapshot) = decoded else { return Ok(None) };
+        let path = files.directory.join(EPOCHS_FILE_NAME);
+        let mut proofs: Vec<_> =
+            file::decode_envelope(EPOCHS_MAGIC, &read_optional_file(&path)?, &path)?
+                .unwrap_or_default();
+        proofs.truncate(snapshot.index.get_epoch().0 as usize);
+        Ok(snapshot.decode_state(genesis, proofs))
     }
 
-    /// The newest intact snapshot in the archive that `is_early_enough`, a monotonic predicate.
+    /// The newest usable snapshot in the archive that `is_early_enough`, a monotonic predicate.
     pub fn find_archived(
         segments: &SegmentDirectory,
         genesis: &Committee,
         is_early_enough: impl Fn(&Self) -> bool,
     ) -> Result<Option<Self>, StorageError> {
         let Some(archive) = &segments.tiers.archive else { return Ok(None) };
-        let is_snapshot = |file: &FileId| matches!(file, FileId::Snapshot(_));
-        let mut candidates: Vec<_> = archive.get_files().iter_files().filter(is_snapshot).collect();
-        let mut newest = None;
-        while !candidates.is_empty() {
-            let middle = candidates.len() / 2;
-            let file = candidates.remove(middle);
+        let read_snapshot = |file| {
             let bytes = match archive.open_file(file).read(0, usize::MAX) {
-                Err(error) if error.fault.is_damage() => continue,
+                Err(error) if error.fault.is_damage() => return Ok(None),
                 bytes => bytes?,
             };
-            match Self::decode(&bytes, &segments.tiers.get_path(file), segments.log_id, genesis)? {
-                Some(snapshot) if is_early_enough(&snapshot) => {
-                    newest = Some(snapshot);
-                    candidates.drain(..middle);
+            Snapshot::decode(
+                SNAPSHOT_MAGIC,
+                &bytes,
+                &segments.tiers.get_path(file),
+                segments.log_id,
+            )
+        };
+        let (files, mut newest) = (archive.get_files(), None);
+        let mut indexes = 0..files.get_segment_end().div_ceil(SEGMENTS_PER_SNAPSHOT);
+        while !indexes.is_empty() {
+            let middle = indexes.start.midpoint(indexes.end);
+            let mut found = None;
+            for index in (middle..indexes.end).filter(|it| files.contains(FileId::Snapshot(*it))) {
+                let snapshot = read_snapshot(FileId::Snapshot(index))?;
+                found =
+                    snapshot.and_then(|it| it.decode_state(genesis, Vec::new())).zip(Some(index));
+                if found.is_some() {
+                    break;
                 }
-                _ => candidates.truncate(middle),
+            }
+            match found.filter(|(snapshot, _)| is_early_enough(snapshot)) {
+                Some((snapshot, index)) => (newest, indexes.start) = (Some(snapshot), index + 1),
+                None => indexes.end = middle,
             }
         }
         Ok(newest)
     }
 
-    fn decode(
-        bytes: &[u8],
-        path: &Path,
-        log_id: LogId,
-        genesis: &Committee,
-    ) -> Result<Option<Self>, StorageError> {
-        let decoded =
-            file::decode_envelope::<(LogId, Snapshot<Vec<u8>>)>(SNAPSHOT_MAGIC, bytes, path)?;
-        Ok(decoded.filter(|(actual, _)| *actual == log_id).and_then(|(_, snapshot)| {
-            let state = CommittedState::decode(genesis.clone(), &snapshot.state).ok()?;
-            Some(snapshot.with_state(state))
-        }))
+    /// Whether no intact record contradicts this snapshot. The log ID does not show that: a restored
+    /// backup keeps it, and gets the later blocks at other offsets.
+    pub fn matches_log(&self, segments: &SegmentDirectory) -> Result<bool, StorageError> {
+        let is_tip = |record: RawRecord| {
+            let (tip, stored) = (self.state.tip(), StoredBlock::decode(record.body));
+            record.kind == RecordKind::Block
+                && stored.map(|stored| stored.block.header).is_ok_and(|header| {
+                    let ends_epoch = tip.height == Height(0) && header.checkpoint == tip.checkpoint;
+                    ends_epoch || header.compute_digest() == tip.digest
+                })
+        };
+        for end in [self.replay_offset, self.index.committed_end, self.log_end] {
+            let last_byte = Extent { offset: LogOffset { byte: end.byte - 1, ..end }, length: 1 };
+            if let Some(record) = segments.find_intact_record(last_byte)?
+                && (record.extent.get_end() != end
+                    || end == self.index.committed_end && !is_tip(record))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
-    pub fn encode(self, log_id: LogId) -> Vec<u8> {
-        let state = self.state.encode();
-        file::encode_envelope(SNAPSHOT_MAGIC, &(log_id, self.with_state(state)))
+    /// With the epoch proofs, for the archive.
+    pub fn encode(&self, log_id: LogId) -> Vec<u8> {
+        self.encode_with_state(log_id, &self.state.encode())
+    }
+
+    fn encode_with_state(&self, log_id: LogId, state: &[u8]) -> Vec<u8> {
+        let Self { replay_offset, log_end, last_vote, index, state: _ } = self;
+        file::encode_envelope(
+            SNAPSHOT_MAGIC,
+            &(log_id, replay_offset, log_end, last_vote, index, state),
+        )
     }
 
     pub fn get_bounds(&self) -> SnapshotBounds {
@@ -127,13 +164,61 @@ impl Snapshot {
         }
     }
 
-    /// The log and the table files must be durable as far as the snapshot refers to them.
-    pub fn write(files: &IndexFiles, encoded: &[u8]) -> Result<(), StorageError> {
-        file::write_atomically(&get_path(files), encoded)
-    }
-
     pub fn remove(files: &IndexFiles) -> Result<(), StorageError> {
         file::remove_file(&get_path(files))
+    }
+}
+
+impl Snapshot<Vec<u8>> {
+    fn decode(
+        magic: [u8; 8],
+        bytes: &[u8],
+        path: &Path,
+        log_id: LogId,
+    ) -> Result<Option<Self>, StorageError> {
+        let decoded = file::decode_envelope::<(LogId, Self)>(magic, bytes, path)?;
+        Ok(decoded.filter(|(actual, _)| *actual == log_id).unzip().1)
+    }
+
+    fn decode_state(self, genesis: &Committee, proofs: Vec<Arc<EpochProof>>) -> Option<Snapshot> {
+        let Self { replay_offset, log_end, last_vote, index, state } = self;
+        let state = CommittedState::decode_with_tip(genesis.clone(), proofs, &state, None).ok()?;
+        (state.committee().epoch() == index.get_epoch()).then_some(Snapshot {
+            replay_offset,
+            log_end,
+            last_vote,
+            index,
+            state,
+        })
+    }
+}
+
+/// Writes the local snapshot. The epoch proofs grow with the ledger's age and rarely change, so they
+/// have a file of their own.
+pub(crate) struct SnapshotWriter<'files> {
+    files: &'files IndexFiles,
+    log_id: LogId,
+    written_proof_count: usize,
+}
+
+impl<'files> SnapshotWriter<'files> {
+    pub fn new(files: &'files IndexFiles, log_id: LogId) -> Self {
+        Self { files, log_id, written_proof_count: 0 }
+    }
+
+    /// The log and the table files must be durable as far as `snapshot` refers to them.
+    pub fn write_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), StorageError> {
+        let proofs = snapshot.state.epochs().proofs();
+        if proofs.len() != self.written_proof_count {
+            let path = self.files.directory.join(EPOCHS_FILE_NAME);
+            file::write_atomically(&path, &file::encode_envelope(EPOCHS_MAGIC, &proofs))?;
+            self.written_proof_count = proofs.len();
+        }
+        let state = snapshot.state.encode_with_proofs(&[]);
+        file::write_atomically(
+            &get_path(self.files),
+            &snapshot.encode_with_state(self.log_id, &state),
+        )
     }
 }
 
@@ -146,6 +231,14 @@ pub(crate) struct SnapshotBounds {
     pub last_segment: u32,
     /// The full pages of each table.
     pub page_counts: Vec<u64>,
+}
+
+/// A missing file is returned as empty, which is damaged.
+fn read_optional_file(path: &Path) -> Result<Vec<u8>, StorageError> {
+    match file::read_envelope_file(path) {
+        Err(error) if error.is_not_found() => Ok(Vec::new()),
+        result => result,
+    }
 }
 
 fn get_path(files: &IndexFiles) -> PathBuf {

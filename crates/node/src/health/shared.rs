@@ -37,6 +37,9 @@ impl SharedHealth {
         let progress = &self.replay_progress;
         match step {
             StartStep::ConnectEnclave => "it waits for its enclave".to_owned(),
+            StartStep::ReplayLog if progress.get_total_bytes() == 0 => {
+                "it opens its data directory".to_owned()
+            }
             StartStep::ReplayLog => format!(
                 "it has replayed {:.1}% of {:.1} MB of its log",
                 100.0 * progress.get_ratio(),

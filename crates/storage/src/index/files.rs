@@ -1,6 +1,7 @@
 //! The table files: checksummed pages of rows.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use nuvale_types::encoding::encode;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
-use super::{IndexState, PageRun, TableId};
+use super::{IndexState, PageRun, TableId, UnsplitTable};
 use crate::disk::PagedFile;
 use crate::file::{self, AlignedBuffer, PAGE_BYTES, compute_checksum};
 use crate::file_id::{FileId, INDEX_DIRECTORY, get_file_pages, split_by_file};
@@ -21,10 +22,15 @@ use crate::{STORAGE_VERSION, StorageError};
 /// A page ends with the format version and a checksum.
 pub(super) const PAGE_CONTENT_BYTES: usize = PAGE_BYTES - 8;
 /// Short enough not to delay a log append that queues behind the write in the device.
-const MAX_WRITE_PAGES: usize = 64;
+pub(super) const MAX_WRITE_PAGES: usize = 64;
+/// A start checks this many of each table's newest files, so that it takes equally long at any age.
+/// The loss of an older one is damage, which reads and the scrubber find.
+const CHECKED_FILE_COUNT: usize = 64;
 
 pub(crate) struct IndexFiles {
     pub directory: PathBuf,
+    /// One for each table. Most hold no page.
+    pub unsplit_tables: Vec<UnsplitTable>,
     log_id: LogId,
     tiers: Arc<Tiers>,
     /// Held during a write or a sync, so that a sync misses no write that precedes it.
@@ -41,63 +47,57 @@ impl IndexFiles {
     pub fn open(log: &SegmentDirectory) -> Result<Self, StorageError> {
         let (directory, tiers) = (log.tiers.get_path(INDEX_DIRECTORY), log.tiers.clone());
         file::create_directory(&directory)?;
-        let files = Self { directory, log_id: log.log_id, tiers, unsynced_files: Mutex::default() };
-        TableId::iter_all().try_for_each(|id| files.split_first_file(id))?;
-        Ok(files)
+        let unsplit_tables = TableId::iter_all().map(|id| UnsplitTable::open(id, tiers.clone()));
+        let (unsplit_tables, log_id) = (unsplit_tables.collect::<Result<_, _>>()?, log.log_id);
+        Ok(Self { directory, unsplit_tables, log_id, tiers, unsynced_files: Mutex::default() })
     }
 
-    /// Converts a table that is stored as one file. Each step moves the end of that file, so the
-    /// conversion needs little free space and continues after a crash.
-    fn split_first_file(&self, id: TableId) -> Result<(), StorageError> {
-        let first = FileId::from_page(id, 0);
-        let page_count = self.tiers.find_local_bytes(first).unwrap_or(0) / PAGE_BYTES as u64;
-        for pages in split_by_file(0..page_count).skip(1).collect::<Vec<_>>().into_iter().rev() {
-            let source = self.tiers.open_local(first, OFlags::RDWR)?;
-            let offset = pages.start * PAGE_BYTES as u64;
-            let bytes = source.read(offset, get_byte_range(&pages).end as usize)?;
-            file::write_atomically(&self.get_path(id, pages.start), &bytes)?;
-            source.truncate(offset)?;
-            source.sync()?;
-        }
-        Ok(())
+    fn get_unsplit_table(&self, id: TableId) -> &UnsplitTable {
+        &self.unsplit_tables[id.get_index()]
     }
 
-    /// Removes the local pages that were written after `state`. Returns false if a page of `state`
-    /// is in neither tier.
-    pub fn truncate_to(&self, state: &IndexState) -> Result<bool, StorageError> {
-        let is_stored = |id, pages: Range<u64>| {
+    /// Whether either tier has the newest of the first `page_count` pages.
+    fn has_newest_pages(&self, id: TableId, page_count: u64) -> bool {
+        let find_pages_before = |end: u64| Some(get_file_pages(end.checked_sub(1)?).start..end);
+        let parts = successors(find_pages_before(page_count), |it| find_pages_before(it.start));
+        parts.take(CHECKED_FILE_COUNT).all(|pages| {
             let file = FileId::from_page(id, pages.start);
-            self.tiers.find_archive(file).is_some()
+            pages.end <= self.get_unsplit_table(id).get_page_count()
+                || self.tiers.find_archive(file).is_some()
                 || self.tiers.find_local_bytes(file) >= Some(get_byte_range(&pages).end)
-        };
-        let is_complete =
-            |id| split_by_file(0..state.get_page_count(id)).all(|pages| is_stored(id, pages));
-        if !TableId::iter_all().all(is_complete) {
+        })
+    }
+
+    /// Removes the local pages that were written after `state`. Returns false if one of the newest
+    /// pages of `state` is in neither tier.
+    pub fn truncate_to(&self, state: &IndexState) -> Result<bool, StorageError> {
+        if !TableId::iter_all().all(|id| self.has_newest_pages(id, state.get_page_count(id))) {
             return Ok(false);
         }
-        for file in self.tiers.list_local(INDEX_DIRECTORY)? {
-            let FileId::Table { id, first_page } = file else { continue };
-            let kept_pages = first_page..state.get_page_count(id);
-            if kept_pages.end >= get_file_pages(first_page).end {
-                continue;
-            }
-            match kept_pages.is_empty() {
-                true => file::remove_file(&self.tiers.get_path(file))?,
-                false => (self.tiers.open_local(file, OFlags::RDWR)?)
-                    .truncate(get_byte_range(&kept_pages).end)?,
+        for id in TableId::iter_all() {
+            self.get_unsplit_table(id).truncate_to(state.get_page_count(id))?;
+            for Range { start, .. } in split_by_file(state.get_page_count(id)..u64::MAX) {
+                let file = FileId::from_page(id, start);
+                match get_byte_range(&(start..start)).start {
+                    _ if self.tiers.find_local_bytes(file).is_none() => break,
+                    0 => file::remove_file(&self.tiers.get_path(file))?,
+                    length => self.tiers.open_local(file, OFlags::RDWR)?.truncate(length)?,
+                }
             }
         }
         Ok(true)
     }
 
-    /// Makes the files of entry ends holes that are as long as `state` says.
+    pub fn remove_local_tables(&self) -> Result<(), StorageError> {
+        self.unsplit_tables.iter().try_for_each(|table| table.truncate_to(0))?;
+        let files = self.tiers.list_local(INDEX_DIRECTORY)?;
+        files.iter().rev().try_for_each(|file| file::remove_file(&self.tiers.get_path(file)))
+    }
+
+    /// Makes the table of entry ends a hole that is as long as `state` says.
     pub fn clear_entry_ends(&self, state: &IndexState) -> Result<(), StorageError> {
-        split_by_file(0..state.get_page_count(TableId::EntryEnds)).try_for_each(|pages| {
-            self.change_file(FileId::from_page(TableId::EntryEnds, pages.start), |file| {
-                file.truncate(0)?;
-                file.truncate(get_byte_range(&pages).end)
-            })
-        })
+        let id = TableId::EntryEnds;
+        self.get_unsplit_table(id).fill_with_zeros(state.get_page_count(id))
     }
 
     /// Skips an evicted file: the archive has all its pages, and a partial file would hide them.
@@ -141,13 +141,18 @@ impl IndexFiles {
         for pages in split_by_file(first_page..first_page + contents.len() as u64) {
             let (file, bytes) = (FileId::from_page(id, pages.start), get_byte_range(&pages));
             let mut buffer = AlignedBuffer::from_zeros((bytes.end - bytes.start) as usize);
-            for (page, target) in pages.zip(buffer.chunks_mut(PAGE_BYTES)) {
+            for (page, target) in pages.clone().zip(buffer.chunks_mut(PAGE_BYTES)) {
                 let rows = &contents[(page - first_page) as usize];
                 let (content, trailer) = target.split_at_mut(PAGE_CONTENT_BYTES);
                 content[..rows.len()].copy_from_slice(rows);
                 trailer.copy_from_slice(&self.compute_trailer(id, page, content));
             }
-            self.change_file(file, |file| file.write_pages(bytes.start, &buffer))?;
+            let unsplit = self.get_unsplit_table(id).access_page(pages.start, |file, offset| {
+                file.write_pages(offset, &buffer).and_then(|()| file.sync())
+            });
+            unsplit.unwrap_or_else(|| {
+                self.change_file(file, |it| it.write_pages(bytes.start, &buffer))
+            })?;
         }
         Ok(())
     }
@@ -161,7 +166,10 @@ impl IndexFiles {
         let mut checked_pages = Vec::new();
         for pages in split_by_file(pages) {
             let (file, range) = (FileId::from_page(id, pages.start), get_byte_range(&pages));
-            let bytes = self.tiers.read(file, range.start, (range.end - range.start) as usize)?;
+            let length = (range.end - range.start) as usize;
+            let bytes = (self.get_unsplit_table(id))
+                .access_page(pages.start, |file, offset| file.read(offset, length))
+                .unwrap_or_else(|| self.tiers.read(file, range.start, length))?;
             let mut chunks = bytes.chunks_exact(PAGE_BYTES);
             checked_pages.extend(pages.map(|page| {
                 let chunk = chunks.next()?;

@@ -4,6 +4,7 @@ mod files;
 mod recent_tree;
 mod rows;
 mod table;
+mod unsplit;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,6 +26,7 @@ pub(crate) use rows::{
 };
 pub(crate) use table::PageRun;
 use table::{Table, TableState};
+pub(crate) use unsplit::UnsplitTable;
 
 use crate::log::locate_batches;
 use crate::{Extent, LogOffset};
@@ -50,6 +52,10 @@ impl IndexState {
             first_block_rows: vec![0; state.committee().epoch().0 as usize + 1],
             committed_end: LogOffset::START,
         }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.first_block_rows.len() as u64 - 1)
     }
 
     pub fn get_page_count(&self, id: TableId) -> u64 {

@@ -15,6 +15,7 @@ mod rebuild;
 mod recent_batches;
 mod repair;
 mod scrubber;
+mod splitter;
 mod status;
 mod time_index;
 mod times;

@@ -81,7 +81,8 @@ impl Ledger {
         if !is_committed {
             return Ok(false);
         }
-        if self.parse_block(extent, &self.log.read_extent(extent)?).is_none() {
+        let stored = self.parse_block(extent, &self.log.read_extent(extent)?);
+        if stored.is_none_or(|stored| stored.block.header != *header) {
             self.log.overwrite_record(extent.offset, &content)?;
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
             self.status.lock().repaired_block_total += 1;

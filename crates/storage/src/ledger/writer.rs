@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::archiver::Archiver;
 use super::scrubber::start_scrubbers;
+use super::splitter::start_splitter;
 use super::time_index::start_time_indexer;
 use crate::archive::ArchiveWriter;
 use crate::log::{Catalog, locate_batches};
-use crate::snapshot::{Snapshot, estimate_replay_cost};
+use crate::snapshot::{Snapshot, SnapshotWriter, estimate_replay_cost};
 use crate::worker::Worker;
 use crate::{Extent, LogOffset, StorageError, StorageOptions};
 
@@ -32,6 +33,7 @@ pub struct LedgerWriter {
     flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
+    _splitter: Option<Worker<Infallible>>,
     _time_indexer: Worker<Infallible>,
     archiver: Option<Worker<Infallible>>,
 }
@@ -56,6 +58,7 @@ impl LedgerWriter {
         let mut writer = Self {
             _scrubbers: start_scrubbers(&ledger, options),
             archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
+            _splitter: start_splitter(ledger.clone()),
             _time_indexer: start_time_indexer(ledger.clone()),
             replay_segment,
             ledger,
@@ -156,6 +159,7 @@ fn run_flusher(
     next_snapshot: &Mutex<Option<Snapshot>>,
     requests: &Receiver<()>,
 ) -> Result<(), StorageError> {
+    let mut snapshot_writer = SnapshotWriter::new(&ledger.files, ledger.log.segments.log_id);
     for () in requests {
         let snapshot = next_snapshot.lock().take();
         let runs = ledger.index.read().get_unwritten_pages();
@@ -169,12 +173,10 @@ fn run_flusher(
             next_snapshot.lock().get_or_insert(snapshot);
             continue;
         }
-        let (bounds, encoded) =
-            (snapshot.get_bounds(), snapshot.encode(ledger.log.segments.log_id));
         // A failed sync may have dropped pages from the cache, so it is never repeated.
         ledger.files.sync()?;
-        ledger.space().retry_write(|| Snapshot::write(&ledger.files, &encoded))?;
-        *ledger.snapshot_bounds.lock() = bounds;
+        ledger.space().retry_write(|| snapshot_writer.write_snapshot(&snapshot))?;
+        *ledger.snapshot_bounds.lock() = snapshot.get_bounds();
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod appender;
 mod catalog;
+mod overlap;
 mod preallocator;
 mod reader;
 mod record;
@@ -104,7 +105,8 @@ impl Log {
         Ok(contents)
     }
 
-    /// Replaces the durable record at `offset`, and returns the end of the new one.
+    /// Replaces damaged bytes at `offset` with a record, and returns its end. It never destroys an
+    /// intact record, whatever the index says.
     pub fn overwrite_record(
         &self,
         offset: LogOffset,
@@ -112,7 +114,11 @@ impl Log {
     ) -> Result<LogOffset, StorageError> {
         let mut bytes = Vec::with_capacity(content.get_length());
         content.encode(self.segments.log_id, offset, offset.byte, &mut bytes);
-        self.overwrite(offset, &bytes).map(|()| offset.advance(bytes.len()))
+        let extent = Extent { offset, length: bytes.len() as u32 };
+        match self.segments.find_intact_record(extent)? {
+            Some(record) if record.encoded != bytes => Err(StorageError::StaleIndex(offset)),
+            _ => self.overwrite(offset, &bytes).map(|()| extent.get_end()),
+        }
     }
 
     /// Appends pause meanwhile, because they rewrite the last page.

@@ -277,7 +277,9 @@ impl LogScanner {
         if self.offset.segment < segments.tiers.get_archived_files().get_segment_end() {
             return Ok(true);
         }
-        for index in segments.list_segments()? {
+        // Only the replay of a start is unbounded. An audit must notice a gap of any length.
+        let first = if self.stop_offset.is_none() { self.offset.segment } else { 0 };
+        for index in segments.list_segments_from(first)? {
             let mut window = Window::new(segments.clone(), self.window.read_bytes);
             if index > self.offset.segment
                 && (segments.check_header(index)?.is_some()

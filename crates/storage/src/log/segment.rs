@@ -21,6 +21,9 @@ use crate::{StorageError, StorageOptions, file};
 
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
 const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
+/// A start takes this many missing files after a segment as the end of the log, and lists no
+/// directory. It is far more than the log grows between two snapshots.
+const PROBED_SEGMENT_COUNT: u32 = 1024;
 const DAMAGED_DIRECTORY: &str = "damaged";
 
 /// Chosen at random for each data directory, because offsets differ between the nodes of a ledger.
@@ -89,15 +92,23 @@ impl SegmentDirectory {
         }
         let archived = unknown.tiers.get_archived_files();
         let indexes = archived.iter_files().map_while(FileId::as_segment);
-        let headers = (indexes.chain(unknown.list_segments()?))
-            .filter_map(|index| unknown.read_header(index).transpose());
-        let headers: Vec<_> = headers.take(3).collect::<Result<_, _>>()?;
+        let mut headers = unknown.read_first_headers(0..3)?;
+        if headers.len() < 3 {
+            headers = unknown.read_first_headers(indexes.chain(unknown.list_segments()?))?;
+        }
         let SegmentHeader { ledger_id, log_id, .. } = match headers[..] {
             [_, second, third] if second.log_id == third.log_id => second,
             [first, ..] => first,
             [] => return Ok(None),
         };
         Ok(Some(Self { ledger_id, log_id, ..unknown }))
+    }
+
+    fn read_first_headers(
+        &self,
+        indexes: impl Iterator<Item = u32>,
+    ) -> Result<Vec<SegmentHeader>, StorageError> {
+        indexes.filter_map(|index| self.read_header(index).transpose()).take(3).collect()
     }
 
     pub fn get_path(&self, index: u32) -> PathBuf {
@@ -110,12 +121,26 @@ impl SegmentDirectory {
         Ok(files.into_iter().filter_map(FileId::as_segment).collect())
     }
 
+    /// Those of [`SegmentDirectory::list_segments`] from `first` on. Near the end of a long log, its
+    /// cost does not depend on the number of earlier segments.
+    pub fn list_segments_from(&self, first: u32) -> Result<Vec<u32>, StorageError> {
+        let is_local = |index: &u32| self.get_path(*index).exists();
+        if first >= PROBED_SEGMENT_COUNT {
+            let indexes: Vec<_> = (first..).take_while(is_local).collect();
+            let is_last =
+                |last: &u32| !(1..=PROBED_SEGMENT_COUNT).any(|gap| is_local(&(last + gap)));
+            if indexes.last().is_some_and(is_last) {
+                return Ok(indexes);
+            }
+        }
+        Ok(self.list_segments()?.into_iter().filter(|index| *index >= first).collect())
+    }
+
     /// The length of the log after `start`. An evicted segment counts as the longest local one.
     pub fn estimate_bytes_from(&self, start: LogOffset) -> Result<u64, StorageError> {
         let find_bytes = |index| self.tiers.find_local_bytes(FileId::Segment(index));
         let archived = start.segment..self.tiers.get_archived_files().get_segment_end();
-        let mut indexes = self.list_segments()?;
-        indexes.retain(|index| *index >= start.segment);
+        let indexes = self.list_segments_from(start.segment)?;
         let evicted_count =
             archived.len() - indexes.iter().filter(|index| archived.contains(index)).count();
         let lengths: Vec<_> = indexes.into_iter().filter_map(find_bytes).collect();
@@ -203,7 +228,12 @@ impl SegmentDirectory {
 
     /// Highest first, so that an interrupted removal leaves no hole.
     fn list_segments_after(&self, index: u32) -> Result<Vec<u32>, StorageError> {
-        Ok(self.list_segments()?.into_iter().rev().take_while(|later| *later > index).collect())
+        Ok(self
+            .list_segments_from(index)?
+            .into_iter()
+            .rev()
+            .take_while(|later| *later > index)
+            .collect())
     }
 
     /// Copies the bytes from `start` up to byte `end`, or to the end of the segment.

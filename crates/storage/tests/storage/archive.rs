@@ -4,12 +4,14 @@ mod identity;
 mod transfers;
 
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use nuvale_storage::{
-    ArchiveFault, ArchiveOptions, ArchiveStatus, LogItem, LogOffset, LogReader, RecordKind,
+    ArchiveFault, ArchiveOptions, ArchiveStatus, LogItem, LogOffset, LogReader, PageIo, RecordKind,
     StorageError, StorageOptions, StoredBlock,
 };
 use parking_lot::Mutex;
@@ -453,6 +455,27 @@ fn a_restored_backup_replaces_no_object_of_a_newer_one() {
 }
 
 #[test]
+fn a_snapshot_is_archived_only_after_every_segment_that_it_describes() {
+    let (tiers, written_paths) = (Tiers::new(), Arc::new(Mutex::new(Vec::new())));
+    let hook_paths = written_paths.clone();
+    tiers.store.set_hook(move |request, path| {
+        let uploaded = path.strip_suffix(".tags").filter(|_| request == Request::Write);
+        hook_paths.lock().extend(uploaded.map(str::to_owned));
+        Response::Normal
+    });
+    commit_and_archive(&mut tiers.open(tiers.build_options()), &tiers);
+    let paths = written_paths.lock();
+    let indexes = Vec::from_iter((0..paths.len()).filter(|it| paths[*it].ends_with(".snapshot")));
+    assert!(indexes.len() >= 2);
+    for index in indexes {
+        // The end of the log follows the magic string, the version, the log ID and one offset.
+        let last_segment = u32::from_le_bytes(fs::read(&paths[index]).unwrap().as_chunks().0[7]);
+        let name = format!("log/{last_segment:010}.segment");
+        assert!(paths[..index].iter().any(|path| path.ends_with(&name)), "{name}");
+    }
+}
+
+#[test]
 fn a_rebuild_takes_a_damaged_local_segment_from_the_archive() {
     let tiers = Tiers::with_history();
     fs::copy(tiers.get_object_path(SEGMENT), tiers.get_data_path(SEGMENT)).unwrap();
@@ -472,8 +495,21 @@ fn the_objects_are_the_files_of_a_data_directory() {
     HISTORY.assert_matches(&node.storage.ledger);
 }
 
+/// Fails the copy of a full table file.
+#[derive(Debug)]
+struct ShortWrites;
+
+impl PageIo for ShortWrites {
+    fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
+        match pages.len() < 64 * 4096 {
+            true => file.write_all_at(pages, offset),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        }
+    }
+}
+
 #[test]
-fn a_table_that_is_stored_as_one_file_is_split_without_a_rebuild() {
+fn a_table_that_is_stored_as_one_file_is_read_at_once_and_split_in_the_background() {
     let tiers = Tiers::new();
     let mut history = HISTORY.clone();
     history.commits.truncate(600);
@@ -483,8 +519,14 @@ fn a_table_that_is_stored_as_one_file_is_split_without_a_rebuild() {
     fs::write(&paths[0], paths.each_ref().map(|path| fs::read(path).unwrap()).concat()).unwrap();
     // A crash during an earlier conversion has left the last file.
     fs::remove_file(&paths[1]).unwrap();
+    let node = tiers.open(StorageOptions { page_io: Arc::new(ShortWrites), ..build_options() });
+    assert!(HISTORY.leaves.starts_with(&read_all_leaves(&node.storage.ledger).unwrap()));
+    assert!(node.get_size() > 17_000 && !paths[1].exists());
+    drop(node);
+
     let mut node = tiers.open(tiers.build_options());
     assert!(tiers.get_data_path("index/snapshot").exists());
+    wait_until("the table is split", || !tiers.get_data_path("index/tree-00.unsplit").exists());
     commit_and_archive(&mut node, &tiers);
     HISTORY.assert_matches(&node.storage.ledger);
 }

@@ -1,6 +1,7 @@
 //! Tests of data directories on real files.
 
 mod archive;
+mod continuations;
 mod crashes;
 mod damage;
 mod directory;

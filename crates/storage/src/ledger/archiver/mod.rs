@@ -21,13 +21,11 @@ use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::archive::{Archive, ArchiveWriter};
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
-use crate::snapshot::{Snapshot, SnapshotBounds};
+use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotBounds};
 use crate::worker::{Worker, lower_thread_priority};
 use crate::{StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Rebuilding an index page replays at most this many segments before the page's first row.
-const SEGMENTS_PER_SNAPSHOT: u32 = 16;
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 
@@ -43,6 +41,8 @@ pub(super) struct Archiver {
     final_bounds: Option<SnapshotBounds>,
     /// Replaces `final_bounds` once its last segment is archived.
     next_bounds: SnapshotBounds,
+    /// Is uploaded once its last segment is archived, for the same reason.
+    pending_snapshot: Option<(FileId, Snapshot)>,
     /// The restoration continues after this file, so that none holds up the others.
     last_checked_file: Option<FileId>,
 }
@@ -77,6 +77,7 @@ impl Archiver {
                 retry_interval: options.retry_interval,
                 final_bounds: None,
                 next_bounds,
+                pending_snapshot: None,
                 last_checked_file: None,
             };
             // This replaces a damaged copy of the manifest.
@@ -262,12 +263,18 @@ impl Archiver {
 
     fn upload_snapshot(&mut self, bounds: &SnapshotBounds) -> Result<(), Interruption> {
         let file = FileId::Snapshot(bounds.replay_segment / SEGMENTS_PER_SNAPSHOT);
-        if file == FileId::Snapshot(0) || self.archive.contains(file) {
-            return Ok(());
-        }
         let (epochs, log_id) = (self.ledger.get_epochs(), self.ledger.log.segments.log_id);
-        let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
-        let Some(mut snapshot) = Snapshot::read(&self.ledger.files, log_id, genesis)? else {
+        if self.pending_snapshot.is_none()
+            && file != FileId::Snapshot(0)
+            && !self.archive.contains(file)
+        {
+            let genesis = epochs.get_committee(Epoch(0)).expect("the chain starts at genesis");
+            self.pending_snapshot =
+                Some(file).zip(Snapshot::read(&self.ledger.files, log_id, genesis)?);
+        }
+        let Some((file, mut snapshot)) = (self.pending_snapshot)
+            .take_if(|(_, it)| self.archive.contains(FileId::Segment(it.log_end.segment)))
+        else {
             return Ok(());
         };
         snapshot.index.add_entry_ends(snapshot.state.frontier().size());
