@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+import pytest
 from playwright.sync_api import Page, expect
 
 from support import BINARY, LocalCluster, run_command, wait_until
@@ -224,6 +225,41 @@ def test_rolling_wipe_stops_before_the_last_copies(cluster: LocalCluster, page: 
         cluster.start_nodes([node_id])
         cluster.wait_until_ready(cluster.node_ids)
     expect(page.locator("#summary.good")).to_contain_text("No action is needed.")
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_segments_that_no_node_has(
+    stopped_cluster: LocalCluster, page: Page, has_archive: bool
+) -> None:
+    cluster, pattern = stopped_cluster, "log/000000000[1-4].segment"
+    for path in cluster.directory.glob("nodes/*/node.toml"):
+        archive = f'archive = {{url = "file://{path.parent}/archive", max_local_bytes = 1}}\n'
+        path.write_text(has_archive * archive + SMALL_SEGMENTS + "scrub_pause_ms = 200")
+    cluster.start_all_nodes()
+    writer = cluster.create_client().open_stream()
+    # The segments of the last 192 blocks are not archived.
+    for _ in range(300):
+        writer.append(bytes(10_000))
+    if has_archive:
+        wait_until(
+            lambda: not any(cluster.directory.glob(f"nodes/*/data/{pattern}")),
+            "the segments are evicted",
+        )
+    # A running node could repair its segments from a peer that still has them.
+    for process in cluster.processes.values():
+        process.send_signal(signal.SIGSTOP)
+    for path in list(cluster.directory.rglob(pattern)):
+        path.unlink()
+    for process in cluster.processes.values():
+        process.send_signal(signal.SIGCONT)
+    for node_id in cluster.node_ids:
+        cluster.wait_for_metric(node_id, ("nuvale_not_ready", "data_damaged"), 1)
+        cluster.wait_for_metric(node_id, ("nuvale_history_at_risk",), 1)
+    assert cluster.run_status(expected_code=1)["is_history_at_risk"]
+    page.goto(cluster.get_monitor_url(0))
+    expect(page.locator("#summary")).to_contain_text(
+        "No reachable node has the whole ledger, so erase no disk. Data awaits repair on nodes 0, 1"
+    )
 
 
 def test_peer_of_another_ledger(stopped_cluster: LocalCluster, page: Page) -> None:
