@@ -9,7 +9,7 @@ use nuvale_types::NodeId;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{EXECUTABLE, Load, TIMEOUT, TestCluster, wait_until};
+use crate::support::{EXECUTABLE, Invocation, Load, TIMEOUT, TestCluster, wait_until};
 
 const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-1-cluster";
 /// The genesis fixes the ports, so a UDP socket on the first one admits one copy at a time.
@@ -106,23 +106,27 @@ async fn a_counter_without_an_owner_is_refused_if_the_log_lacks_its_vote() {
 }
 
 #[tokio::test]
-#[ignore = "needs version 0.1.0 in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+#[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
 async fn clients_of_the_previous_release_append_through_an_upgrade() {
     let previous = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
+    let output = Invocation::from_executable(&previous, "--version").run().await.stdout;
+    let previous_version = output.split_whitespace().nth(1).unwrap();
     let (_guard, mut cluster) = open_fixture().await;
     (cluster.executable, cluster.client_executable) = (previous.clone(), previous);
     cluster.start_and_wait().await;
     let load = Load::start(&cluster).await;
 
     cluster.executable = EXECUTABLE.into();
-    let mut expected_versions = ["0.1.0"; 4];
+    let mut expected_versions = [previous_version; 4];
     for node_id in cluster.list_nodes() {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         cluster.start_node(node_id).unwrap();
         expected_versions[usize::from(node_id.0)] = env!("CARGO_PKG_VERSION");
         let has_versions = async || list_versions(&cluster).await == expected_versions;
         wait_until("the status has each node's version", has_versions).await;
-        cluster.wait_for_log(NodeId(0), "it has peer protocol 1").await;
+        if previous_version != env!("CARGO_PKG_VERSION") {
+            cluster.wait_for_log(NodeId(0), "it has peer protocol").await;
+        }
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let receipts = load.finish().await;
