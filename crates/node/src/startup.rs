@@ -124,7 +124,10 @@ pub async fn run_node(
     wiring.start_peers(listeners.peers, listeners.limits, joins, consensus_runtime)?;
     wiring.start_api(listeners.clients, listeners.limits)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
-    select_all(wiring.outcomes).await.0?;
+    let outcome = select_all(wiring.outcomes).await.0;
+    // The connections to the peers close next, which the monitor would report as their failure.
+    drop(monitor);
+    outcome?;
     let has_adopted = wiring.adopted.install(&wiring.options.data_directory, &wiring.status)?;
     Ok(if has_adopted && !shutdown.is_finished() { NodeExit::Restart } else { NodeExit::Stop })
 }
