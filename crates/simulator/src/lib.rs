@@ -15,6 +15,7 @@ mod forger;
 mod host;
 mod identity;
 mod liveness;
+mod maintenance;
 mod network;
 mod operators;
 mod random;

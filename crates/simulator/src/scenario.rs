@@ -28,6 +28,8 @@ pub enum Defect {
     SkipLogFsync,
     /// The enclave answers before its counter is durable.
     SkipCounterFsync,
+    /// A node counts as a complete copy while it fetches history.
+    HealthIgnoresHistory,
 }
 
 #[derive(Clone, Debug)]

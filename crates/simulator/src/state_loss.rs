@@ -77,7 +77,7 @@ impl Simulation {
         let manner = if is_wipe { "wiped" } else { "rolled back" };
         self.environment.coverage.record_event(format!("state loss: {part:?} {manner}"));
         self.restore_backup(index, backup.unwrap_or_else(build_empty_backup), part, downtime);
-        Ok(())
+        self.check_durability()
     }
 
     /// Often makes it hard for the host to learn, within `duration`, what it has signed and committed.
