@@ -406,3 +406,29 @@ tests:
           - exp_labels: { severity: warning, job: nuvale, instance: a }
             exp_annotations:
               summary: a does not keep up with archiving, so its disk fills.
+
+  - name: a clock stays wrong, another is corrected, and block times stay ahead
+    interval: 30s
+    input_series:
+      - series: 'nuvale_wrong_clock{job="nuvale", instance="a", node="1"}'
+        values: 1x10
+      - series: 'nuvale_wrong_clock{job="nuvale", instance="b", node="1"}'
+        values: 1x10
+      - series: 'nuvale_wrong_clock{job="nuvale", instance="a", node="2"}'
+        values: 1 0x9
+      - series: 'nuvale_block_time_ahead{job="nuvale", instance="a", node="0"}'
+        values: 0x5 1x5
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: NuvaleClockWrong
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, node: "1" }
+            exp_annotations:
+              summary: The clock of node 1 differs from the cluster's by over 500 ms.
+      - { eval_time: 2m, alertname: NuvaleBlockTimeAhead }
+      - eval_time: 5m
+        alertname: NuvaleBlockTimeAhead
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale }
+            exp_annotations:
+              summary: New entries get block times in the future, so exports of today lack them.

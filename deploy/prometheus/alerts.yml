@@ -105,6 +105,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is more than a minute behind the ledger."
 
+      - alert: NuvaleClockWrong
+        expr: max by (job, node) (nuvale_wrong_clock) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The clock of node {{ $labels.node }} differs from the cluster's by over 500 ms."
+
+      - alert: NuvaleBlockTimeAhead
+        expr: max by (job) (nuvale_block_time_ahead) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: New entries get block times in the future, so exports of today lack them.
+
       - alert: NuvaleDiskFilling
         expr: predict_linear(nuvale_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h

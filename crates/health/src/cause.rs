@@ -37,6 +37,8 @@ pub enum CauseKind {
     HistoryMissing,
     DataDamaged,
     ArchiveFailing,
+    ClockWrong,
+    BlockTimeAhead,
 }
 
 /// A cause despite which a node votes. Every other cause makes it unavailable.
@@ -63,6 +65,16 @@ pub(crate) const IMPAIRMENTS: &[Impairment] = &[
         kind: CauseKind::DataDamaged,
         description: "Data awaits repair",
         runbook: "Incomplete copies",
+    },
+    Impairment {
+        kind: CauseKind::ClockWrong,
+        description: "The clock differs from the cluster's",
+        runbook: "Wrong clocks",
+    },
+    Impairment {
+        kind: CauseKind::BlockTimeAhead,
+        description: "Block times are ahead of the clock",
+        runbook: "Wrong clocks",
     },
 ];
 

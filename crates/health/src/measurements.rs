@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::NodeState;
+use nuvale_consensus::{MAX_CLOCK_OFFSET_MS, NodeState};
 use nuvale_types::Epoch;
 
 use crate::cause::{Cause, CauseKind};
 use crate::meters::PROGRESS_TIMEOUT;
+
+/// Above what a faulty leader can cause (B3).
+const MAX_BLOCK_TIME_OFFSET: Duration = Duration::from_secs(5);
 
 /// After a longer outage the archive may be lost, so its node no longer counts as a complete copy.
 const MAX_ARCHIVE_OUTAGE: Duration = Duration::from_secs(60);
@@ -35,6 +38,10 @@ pub struct Measurements {
     pub damaged_block_count: u64,
     /// Files that are damaged or missing in the archive.
     pub damaged_archive_file_count: u64,
+    /// B1: how far this node's clock is ahead of the voters' median, or 0 if that is unknown.
+    pub clock_offset_ms: i64,
+    /// How far the block time of a new entry would be ahead of that median.
+    pub block_time_offset: Duration,
     pub is_archive_failing: bool,
     /// For how long an archive that holds files has been unreachable.
     pub archive_outage_duration: Duration,
@@ -59,6 +66,8 @@ impl Measurements {
             missing_entry_count: None,
             damaged_block_count: 0,
             damaged_archive_file_count: 0,
+            clock_offset_ms: 0,
+            block_time_offset: Duration::ZERO,
             is_archive_failing: false,
             archive_outage_duration: Duration::ZERO,
         }
@@ -121,6 +130,13 @@ impl Measurements {
             }),
             check_damage(self.damaged_block_count, "blocks"),
             check_damage(self.damaged_archive_file_count, "archived files"),
+            (self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS).then(|| {
+                ClockWrong.with_message(format!("its clock is off by {} ms", self.clock_offset_ms))
+            }),
+            (self.block_time_offset > MAX_BLOCK_TIME_OFFSET).then(|| {
+                BlockTimeAhead
+                    .with_message(format!("block times are {:?} ahead", self.block_time_offset))
+            }),
         ];
         causes.into_iter().flatten().collect()
     }

@@ -341,3 +341,19 @@ fn a_failing_archive_needs_an_action_and_leaves_its_node_ready() {
     assert!(health.format_summary().contains(expected), "{}", health.format_summary());
     assert_eq!((health.get_severity(), get_kind(health)), (Severity::Warning, None));
 }
+
+#[test]
+fn wrong_clocks_are_named_and_leave_their_nodes_ready() {
+    let health = assess_after(|own, view| {
+        own.clock_offset_ms = -18_000;
+        edit_reports(view, [1, 2], |report| report.causes = HealthReport::new(own).causes);
+    });
+    let expected = "survive 2 more failures. The ledger is idle. The clock differs from the \
+                    cluster's on nodes 0, 1, 2. Runbook: Wrong clocks";
+    assert!(health.format_summary().contains(expected), "{}", health.format_summary());
+    assert_eq!((health.get_severity(), get_kind(health)), (Severity::Warning, None));
+
+    let health =
+        assess_after(|own, _| (own.clock_offset_ms, own.block_time_offset) = (500, 3 * SECOND));
+    assert_eq!(health.get_severity(), Severity::Ok);
+}

@@ -48,6 +48,33 @@ async fn nodes_and_clients_connect_although_each_lookup_outlasts_their_connect_t
     assert!(status[0]["leader_id"].is_u64(), "{status:?}");
 }
 
+async fn wait_for_summary(cluster: &TestCluster, expected: &str) {
+    wait_until(expected, async || {
+        cluster.invoke_as_member(0, "status").run().await.stdout.contains(expected)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn appends_continue_with_more_wrong_clocks_than_faults_and_the_status_names_them() {
+    let cluster = TestCluster::create(4).await;
+    let (library, clock_file) =
+        (build_fault_library(&cluster), cluster.get_directory().path().join("clock"));
+    fs::write(&clock_file, "").unwrap();
+    let _nodes = [0, 1, 2, 3].map(|node_id| {
+        let node = cluster.invoke_in_directory(&format!("node --node {node_id}"));
+        let node = node.with_variable("TEST_CLOCK_FILE", &clock_file);
+        if node_id < 2 { node } else { node.with_variable("LD_PRELOAD", &library) }.spawn()
+    });
+    wait_for_summary(&cluster, "The clock differs from the cluster's on nodes 2, 3.").await;
+    assert_eq!(cluster.append_lines(0, "entry").await[0]["position"], 0);
+    wait_until("the metric names node 3", async || {
+        let metrics = cluster.request_monitor(NodeId(0), "/metrics").await;
+        metrics.contains("nuvale_wrong_clock{node=\"3\"} 1")
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     let cluster = TestCluster::create(4).await;
@@ -67,6 +94,7 @@ async fn timestamps_follow_a_correction_of_the_clock_in_either_direction() {
     fs::remove_file(&clock_file).unwrap();
     // A leader follows its clock only once the other nodes have announced theirs.
     wait_until("the time is correct", async || get_days_ahead().await == 0).await;
+    wait_for_summary(&cluster, "Block times are ahead of the clock on nodes 0, 1, 2, 3.").await;
     fs::write(&clock_file, "").unwrap();
     wait_until("the time is ahead", async || get_days_ahead().await == 30).await;
 }

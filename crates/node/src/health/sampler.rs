@@ -117,6 +117,12 @@ impl Sampler {
         self.cluster_size =
             self.cluster_size.max(certified_size).max(view.find_reported_size().unwrap_or(0));
         let storage = sources.ledger.get_status();
+        let clock_offset_ms = status.clock_offsets_ms.get(&view.node_id).copied();
+        let measure_block_time_offset = |clock_offset_ms: i64| {
+            let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
+            let median_ms = wall_time_ms.saturating_sub(clock_offset_ms).max(0) as u64;
+            Duration::from_millis(sources.ledger.estimate_block_time_ms().saturating_sub(median_ms))
+        };
         Measurements {
             state: status.state,
             removal_epoch: (!sources.membership.is_listed_in(view.committee))
@@ -133,6 +139,8 @@ impl Sampler {
             batch_age: get_age(status.oldest_batch_at).min(self.observation.get_duration()),
             missing_entry_count: (storage.history.filter(|history| !history.is_complete))
                 .map(|history| history.missing_entry_count),
+            clock_offset_ms: clock_offset_ms.unwrap_or(0),
+            block_time_offset: clock_offset_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
             damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),
             is_archive_failing: storage.archive.is_some_and(|archive| archive.is_failing),

@@ -129,6 +129,23 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterHealth) {
         "1 for each node whose current enclave key is named by evidence",
         build_flags("node", cluster.broken_enclave_ids.iter().map(|node_id| (node_id, true))),
     );
+    for (name, help, kind) in [
+        (
+            "wrong_clock",
+            "1 for each node whose clock differs from the median",
+            CauseKind::ClockWrong,
+        ),
+        (
+            "block_time_ahead",
+            "1 for each node that finds block times ahead",
+            CauseKind::BlockTimeAhead,
+        ),
+    ] {
+        let has_cause =
+            |id| cluster.impaired_nodes.get(id).is_some_and(|kinds| kinds.contains(&kind));
+        let flags = cluster.versions.keys().map(|node_id| (node_id, has_cause(node_id)));
+        registry.register(name, help, build_flags("node", flags));
+    }
     let gauges = [
         (
             "available_voters",
