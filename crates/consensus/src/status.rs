@@ -10,7 +10,7 @@ use crate::{ClockOffsets, Timestamp};
 pub enum NodeState {
     /// R1: it answers only requests for its status and for epoch proofs.
     CatchingUp,
-    /// It serves clients, and has not voted since it started.
+    /// It serves clients, and has lost state or has not voted since it started.
     Rejoining,
     /// It has voted since it started and can sign a report.
     Active,
