@@ -24,13 +24,14 @@ The first three were rejected on paper, and not built.
 
 A fork at height `h` conflicts with every committed vote of its view from `h` up, so a higher vote can stand in for a
 lower one. Keeping only the highest fails on the limit of 1,024 linking headers. The lowest and highest of each window of
-1,024 heights lose no provable pair: two votes per signer and window, and only those are verified.
+1,024 heights lose no provable pair: only those are verified. The store then drops each one whose neighbors are at most 1,024 heights
+apart, which leaves one vote per signer and window.
 
 Three more choices followed.
 
 - **An ordered map on disk.** Reports grow with the views and samples with the heights, so memory cannot hold them. The
   comparison needs a key's neighbors. Asynchronous loads into the replica would have needed a state machine per lookup, and
-  a file per window makes 86,000 files a day at peak. The statement store is synchronous code over redb on a thread of its own. No
+  a file per window makes 86,000 files a day at peak. The statement store is synchronous code on a thread of its own. No
   existing format changed.
 - **One entry point.** The witness sees each message before consensus does, so a report that consensus does not need, or a
   vote of an ended epoch, is not forgotten by some handler. This removed every call in the handlers.
@@ -38,18 +39,57 @@ Three more choices followed.
   has a running hash, because a count alone cannot tell a peer's new list from the one that it had before losing its disk.
   Every node passes on what it receives, at a cost of n² pages per leader change, because a faulty relay may tell only one.
 
+## Floods
+
+The first store still lost evidence to padding, in two ways that the threat model called unavoidable. A peer's queue dropped
+what exceeded 65,536 statements, so one message of 33,000 invalid votes hid the next vote. And 4 s of valid proposals for distant
+views used up the signer's quota, after which neither of two votes for the current view was stored.
+
+| Option | Result |
+|---|---|
+| Refuse messages with more statements than an honest one has | Not built: many small messages fill the queue as well |
+| Treat an exhausted quota as evidence | Not built: an intact enclave signs reports for any rising views |
+| **Pause a peer whose queue is full** | Kept. The replica handles a message only once its statements are queued, so a flood delays only its sender |
+| A second quota for the current view | Not built: votes at distant heights of that view exhaust it too |
+| **Reserve each view and height that the ledger has reached** | Kept. One statement per slot suffices, since a second is evidence, so nothing can exhaust the reserve |
+
+Pausing has a hazard that dropping had not: a stalled store would pause honest peers, and a faulty peer can stall it by naming
+archived blocks. So while the store does not respond, the consensus thread replaces the queued committed statements by their
+samples, and a request stops reading once failed reads have taken 1 s. The limit on a peer's waiting inputs also had to move from
+the connection to the link, or a paused peer would gain 2 MiB with each new connection.
+
+Still open to a flooding peer: a peer gets the shared list in order, one page per round trip, so a full quota of padding delays a
+conflict between two nodes by a minute or two. It does not hide it.
+
+## Age
+
+With quick repair, each redb commit rewrites the whole allocator state. At one year's length, 156 GB, that was 90 MB/s.
+
+| Option | Result |
+|---|---|
+| No quick repair | Not built: a start after a crash reads the whole file |
+| SQLite, which has no such state | Not built: a second database library, since existing files must stay readable |
+| Small redb files without a journal | Not built: thousands of files in ten years, and an old statement is looked up in each |
+| **A journal, merged into files of 16 GiB** | Kept. An existing file is the first of these, so nothing is migrated |
+
+Each file remembers the key ranges that older files were found to lack, so a start and the ordinary lookups read the newest files
+alone. A lookup of an old key reads every file back to that key's, about three per year at peak. I expected redb to open a
+file read-only without its allocator state. It does so only beside a live writer, which `sealed_file.rs` therefore reports.
+
 ## Cost
 
-One run of 7 release nodes on a shared, overloaded machine, 30,000 appends/s for 17 s, CPU time of one follower:
+One follower of 7 nodes at 3,000 appends/s, on a busy machine. Each figure is of one run of 10 s, by `strace` and `/proc`:
 
-| Part | CPU |
-|---|---|
-| Whole node | 16.5 s |
-| Statement thread | 0.14 s, 0.9% |
-| The witness's own functions in the consensus thread, by `perf`, without the hashing and allocation that they call | 1.4% of that thread's 3.0 s |
+| | One redb commit per 200 ms | Journal, and one request per second |
+|---|---|---|
+| Bytes written per second | 489,000 | 3,600 |
+| The same in whole pages | 530,000 | 8,600 |
+| Syncs per second | 9.6 | 1.0 |
 
-The statement store wrote 6.4 MB beside the log's 291 MB, and its file had 208 KB. The old witness was not measured, and neither was
-latency. Evidence now appears up to 200 ms later, or 1.2 s for a block that never commits.
+The journal alone took the writes of 4 nodes from 0.3 to 0.01 MB/s, and a transaction from two syncs to one. Letting committed
+statements wait for a second gave the rest. The figures exclude the merge of each 4 MiB, about every 20 minutes. The witness's own
+functions had 1.4% of the consensus thread's `perf` samples in a release build before, and 1.1% in a debug build afterward.
+Evidence appears up to 200 ms after a statement that contradicts a committed block, and up to 1.2 s after any other.
 
 ## What went wrong
 
@@ -80,4 +120,5 @@ Byzantine hosts now find and forward no evidence, and the invariant tries all pa
 | Statements of another epoch are ignored | 7 |
 | A restart empties the statement store | 1 |
 
-The last is weak, because a conflict usually has a second witness. `late_evidence.rs` scripts that case.
+A driver that ignores the pause, so that the replica refuses messages, fails within the seeds of `cargo test` at 4, 7, 9 and 31 nodes.
+The last row is weak, because a conflict usually has a second witness. `late_evidence.rs` scripts that case.

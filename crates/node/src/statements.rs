@@ -1,7 +1,9 @@
 //! The statement thread: compares and stores signed statements, off the commit path (P5).
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use nuvale_consensus::{
@@ -12,6 +14,10 @@ use nuvale_storage::{Ledger, StatementFile, StatementTable};
 use nuvale_types::{Block, Epoch, Header, Height};
 
 use crate::events::EventSender;
+
+/// A faulty peer chooses the blocks that a request reads, and an unreachable archive makes each read
+/// wait for a timeout.
+const MAX_FAILED_READ_TIME: Duration = Duration::from_secs(1);
 
 pub struct StatementWriter {
     pub file: StatementFile,
@@ -32,9 +38,10 @@ impl StatementWriter {
     /// The replica has at most one request in flight.
     pub fn run(mut self, requests: &Receiver<StoreRequest>) -> anyhow::Result<()> {
         for request in requests {
+            let blocks = Blocks { ledger: &self.ledger, failed_read_time: Cell::default() };
             let response = self.ledger.space().retry_write(|| {
                 self.file.run_transaction(|table| {
-                    handle_store_request(&mut Store(table), &Blocks(&self.ledger), request.clone())
+                    handle_store_request(&mut Store(table), &blocks, request.clone())
                 })
             })?;
             self.events.send_input(Input::StatementsStored(response));
@@ -63,16 +70,35 @@ impl OrderedMap for Store<'_> {
     }
 }
 
-struct Blocks<'ledger>(&'ledger Ledger);
+/// The ledger, for one request.
+struct Blocks<'ledger> {
+    ledger: &'ledger Ledger,
+    failed_read_time: Cell<Duration>,
+}
+
+impl Blocks<'_> {
+    /// Reads nothing more once failed reads have taken `MAX_FAILED_READ_TIME`.
+    fn try_read<T, E>(&self, read: impl FnOnce(&Ledger) -> Result<T, E>) -> Option<T> {
+        if self.failed_read_time.get() >= MAX_FAILED_READ_TIME {
+            return None;
+        }
+        let started_at = Instant::now();
+        let record_failure = |_| self.failed_read_time.update(|time| time + started_at.elapsed());
+        read(self.ledger).map_err(record_failure).ok()
+    }
+}
 
 impl CommittedBlocks for Blocks<'_> {
     fn find_block(&self, epoch: Epoch, height: Height) -> Option<Arc<Block>> {
-        let stored = self.0.read_limited_blocks(epoch, height, 1, 0).ok()?.blocks.pop()?;
+        let stored = self
+            .try_read(|ledger| ledger.read_limited_blocks(epoch, height, 1, 0))?
+            .blocks
+            .pop()?;
         Some(stored.block).filter(|block| block.header.height == height)
     }
 
     /// A statement on a block whose header is unreadable or damaged is shared, so peers compare it.
     fn find_header(&self, epoch: Epoch, height: Height) -> Option<Header> {
-        self.0.read_header(epoch, height).ok()?
+        self.try_read(|ledger| ledger.read_header(epoch, height))?
     }
 }

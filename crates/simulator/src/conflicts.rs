@@ -9,7 +9,20 @@ use nuvale_types::{
 use crate::random::Random;
 use crate::{HostIndex, Packet, Simulation, Violation};
 
+/// With their proposal signatures, this many votes fill the recipient's queue for their sender.
+const FLOOD_VOTE_COUNT: usize = 33_000;
+const FLOOD_PROBABILITY: f64 = 0.1;
+
 impl Packet {
+    /// One message of invalid votes for `block` that gets its sender paused.
+    pub fn from_invalid_votes(committee: &Committee, block: BlockId) -> Self {
+        // Its scalar is out of range, so it is refused without curve arithmetic.
+        let signature = Signature([u8::MAX; 64]);
+        let votes =
+            vec![Vote { block, signature, proposal_signature: signature }; FLOOD_VOTE_COUNT];
+        Self::Message(Envelope { epoch: committee.epoch(), message: Message::Votes(votes) })
+    }
+
     /// The message in which its signer delivers a vote, report or view start.
     pub fn from_statement(committee: &Committee, signed: SignedStatement) -> Self {
         let message = match signed.statement {
@@ -73,6 +86,11 @@ impl Simulation {
                         identity.sign_statement(&committee, statement),
                     )
                 });
+            if self.environment.random.draw_bool(FLOOD_PROBABILITY) {
+                let flood = Packet::from_invalid_votes(&committee, blocks[0]);
+                self.deliver_to_any_host(index, vec![first, flood, second]);
+                continue;
+            }
             let padding = self.draw_padding(index, &committee, &blocks);
             self.withheld_packets.push((index, second));
             self.deliver_to_any_host(index, [vec![first], padding].concat());

@@ -1,25 +1,34 @@
 //! Queues statements, unverified, until the committed chain tells which of them are ordinary.
+//!
+//! A queue takes every statement that it is given. The witness bounds it, by taking no message from
+//! a peer whose queue is full.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{BlockId, Epoch, Height, NodeId, View};
+use nuvale_types::{BlockId, Epoch, EpochChain, Height, NodeId};
 
-use super::record::{StatementRecord, find_deciding_height, is_committed_statement};
-use super::statement_store::ReceivedStatement;
+use super::record::{
+    StatementRecord, find_deciding_height, find_signed_block, is_committed_statement, is_valid,
+};
+use super::sample::{ReceivedStatement, select_samples};
+use super::sharing::Progress;
 use crate::Timestamp;
 
-/// The most that one source may have queued, about 10 MB. What it sends beyond that is lost.
-pub(super) const MAX_QUEUED_WEIGHT: usize = 1 << 16;
-/// The most of that which may wait for a commit, so that waiting statements block no other.
-const MAX_WAITING_WEIGHT: usize = MAX_QUEUED_WEIGHT / 4;
-/// The most that one request to the store takes from one source...
+/// A queue of this weight, about 12 MB, is full until it is drained. The message that fills it may
+/// add one frame's worth.
+pub(super) const FULL_QUEUE_WEIGHT: usize = 1 << 16;
+/// The most of that which may wait with each [`Readiness`], so that waiting never fills a queue.
+const MAX_WAITING_WEIGHT: usize = FULL_QUEUE_WEIGHT / 4;
+const MIN_COMPACTED_WEIGHT: usize = FULL_QUEUE_WEIGHT / 16;
+/// The most unverified weight that one request to the store takes from one source...
 const MAX_REQUEST_WEIGHT: usize = 1 << 14;
-/// ...and the most statements in it that are not known to be committed. Each may cost a read.
+/// ...and the most such statements that are not known to be committed. Each may cost a read, which
+/// consecutive ones on one block share, so those count once.
 const MAX_REQUEST_UNCOMMITTED: usize = 1024;
-/// How long a statement on a block in the pipeline waits for that block's commit.
-const COMMIT_WAIT: Duration = Duration::from_secs(1);
+/// How long a statement waits for its block's commit, and a committed one for others to share its write.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 /// No honest statement is further above the tip of a node that keeps up.
 pub(super) const MAX_PIPELINE_LEAD: u64 = 4 * PIPELINE_WINDOW;
 const MAX_COMMITTED_IDS: usize = 1 << 14;
@@ -32,14 +41,12 @@ pub(super) enum Source {
     Peer(NodeId),
 }
 
-/// How far the node has come.
+/// What decides whether a statement waits.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Progress {
+pub(super) struct Context {
     pub now: Timestamp,
-    pub epoch: Epoch,
-    pub view: View,
-    pub committed_height: Height,
-    /// Whether an honest node has signed far above `committed_height`.
+    pub progress: Progress,
+    /// Whether an honest node has signed far above the committed height.
     pub is_behind: bool,
     pub is_shutting_down: bool,
 }
@@ -55,9 +62,13 @@ enum Readiness {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Queue {
-    records: Vec<(StatementRecord, Timestamp)>,
+pub(super) struct Queue {
+    statements: VecDeque<(ReceivedStatement, Timestamp)>,
     weight: usize,
+    /// What the last request or compaction left of `weight`.
+    retained_weight: usize,
+    /// The highest `weight` since the queue was last drained or compacted.
+    peak_weight: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,90 +77,172 @@ pub(super) struct Inbox {
     committed_ids: CommittedIds,
 }
 
-/// The newest committed blocks, across epochs.
+/// The newest committed blocks in the ledger's order, across epochs.
 #[derive(Clone, Debug, Default)]
-struct CommittedIds(BTreeMap<(Epoch, Height), BlockId>);
+struct CommittedIds(VecDeque<(Epoch, BlockId)>);
 
 impl CommittedIds {
-    fn is_committed(&self, record: &StatementRecord) -> bool {
-        let find_id = |height| self.0.get(&(record.epoch, height)).copied();
-        is_committed_statement(&record.signed.statement, find_id)
+    fn is_committed(
+        &self,
+        ReceivedStatement { record, is_committed, .. }: &ReceivedStatement,
+    ) -> bool {
+        let find_id = |height| self.find_id(record.epoch, height);
+        *is_committed || is_committed_statement(&record.signed.statement, find_id)
+    }
+
+    /// The blocks of an epoch have consecutive heights from 1, so each step skips one epoch.
+    fn find_id(&self, epoch: Epoch, height: Height) -> Option<BlockId> {
+        let mut index = self.0.len().checked_sub(1)?;
+        while self.0[index].0 > epoch {
+            index = index.checked_sub(self.0[index].1.height.0.max(1) as usize)?;
+        }
+        let depth = self.0[index].1.height.0.checked_sub(height.0)?;
+        let (found_epoch, id) = self.0[index.checked_sub(depth as usize)?];
+        Some(id).filter(|id| (found_epoch, id.height) == (epoch, height))
     }
 }
 
 impl Inbox {
-    pub fn push_record(&mut self, source: Source, record: StatementRecord, now: Timestamp) {
-        let queue = self.queues.entry(source).or_default();
-        if queue.weight + record.get_weight() <= MAX_QUEUED_WEIGHT {
-            queue.weight += record.get_weight();
-            queue.records.push((record, now));
-        }
+    pub fn get_queue(&mut self, source: Source) -> &mut Queue {
+        self.queues.entry(source).or_default()
+    }
+
+    pub fn get_peak_weight(&self, source: Source) -> usize {
+        self.queues.get(&source).map_or(0, |queue| queue.peak_weight)
     }
 
     pub fn record_committed_block(&mut self, epoch: Epoch, block: BlockId) {
         let ids = &mut self.committed_ids.0;
-        ids.insert((epoch, block.height), block);
-        if ids.len() > MAX_COMMITTED_IDS {
-            ids.pop_first();
+        if ids.len() == MAX_COMMITTED_IDS {
+            ids.pop_front();
         }
+        ids.push_back((epoch, block));
+    }
+
+    /// Whether a statement has to go to the store now.
+    pub fn is_request_due(&mut self, context: Context) -> bool {
+        let is_due = |(received, received_at): &mut (ReceivedStatement, Timestamp)| {
+            received.is_committed = self.committed_ids.is_committed(received);
+            (!received.is_committed || context.is_overdue(*received_at))
+                && context.assess_readiness(&received.record, *received_at) == Readiness::Ready
+        };
+        self.queues.values_mut().any(|queue| {
+            queue.peak_weight > 2 * MAX_WAITING_WEIGHT || queue.statements.iter_mut().any(is_due)
+        })
     }
 
     /// Removes the statements that are ready for the store, those of the log first.
-    pub fn take_statements(&mut self, progress: Progress) -> Vec<ReceivedStatement> {
+    pub fn take_statements(&mut self, context: Context) -> Vec<ReceivedStatement> {
         let mut taken = Vec::new();
-        for (&source, queue) in &mut self.queues {
-            queue.take_statements(source, &self.committed_ids, progress, &mut taken);
+        for queue in self.queues.values_mut() {
+            queue.take_statements(&self.committed_ids, context, &mut taken);
         }
-        self.queues.retain(|_, queue| !queue.records.is_empty());
         taken
+    }
+
+    /// Replaces the committed statements by their samples, so that a store which waits for a disk or
+    /// an archive fills no honest peer's queue. Takes only the queues that have doubled, so the cost
+    /// per received statement is constant.
+    pub fn compact_queues(&mut self, epochs: &EpochChain) {
+        for queue in self.queues.values_mut() {
+            if queue.weight >= MIN_COMPACTED_WEIGHT.max(2 * queue.retained_weight) {
+                queue.compact_statements(&self.committed_ids, epochs);
+                queue.retained_weight = queue.weight;
+            }
+        }
     }
 }
 
 impl Queue {
+    pub fn push_statement(&mut self, received: ReceivedStatement, now: Timestamp) {
+        self.weight += received.record.get_weight();
+        self.peak_weight = self.peak_weight.max(self.weight);
+        self.statements.push_back((received, now));
+    }
+
     fn take_statements(
         &mut self,
-        source: Source,
         committed_ids: &CommittedIds,
-        progress: Progress,
+        context: Context,
         taken: &mut Vec<ReceivedStatement>,
     ) {
-        let (mut waiting_weight, mut taken_weight, mut uncommitted_count) = (0, 0, 0);
-        for (record, received_at) in std::mem::take(self).records {
-            let (weight, readiness) = (record.get_weight(), progress.assess(&record, received_at));
-            if readiness != Readiness::Ready && waiting_weight < MAX_WAITING_WEIGHT {
-                waiting_weight += weight;
-            } else if readiness == Readiness::Ahead {
-                continue;
-            } else if taken_weight < MAX_REQUEST_WEIGHT {
-                let is_committed = committed_ids.is_committed(&record);
-                if is_committed || uncommitted_count < MAX_REQUEST_UNCOMMITTED {
+        let (mut waiting, mut taken_weight, mut uncommitted_count) = (Vec::new(), 0, 0);
+        let (mut waiting_weights, mut previous_block) = ([0; 2], None);
+        while taken_weight < MAX_REQUEST_WEIGHT
+            && uncommitted_count < MAX_REQUEST_UNCOMMITTED
+            && let Some((mut received, received_at)) = self.statements.pop_front()
+        {
+            let weight = received.record.get_weight();
+            let readiness = context.assess_readiness(&received.record, received_at);
+            self.weight -= weight;
+            let waiting_weight = &mut waiting_weights[usize::from(readiness == Readiness::Ahead)];
+            if readiness != Readiness::Ready && *waiting_weight + weight <= MAX_WAITING_WEIGHT {
+                *waiting_weight += weight;
+                waiting.push((received, received_at));
+            } else if readiness != Readiness::Ahead || received.is_verified {
+                received.is_committed = committed_ids.is_committed(&received);
+                if !received.is_verified {
                     taken_weight += weight;
-                    uncommitted_count += usize::from(!is_committed);
-                    let is_logged = source == Source::Log;
-                    taken.push(ReceivedStatement { record, is_committed, is_logged });
-                    continue;
+                    let StatementRecord { epoch, signed, .. } = &received.record;
+                    let block = find_signed_block(&signed.statement).map(|block| (*epoch, block));
+                    let is_repeated = block.is_some() && block == previous_block;
+                    uncommitted_count += usize::from(!received.is_committed && !is_repeated);
+                    previous_block = block;
                 }
+                taken.push(received);
             }
-            self.weight += weight;
-            self.records.push((record, received_at));
+        }
+        self.weight += waiting_weights.iter().sum::<usize>();
+        self.retained_weight = self.weight;
+        if self.statements.is_empty() {
+            self.peak_weight = self.weight;
+            self.statements.shrink_to(MAX_WAITING_WEIGHT);
+        }
+        waiting.into_iter().rev().for_each(|queued| self.statements.push_front(queued));
+    }
+
+    /// Gives up at the first invalid signature, which no honest peer sends.
+    fn compact_statements(&mut self, committed_ids: &CommittedIds, epochs: &EpochChain) {
+        let mut are_all_valid = true;
+        let queued = self.statements.iter().map(|(received, _)| received);
+        let committed = queued.filter(|received| committed_ids.is_committed(received));
+        let samples = select_samples(committed, |epoch, signed| {
+            are_all_valid = are_all_valid && is_valid(epochs, epoch, signed);
+            true
+        });
+        if !are_all_valid {
+            return;
+        }
+        let previous = std::mem::take(self);
+        for (epoch, signed) in samples {
+            let record = StatementRecord { epoch, signed, headers: Vec::new() };
+            let sample = ReceivedStatement { record, is_committed: true, is_verified: true };
+            self.push_statement(sample, Timestamp::ZERO);
+        }
+        for (received, received_at) in previous.statements {
+            if !committed_ids.is_committed(&received) {
+                self.push_statement(received, received_at);
+            }
         }
     }
 }
 
-impl Progress {
-    fn assess(&self, record: &StatementRecord, received_at: Timestamp) -> Readiness {
-        let statement = &record.signed.statement;
+impl Context {
+    fn is_overdue(&self, received_at: Timestamp) -> bool {
+        self.is_shutting_down || self.now >= received_at + MAX_WAIT
+    }
+
+    fn assess_readiness(&self, record: &StatementRecord, received_at: Timestamp) -> Readiness {
+        let (statement, progress) = (&record.signed.statement, self.progress);
         let lead = find_deciding_height(statement)
-            .map_or(0, |height| height.0.saturating_sub(self.committed_height.0));
-        let is_undecided = record.epoch == self.epoch && lead > 0;
-        if record.epoch > self.epoch || is_undecided && self.is_behind {
+            .map_or(0, |height| height.0.saturating_sub(progress.committed_height.0));
+        let is_undecided = record.epoch == progress.epoch && lead > 0;
+        let is_near = lead <= MAX_PIPELINE_LEAD;
+        let may_commit_soon =
+            is_near && statement.view() <= progress.view.next() && !self.is_overdue(received_at);
+        if record.epoch > progress.epoch || is_undecided && self.is_behind && !is_near {
             Readiness::Ahead
-        } else if is_undecided
-            && lead <= MAX_PIPELINE_LEAD
-            && statement.view() <= self.view.next()
-            && self.now < received_at + COMMIT_WAIT
-            && !self.is_shutting_down
-        {
+        } else if is_undecided && (self.is_behind || may_commit_soon) {
             Readiness::InPipeline
         } else {
             Readiness::Ready

@@ -1,14 +1,17 @@
 //! P5: turns conflicting statements into evidence, and keeps and spreads that evidence.
 //!
-//! The [`Witness`] runs with consensus. It queues every statement that arrives and verifies none.
-//! Several times a second it hands them to the [`statement_store`], which runs on a thread of its own,
-//! compares them with everything that it has stored, and shares with all peers each statement that
-//! is not on the committed chain. Of two conflicting statements at least one is of that kind, so it
-//! reaches the node that holds the other.
+//! The [`Witness`] runs with consensus. It queues every statement that arrives, and hands them to
+//! the [`statement_store`], which runs on a thread of its own, compares them with everything that it
+//! has stored, and shares with all peers each statement that is not on the committed chain. Of two
+//! conflicting statements at least one is of that kind, so it reaches the node that holds the other.
+//!
+//! No flood hides a statement: the replica handles a message only after all its statements are
+//! queued, and a peer whose queue is full is paused.
 
 mod inbox;
 mod newest;
 mod record;
+mod sample;
 mod sharing;
 mod statement_store;
 #[cfg(test)]
@@ -23,11 +26,12 @@ use nuvale_types::{
     Height, NodeId, SignedStatement, VerifiedCertificate, VerifiedEvidence, VerifyError, View,
 };
 
-use self::inbox::{Inbox, MAX_PIPELINE_LEAD, Progress, Source};
+use self::inbox::{Context, FULL_QUEUE_WEIGHT, Inbox, MAX_PIPELINE_LEAD, Source};
 use self::newest::NewestStatements;
 pub use self::record::StatementRecord;
 use self::record::{Extractor, find_certificate};
-use self::sharing::{MAX_PAGE_WEIGHT, Sharing};
+use self::sample::ReceivedStatement;
+use self::sharing::{MAX_PAGE_WEIGHT, Progress, Sharing};
 pub use self::sharing::{ShareCursor, StatementPage};
 pub use self::statement_store::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, StoreRequest, StoreResponse,
@@ -35,8 +39,10 @@ pub use self::statement_store::{
 };
 use crate::{Envelope, Message, Recipients, Timestamp};
 
-/// The time from the store's response to the next request. Each request costs one write.
+/// The least time from the store's response to the next request. Each request costs one write.
 const STORE_INTERVAL: Duration = Duration::from_millis(200);
+/// How often the queues are compacted while the store does not respond.
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) enum WitnessEvent {
@@ -59,8 +65,9 @@ pub(crate) struct Witness {
     newest: NewestStatements,
     sharing: Sharing,
     received_pages: BTreeMap<NodeId, StatementPage>,
-    /// `None` while the store handles a request.
-    next_request_at: Option<Timestamp>,
+    is_store_busy: bool,
+    /// When to consider a request or, while the store is busy, to compact the queues.
+    next_step_at: Timestamp,
     is_shutting_down: bool,
     events: VecDeque<WitnessEvent>,
 }
@@ -80,7 +87,8 @@ impl Witness {
             newest: NewestStatements::default(),
             sharing: Sharing::new(),
             received_pages: BTreeMap::new(),
-            next_request_at: Some(Timestamp::ZERO),
+            is_store_busy: false,
+            next_step_at: Timestamp::ZERO,
             is_shutting_down: false,
             events: VecDeque::new(),
         }
@@ -90,7 +98,17 @@ impl Witness {
         self.events.pop_front()
     }
 
-    /// Takes every message of every epoch, whether or not consensus has a use for it.
+    /// A message of `peer` adds to its own queue, and through consensus to that of the log.
+    fn get_peak_weight(&self, peer: NodeId) -> usize {
+        self.inbox.get_peak_weight(Source::Peer(peer)).max(self.inbox.get_peak_weight(Source::Log))
+    }
+
+    pub fn is_peer_paused(&self, peer: NodeId) -> bool {
+        self.get_peak_weight(peer) > FULL_QUEUE_WEIGHT
+    }
+
+    /// Takes every message of every epoch, whether or not consensus has a use for it. After an error,
+    /// which is what a paused `sender` gets, the caller must not handle the message.
     pub fn handle_message(
         &mut self,
         now: Timestamp,
@@ -98,6 +116,8 @@ impl Witness {
         envelope: &Envelope,
         epochs: &EpochChain,
     ) -> Result<(), VerifyError> {
+        let peak_weight = self.get_peak_weight(sender);
+        VerifyError::check_limit("the queued weight", peak_weight, FULL_QUEUE_WEIGHT)?;
         match &envelope.message {
             Message::Evidence(evidence) => self.handle_evidence(sender, evidence, epochs)?,
             Message::FetchEvidence => drop(self.evidence_askers.insert(sender)),
@@ -120,11 +140,13 @@ impl Witness {
         epochs: &EpochChain,
     ) {
         let is_current = *epoch == epochs.current().epoch();
+        let queue = self.inbox.get_queue(Source::Peer(sender));
         let accept_record = |record: StatementRecord| {
             if is_current && record.signed.node_id == sender {
                 self.newest.record_claimed(record.epoch, record.signed);
             }
-            self.inbox.push_record(Source::Peer(sender), record, now);
+            let received = ReceivedStatement { record, is_committed: false, is_verified: false };
+            queue.push_statement(received, now);
         };
         let committee = epochs.get_committee(*epoch).ok().map(Arc::as_ref);
         let mut extractor = Extractor { epoch: *epoch, committee, accept_record };
@@ -166,9 +188,11 @@ impl Witness {
         epoch: Epoch,
         committee: Option<&'epoch Committee>,
     ) -> Extractor<'epoch, impl FnMut(StatementRecord)> {
+        let (newest, queue) = (&mut self.newest, self.inbox.get_queue(Source::Log));
         let accept_record = move |record: StatementRecord| {
-            self.newest.record_verified(record.epoch, record.signed);
-            self.inbox.push_record(Source::Log, record, now);
+            newest.record_verified(record.epoch, record.signed);
+            let received = ReceivedStatement { record, is_committed: false, is_verified: true };
+            queue.push_statement(received, now);
         };
         Extractor { epoch, committee, accept_record }
     }
@@ -206,7 +230,7 @@ impl Witness {
     }
 
     pub fn handle_store_response(&mut self, now: Timestamp, response: StoreResponse) {
-        self.next_request_at = Some(now + STORE_INTERVAL);
+        (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
         self.sharing.end = response.shared_end;
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
@@ -239,24 +263,31 @@ impl Witness {
         committed_height: Height,
     ) {
         let is_shutting_down = self.is_shutting_down;
-        if !self.next_request_at.is_some_and(|due_at| now >= due_at || is_shutting_down) {
+        if now < self.next_step_at && (self.is_store_busy || !is_shutting_down) {
             return;
         }
-        self.next_request_at = Some(now + STORE_INTERVAL);
-        let epoch = epochs.current().epoch();
-        self.exchange_evidence(epoch);
+        if self.is_store_busy {
+            self.next_step_at = now + COMPACTION_INTERVAL;
+            return self.inbox.compact_queues(epochs);
+        }
+        self.next_step_at = now + STORE_INTERVAL;
+        let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
+        self.exchange_evidence(progress.epoch);
         let reached_height = self.newest.get_reached_height(epochs.current());
         let is_behind = reached_height.0 > committed_height.0 + MAX_PIPELINE_LEAD / 2;
-        let progress = Progress { now, epoch, view, committed_height, is_behind, is_shutting_down };
-        let statements = self.inbox.take_statements(progress);
-        let ready_peers = self.sharing.list_ready_peers(now);
-        let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(self.sharing.end));
-        if is_page_due || !statements.is_empty() || !self.received_pages.is_empty() {
-            self.next_request_at = None;
-            let (epochs, pages) = (epochs.clone(), std::mem::take(&mut self.received_pages));
-            let shared_end = self.sharing.end;
-            let request = StoreRequest { epochs, view, statements, pages, ready_peers, shared_end };
-            self.events.push_back(WitnessEvent::StoreStatements(request));
+        let context = Context { now, progress, is_behind, is_shutting_down };
+        let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
+        let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
+        if is_page_due || !self.received_pages.is_empty() || self.inbox.is_request_due(context) {
+            (self.is_store_busy, self.next_step_at) = (true, now + COMPACTION_INTERVAL);
+            self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
+                epochs: epochs.clone(),
+                progress,
+                statements: self.inbox.take_statements(context),
+                pages: std::mem::take(&mut self.received_pages),
+                ready_peers,
+                shared_end,
+            }));
         }
     }
 

@@ -7,24 +7,30 @@ use nuvale_types::{Committee, Epoch, Height, NodeId, SignedStatement};
 use super::record::{StatementKind, get_kind, get_slot};
 
 #[derive(Clone, Debug, Default)]
-struct HighestStatements(BTreeMap<(NodeId, StatementKind), (Epoch, SignedStatement)>);
+struct HighestStatements(
+    BTreeMap<NodeId, [Option<(Epoch, SignedStatement)>; StatementKind::ALL.len()]>,
+);
 
 impl HighestStatements {
     /// Only a higher statement replaces one, so a replay changes nothing.
-    fn raise_statement(&mut self, epoch: Epoch, signed: SignedStatement) {
-        let key = (signed.node_id, get_kind(&signed.statement));
-        let highest = self.0.entry(key).or_insert((epoch, signed));
-        if (epoch, get_slot(&signed.statement)) > (highest.0, get_slot(&highest.1.statement)) {
-            *highest = (epoch, signed);
+    fn raise_statement(&mut self, epoch: Epoch, signed: &SignedStatement) {
+        let kind = get_kind(&signed.statement);
+        let highest = &mut self.0.entry(signed.node_id).or_default()[kind as usize];
+        let highest_slot =
+            highest.as_ref().map(|(epoch, signed)| (*epoch, get_slot(&signed.statement)));
+        if Some((epoch, get_slot(&signed.statement))) > highest_slot {
+            *highest = Some((epoch, *signed));
         }
     }
 
     fn find_statement(
         &self,
         epoch: Epoch,
-        key: (NodeId, StatementKind),
+        (node_id, kind): (NodeId, StatementKind),
     ) -> Option<SignedStatement> {
-        self.0.get(&key).filter(|highest| highest.0 == epoch).map(|highest| highest.1)
+        self.0.get(&node_id)?[kind as usize]
+            .filter(|highest| highest.0 == epoch)
+            .map(|highest| highest.1)
     }
 }
 
@@ -37,11 +43,11 @@ pub(super) struct NewestStatements {
 
 impl NewestStatements {
     pub fn record_verified(&mut self, epoch: Epoch, signed: SignedStatement) {
-        self.verified.raise_statement(epoch, signed);
+        self.verified.raise_statement(epoch, &signed);
     }
 
     pub fn record_claimed(&mut self, epoch: Epoch, signed: SignedStatement) {
-        self.claimed.raise_statement(epoch, signed);
+        self.claimed.raise_statement(epoch, &signed);
     }
 
     /// The signer's highest valid statement of each kind in the committee's epoch.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Block, BlockId, Certificate, Committee, Epoch, Header, Height, Justification, NodeId,
-    Signature, SignedStatement, Statement, View,
+    Block, BlockId, Certificate, Committee, Epoch, EpochChain, Header, Height, Justification,
+    NodeId, Signature, SignedStatement, Statement, View,
 };
 
 use crate::{Message, Report};
@@ -26,6 +26,10 @@ impl StatementRecord {
     pub(super) fn get_weight(&self) -> usize {
         1 + 2 * self.headers.len()
     }
+}
+
+pub(super) fn is_valid(epochs: &EpochChain, epoch: Epoch, signed: &SignedStatement) -> bool {
+    epochs.get_committee(epoch).and_then(|committee| signed.verify(committee)).is_ok()
 }
 
 /// The order of one signer's statements of one kind.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
-use nuvale_types::{Digest, NodeId};
+use nuvale_types::{Digest, Epoch, Height, NodeId, View};
 
 use super::record::StatementRecord;
 use crate::Timestamp;
@@ -31,12 +31,28 @@ impl ShareCursor {
     }
 }
 
+/// How far a node has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Progress {
+    pub epoch: Epoch,
+    pub view: View,
+    pub committed_height: Height,
+}
+
+impl Progress {
+    pub fn is_behind(self, other: Self) -> bool {
+        (self.epoch, self.view) < (other.epoch, other.view)
+            || (self.epoch, self.committed_height) < (other.epoch, other.committed_height)
+    }
+}
+
 /// The records that follow `start` in the sender's shared list. An empty page asks for the
 /// recipient's cursor.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StatementPage {
     pub start: ShareCursor,
     pub records: Vec<StatementRecord>,
+    pub(super) sender_progress: Progress,
 }
 
 #[derive(Clone, Copy, Debug)]

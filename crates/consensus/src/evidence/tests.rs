@@ -3,8 +3,7 @@
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Signature, Statement};
 
-use super::inbox::MAX_QUEUED_WEIGHT;
-use super::statement_store::{BASE_QUOTA, QUOTA_PER_VIEW};
+use super::statement_store::quota::{BASE_QUOTA, QUOTA_PER_VIEW};
 use super::*;
 use crate::{Report, Vote};
 
@@ -12,6 +11,8 @@ const VIEW: View = View(1);
 const LEADER_ID: NodeId = NodeId(1);
 const SIGNER_ID: NodeId = NodeId(2);
 const PEER_ID: NodeId = NodeId(3);
+/// Its scalar is out of range, so it is refused without curve arithmetic.
+const INVALID_SIGNATURE: Signature = Signature([u8::MAX; 64]);
 
 struct Ledger(Vec<Arc<Block>>);
 
@@ -147,6 +148,36 @@ impl Node {
         has_requested
     }
 
+    fn commit_block(&mut self, block: &Arc<Block>) {
+        self.witness.inbox.record_committed_block(Epoch(0), block.header.compute_id());
+        self.ledger.0.push(block.clone());
+    }
+
+    /// Sends votes for distant views, each with 64 headers and so of weight 129.
+    fn exhaust_quota(&mut self) {
+        let quota_count = (BASE_QUOTA + QUOTA_PER_VIEW * VIEW.0).div_ceil(129);
+        let sender_progress = Progress { epoch: Epoch(0), view: VIEW, committed_height: Height(0) };
+        let build_child = |parent: &Header| {
+            Some(Header {
+                height: parent.height.next(),
+                parent: parent.compute_digest(),
+                ..*parent
+            })
+        };
+        for index in 0..quota_count + 10 {
+            let first = Header { view: View(100 + index), ..self.ledger.0[0].header };
+            let headers: Vec<_> =
+                std::iter::successors(Some(first), build_child).take(64).collect();
+            let signed = self.sign_statement(Statement::Vote(headers[63].compute_id()));
+            let records = vec![StatementRecord { epoch: Epoch(0), signed, headers }];
+            let page = StatementPage { start: ShareCursor::START, records, sender_progress };
+            self.receive_message(SIGNER_ID, Message::Statements(page));
+            self.run_interval(STORE_INTERVAL);
+        }
+        assert_eq!(self.witness.sharing.end.record_count, quota_count);
+        self.sent.clear();
+    }
+
     fn list_newest(&self) -> Vec<Statement> {
         let newest = self.witness.get_newest_statements(SIGNER_ID, self.epochs.current());
         newest.iter().map(|signed| signed.statement).collect()
@@ -179,8 +210,7 @@ fn committed_votes_take_constant_space_per_window_and_are_not_shared() {
             assert_eq!(node.store_statements(), []);
         }
     }
-    // Two votes and one sample entry in each of three windows.
-    assert_eq!(node.store.len(), 9);
+    assert_eq!(node.store.len(), [1, 1024, 2048, 3000].len());
     assert_eq!(node.witness.sharing.end, ShareCursor::START);
 }
 
@@ -335,47 +365,117 @@ fn the_newest_statements_and_the_evidence_survive_a_restart() {
 }
 
 #[test]
-fn a_flood_of_one_peer_displaces_no_statement_of_another() {
+fn a_flood_pauses_its_sender_alone_and_displaces_no_statement() {
     let mut node = Node::new(5);
-    for _ in 0..MAX_QUEUED_WEIGHT {
-        node.receive_signed_vote(NodeId(100), invent_block(1, 5), Signature::ZERO);
-    }
+    let block = invent_block(1, 5);
+    let invalid =
+        Vote { block, signature: INVALID_SIGNATURE, proposal_signature: INVALID_SIGNATURE };
+    let mut votes = vec![invalid; FULL_QUEUE_WEIGHT / 2];
+    votes
+        .push(Vote { signature: node.sign_statement(Statement::Vote(block)).signature, ..invalid });
     node.receive_vote(node.get_committed_id(5));
-    node.receive_vote(invent_block(1, 5));
+    node.receive_message(SIGNER_ID, Message::Votes(votes));
+    assert!(node.witness.is_peer_paused(SIGNER_ID));
+    let envelope = Envelope { epoch: Epoch(0), message: Message::Votes(vec![invalid]) };
+    assert!(node.witness.handle_message(node.now, SIGNER_ID, &envelope, &node.epochs).is_err());
+
+    let block = build_chain(node.epochs.current(), None, 1, 1).remove(0);
+    node.receive_message(LEADER_ID, Message::Proposal { block, origins: Vec::new() });
     node.run_interval(STORE_INTERVAL);
-    assert_eq!(node.evidence.len(), 1);
-    let request_count =
-        std::iter::from_fn(|| node.run_interval(STORE_INTERVAL).then_some(())).count();
-    assert_eq!(request_count, MAX_QUEUED_WEIGHT / 1024 - 1, "half of the flood is lost");
+    assert_eq!(node.evidence[0].node_id, LEADER_ID);
+    assert_eq!(node.store_statements()[1..], CONFLICTING_VOTES);
+    assert!(!node.witness.is_peer_paused(SIGNER_ID));
 }
 
 #[test]
-fn a_signer_beyond_its_quota_is_compared_and_no_longer_stored() {
-    let mut node = Node::new(5);
-    node.receive_vote(node.get_committed_id(5));
-    // Each proposal with 64 headers has the weight 129.
-    let quota_count = (BASE_QUOTA + QUOTA_PER_VIEW * VIEW.0).div_ceil(129);
-    let committee = node.epochs.current().clone();
-    let mut headers = vec![node.ledger.0[0].header; 64];
-    for index in 0..quota_count + 10 {
-        headers[0].view = View(100 + index);
-        for index in 1..headers.len() {
-            let parent = headers[index - 1];
-            headers[index] =
-                Header { height: parent.height.next(), parent: parent.compute_digest(), ..parent };
+fn a_stalled_store_pauses_no_honest_peer_and_loses_no_conflict() {
+    let mut node = Node::new(FULL_QUEUE_WEIGHT as u64 / 2 + 1);
+    let blocks = std::mem::take(&mut node.ledger.0);
+    node.witness.is_store_busy = true;
+    for block in &blocks {
+        let proposal = Message::Proposal { block: block.clone(), origins: Vec::new() };
+        node.receive_message(LEADER_ID, proposal);
+        match block.header.compute_id() {
+            id if id.height.0 == 5 => node.receive_vote(id),
+            id if id.height.0 < 4000 => node.receive_signed_vote(SIGNER_ID, id, INVALID_SIGNATURE),
+            _ => {}
         }
-        let signed =
-            sign_statement(&committee, SIGNER_ID, Statement::Vote(headers[63].compute_id()));
-        let records = vec![StatementRecord { epoch: Epoch(0), signed, headers: headers.clone() }];
-        node.receive_message(
-            PEER_ID,
-            Message::Statements(StatementPage { start: ShareCursor::START, records }),
-        );
-        node.run_interval(STORE_INTERVAL);
+        node.commit_block(block);
+        node.run_interval(Duration::from_millis(2));
     }
-    assert_eq!(node.witness.sharing.end.record_count, quota_count);
+    assert!(node.witness.get_peak_weight(LEADER_ID) < FULL_QUEUE_WEIGHT / 8);
+    node.witness.is_store_busy = false;
     node.receive_vote(invent_block(1, 5));
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn committed_statements_cost_one_request_per_second() {
+    let mut node = Node::new(1000);
+    let mut request_count = 0;
+    for block in std::mem::take(&mut node.ledger.0) {
+        node.receive_vote(block.header.compute_id());
+        node.commit_block(&block);
+        request_count += usize::from(node.run_interval(Duration::from_millis(10)));
+    }
+    assert!((8..=10).contains(&request_count), "{request_count} requests in 10 s");
+}
+
+#[test]
+fn beyond_its_quota_a_signer_is_stored_only_in_slots_that_the_ledger_has_reached() {
+    let mut node = Node::new(600);
+    // View 0 has the heights up to 100, and view 1 the others.
+    node.ledger.0[..100].iter_mut().for_each(|block| Arc::make_mut(block).header.view = View(0));
+    node.exhaust_quota();
+    let mut check_vote = |block: BlockId, is_stored: bool| {
+        let expected_count = node.witness.sharing.end.record_count + u64::from(is_stored);
+        node.receive_vote(block);
+        let kinds = node.store_statements();
+        assert_eq!(node.witness.sharing.end.record_count, expected_count, "{block:?}");
+        kinds
+    };
+    for (view, lowest, highest) in [(0, 1, 356), (1, 101, 856), (2, 601, 856)] {
+        for height in [lowest - 1, lowest, highest, highest + 1] {
+            let is_stored = (lowest..=highest).contains(&height);
+            assert_eq!(check_vote(invent_block(view, height), is_stored), []);
+        }
+    }
+    assert_eq!(check_vote(invent_block(3, 601), false), []);
+    // A dropped vote is still compared, and a named signer needs no reserved slot.
+    assert_eq!(check_vote(invent_block(100, 64), false), CONFLICTING_VOTES);
+    check_vote(invent_block(1, 700), false);
+}
+
+#[test]
+fn a_node_that_is_behind_acknowledges_no_shared_statement_that_it_has_dropped() {
+    let [mut node, mut peer] = [(); 2].map(|()| Node::new(600));
+    let later_blocks = peer.ledger.0.split_off(5);
+    peer.exhaust_quota();
+    node.receive_vote(invent_block(9999, 1));
+    node.receive_vote(invent_block(1, 500));
+    node.share_with(&mut peer);
+    peer.ledger.0.extend(later_blocks);
+    peer.receive_vote(peer.get_committed_id(500));
+    node.exchange_messages(&mut peer);
+    assert_eq!(peer.store_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn votes_conflict_once_the_history_that_links_them_is_readable() {
+    let mut node = Node::new(20);
+    let blocks = node.ledger.0.clone();
+    // The first pair makes the store search the committed headers up to height 20.
+    for (lower, higher_height, expected) in
+        [(node.get_committed_id(19), 20, &[][..]), (invent_block(1, 5), 8, &CONFLICTING_VOTES)]
+    {
+        node.receive_vote(lower);
+        node.receive_vote(node.get_committed_id(higher_height));
+        node.ledger.0.clear();
+        assert_eq!(node.store_statements(), []);
+        node.ledger.0 = blocks.clone();
+        node.receive_signed_vote(PEER_ID, lower, INVALID_SIGNATURE);
+        assert_eq!(node.store_statements(), expected);
+    }
 }
 
 #[test]
@@ -387,6 +487,10 @@ fn a_node_that_is_behind_shares_none_of_the_votes_ahead_of_it() {
         let signed = sign_statement(node.epochs.current(), signer_id, Statement::Vote(block));
         node.receive_signed_vote(signer_id, block, signed.signature);
     }
+    for _ in 0..FULL_QUEUE_WEIGHT / 4 {
+        node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
+    }
+    node.receive_vote(later_blocks[0].header.compute_id());
     node.store_statements();
     assert_eq!(node.store.len(), 0);
     node.ledger.0.extend(later_blocks);

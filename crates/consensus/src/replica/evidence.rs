@@ -2,13 +2,20 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{Block, NodeSignature, Statement};
+use nuvale_types::{Block, NodeId, NodeSignature, Statement};
 
 use super::Replica;
 use crate::evidence::WitnessEvent;
 use crate::{Output, Recipients, Vote};
 
 impl Replica {
+    /// P5: whether `peer` has sent more statements than the store has handled. The driver then holds
+    /// that peer's messages back, and asks again after [`Replica::advance`]. A message that it passes
+    /// nevertheless is refused whole.
+    pub fn is_peer_paused(&self, peer: NodeId) -> bool {
+        self.witness.is_peer_paused(peer)
+    }
+
     /// The store may lack the statements of the log's last blocks.
     pub(super) fn observe_replayed_blocks(&mut self, recent_blocks: &[Arc<Block>]) {
         let (chain, now) = (self.core.chain(), self.environment.now());

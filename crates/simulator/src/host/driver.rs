@@ -18,6 +18,8 @@ use crate::{Defect, Packet, Violation};
 /// The mean time from an input to `advance`. Inputs that arrive meanwhile share that call.
 const ADVANCE_DELAY: Duration = Duration::from_micros(30);
 const ENCLAVE_CALL_DELAY: Duration = Duration::from_micros(50);
+/// How long a packet of a paused peer waits before the driver asks the replica again.
+const PAUSED_PEER_DELAY: Duration = Duration::from_millis(50);
 const SNAPSHOT_PROBABILITY: f64 = 0.05;
 /// The probability that an fsync takes up to 300 ms.
 const FSYNC_STALL_PROBABILITY: f64 = 0.003;
@@ -61,6 +63,12 @@ impl Host {
     ) -> Result<(), Violation> {
         let input = match event {
             Event::Input(input) => Some(input),
+            Event::Packet { sender, .. }
+                if self.get_process().machine.replica().is_peer_paused(sender) =>
+            {
+                self.schedule_event(environment.now + PAUSED_PEER_DELAY, event);
+                None
+            }
             Event::Packet { sender, packet: Packet::Message(envelope) } => {
                 Some(Input::Message { sender, envelope })
             }

@@ -4,11 +4,12 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::{Message, VoteRouting};
+use nuvale_consensus::{Envelope, Message, Report, VoteRouting};
 use nuvale_simulator::{Change, HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{
-    BlockId, Committee, Digest, EvidenceKind, Height, NodeId, Signature, Statement, View,
+    BlockId, Committee, Digest, EvidenceKind, Header, Height, NodeId, Signature, SignedStatement,
+    Statement, View, VoteProof,
 };
 
 const SIGNER: HostIndex = 3;
@@ -59,6 +60,42 @@ impl Cluster {
         }
         let packet = Packet::from_statement(&self.committee, signed);
         self.simulation.deliver_packet(SIGNER, recipient, packet);
+    }
+
+    /// Sends every honest host valid proposals for distant views, each with 64 headers, at half the rate
+    /// at which they are stored.
+    fn exhaust_quota(&mut self) -> Result<(), Violation> {
+        let template = self.simulation.get_acknowledgements()[0].certificate.header;
+        let build_child = |parent: &Header| {
+            Some(Header {
+                height: parent.height.next(),
+                parent: parent.compute_digest(),
+                ..*parent
+            })
+        };
+        let views = (1000..).map(View).filter(|view| self.committee.get_leader(*view) == SIGNER_ID);
+        for view in views.take(2200) {
+            let chain = std::iter::successors(Some(Header { view, ..template }), build_child);
+            let headers: Vec<_> = chain.take(64).collect();
+            let proposal = Statement::Proposal(headers[63].compute_id());
+            let proposal = sign_statement(&self.committee, SIGNER_ID, proposal);
+            let statement = Statement::Report { view, last_vote: None };
+            let proof =
+                VoteProof { headers, proposal_signature: proposal.signature, justification: None };
+            let report =
+                Report { signed: SignedStatement { statement, ..proposal }, proof: Some(proof) };
+            let envelope =
+                Envelope { epoch: template.epoch, message: Message::Report(report.into()) };
+            for host_index in HONEST_HOSTS {
+                self.simulation.deliver_packet(
+                    SIGNER,
+                    host_index,
+                    Packet::Message(envelope.clone()),
+                );
+            }
+            self.simulation.run_for(Duration::from_millis(3))?;
+        }
+        Ok(())
     }
 
     fn list_evidence(&self, host_index: HostIndex) -> Vec<(NodeId, EvidenceKind)> {
@@ -140,6 +177,40 @@ fn invalid_votes_between_two_statements_hide_no_conflict() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_flood_that_fills_the_queue_between_two_statements_hides_no_conflict() {
+    check_conflicts(&CONFLICTS, |cluster, block| {
+        for _ in 0..2 {
+            let flood = Packet::from_invalid_votes(&cluster.committee, block);
+            cluster.simulation.deliver_packet(SIGNER, 0, flood);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_exhausted_quota_hides_no_conflict_in_a_view_that_the_ledger_has_reached()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::Leader)?;
+    let block = cluster.commit_blocks(10)?;
+    cluster.exhaust_quota()?;
+    let next_block = BlockId { height: Height(block.height.0 + 10), ..block };
+    for ([first, second], _) in [CONFLICTS[0], CONFLICTS[5]].map(|build| build(next_block)) {
+        cluster.send_statement(0, first, true);
+        cluster.send_statement(1, second, true);
+    }
+    // The hosts share the padding first.
+    let has_evidence = |simulation: &Simulation| {
+        HONEST_HOSTS.iter().all(|host_index| simulation.get_evidence(*host_index).len() == 2)
+    };
+    assert!(cluster.simulation.run_until(
+        Duration::from_secs(1),
+        Duration::from_secs(200),
+        has_evidence
+    )?);
+    cluster.simulation.check_evidence()
 }
 
 #[test]

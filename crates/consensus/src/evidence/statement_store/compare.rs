@@ -33,7 +33,7 @@ fn get_evidence_key(epoch: Epoch, signer_id: NodeId, kind: EvidenceKind) -> Key 
 }
 
 /// The prefix of the keys of all statements with the signer, kind and view of `signed`.
-fn get_view_key(epoch: Epoch, signed: &SignedStatement) -> Key {
+pub(super) fn get_view_key(epoch: Epoch, signed: &SignedStatement) -> Key {
     get_kind_key(Table::Statements, epoch, signed.node_id, get_kind(&signed.statement))
         .with_numbers(&[signed.statement.view().0])
 }
@@ -131,6 +131,13 @@ impl StatementStore<'_> {
                 let key = get_header_key(Table::AwaitedHeaders, epoch, height, digest)
                     .with_bytes(&get_statement_key(epoch, &second).0);
                 self.tables.insert_value(&key, &(height, second));
+                // The header may be committed, in history that the node cannot read yet.
+                let searched_key = Key::new(Table::SearchedHeights, &[epoch.0]);
+                if self.tables.get_value(&searched_key) >= Some(height)
+                    && self.find_committed_header(epoch, height).is_none()
+                {
+                    self.tables.insert_value(&searched_key, &Height(height.0 - 1));
+                }
             }
             Link::MissingHeader(..) | Link::NoConflict => {}
         }
@@ -200,9 +207,12 @@ impl StatementStore<'_> {
 
     /// Compares again the pairs that await a header at a height that has committed since.
     pub(super) fn link_newly_committed_headers(&mut self) {
-        for epoch in (0..=self.epochs.current().epoch().0).map(Epoch) {
+        let mut remaining_keys = Key::new(Table::AwaitedHeaders, &[]).get_range();
+        while let Some((key, _)) = self.tables.find_first::<AwaitedHeader>(remaining_keys.clone()) {
+            let epoch = key.get_epoch();
             let searched_key = Key::new(Table::SearchedHeights, &[epoch.0]);
             let awaited_key = Key::new(Table::AwaitedHeaders, &[epoch.0]);
+            remaining_keys.start = awaited_key.get_end();
             loop {
                 let searched: Height = self.tables.get_value(&searched_key).unwrap_or_default();
                 let keys = awaited_key.with_numbers(&[searched.0]).get_end()..awaited_key.get_end();
@@ -273,11 +283,13 @@ impl StatementStore<'_> {
         }
     }
 
-    /// Whether evidence shows that the signer of this proposal or vote has signed two chains of them.
+    /// Whether evidence shows that the signer has signed two conflicting statements of this kind.
     pub(super) fn is_fork_proven(&self, epoch: Epoch, signed: &SignedStatement) -> bool {
-        let kind = match signed.statement {
-            Statement::Proposal(_) => EvidenceKind::ConflictingProposals,
-            _ => EvidenceKind::ConflictingVotes,
+        let kind = match get_kind(&signed.statement) {
+            StatementKind::Proposal => EvidenceKind::ConflictingProposals,
+            StatementKind::Vote => EvidenceKind::ConflictingVotes,
+            StatementKind::Report => EvidenceKind::ConflictingReports,
+            StatementKind::ViewStart => EvidenceKind::ConflictingViewStarts,
         };
         self.is_proven(epoch, signed.node_id, kind)
     }

@@ -61,8 +61,7 @@ impl OrderedMap for MemoryStore {
 pub(super) enum Table {
     /// Epoch, signer, kind, view, height, digest: a verified `StoredStatement`.
     Statements = 0,
-    /// Epoch, signer, kind, view, window: the lowest and highest committed statement in the window.
-    Samples = 1,
+    // Version 0.2.0 wrote copies of some of those to table 1, which nothing reads.
     /// Epoch, signer, view: a report, unless one for a later view hides every vote that it hides.
     HidingReports = 2,
     /// Epoch, height, digest: a header that was not committed when it arrived.
@@ -101,6 +100,11 @@ impl Key {
 
     pub fn with_bytes(&self, bytes: &[u8]) -> Self {
         Self([&self.0, bytes].concat())
+    }
+
+    /// For the tables whose keys start with an epoch.
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(u64::from_be_bytes(*self.0[1..].first_chunk().expect("the key has an epoch")))
     }
 
     /// The lowest key above all keys that start with this one.

@@ -6,47 +6,33 @@
 mod compare;
 mod map;
 mod pages;
+pub(super) mod quota;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
-use nuvale_types::limits::{MAX_EVIDENCE_HEADERS, PIPELINE_WINDOW};
+use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement, VerifiedEvidence,
-    View,
 };
 
+use self::compare::get_view_key;
 pub use self::map::{CommittedBlocks, KeyValue, MemoryStore, OrderedMap};
 use self::map::{Key, Table, Tables};
+use self::quota::QuotaExceeded;
 use super::record::{
     Extractor, MAX_RECORD_HEADERS, StatementKind, StatementRecord, find_signed_block, get_kind,
-    get_slot, is_committed_statement,
+    get_slot, is_committed_statement, is_valid,
 };
-use super::sharing::{ShareCursor, StatementPage};
+use super::sample::{ReceivedStatement, SAMPLE_WINDOW, select_samples};
+use super::sharing::{Progress, ShareCursor, StatementPage};
 use crate::Message;
-
-/// The lowest and the highest committed statement of each window of this many heights are kept. A
-/// statement that can be linked to one in between can be linked to one of these.
-const SAMPLE_WINDOW: u64 = MAX_EVIDENCE_HEADERS as u64;
-/// Per epoch and signer, the weight that is kept of statements on blocks outside this node's log...
-pub(super) const BASE_QUOTA: u64 = 1 << 18;
-/// ...and what each view adds: more than an honest node signs for a view's discarded blocks.
-pub(super) const QUOTA_PER_VIEW: u64 = 16 * PIPELINE_WINDOW;
-
-#[derive(Clone, Debug)]
-pub(super) struct ReceivedStatement {
-    pub record: StatementRecord,
-    /// Whether it is known to be a committed statement. If not, the store checks.
-    pub is_committed: bool,
-    /// Whether it is of a block or certificate that the node has verified.
-    pub is_logged: bool,
-}
 
 #[derive(Clone, Debug)]
 pub struct StoreRequest {
     pub(super) epochs: EpochChain,
-    pub(super) view: View,
+    pub(super) progress: Progress,
     pub(super) statements: Vec<ReceivedStatement>,
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The peers that may be sent a page, each with its cursor if that is known.
@@ -77,7 +63,7 @@ struct StatementStore<'request> {
     tables: Tables<'request>,
     ledger: &'request dyn CommittedBlocks,
     epochs: &'request EpochChain,
-    view: View,
+    progress: Progress,
     /// What this request has read from `ledger`.
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
     /// The signers for which this request has searched the log.
@@ -112,14 +98,14 @@ pub fn handle_store_request(
     ledger: &dyn CommittedBlocks,
     request: StoreRequest,
 ) -> StoreResponse {
-    let StoreRequest { epochs, view, statements, pages, ready_peers, shared_end } = request;
+    let StoreRequest { epochs, progress, statements, pages, ready_peers, shared_end } = request;
     let tables = Tables(store);
     let mut store = StatementStore {
         response: build_empty_response(&tables),
         tables,
         ledger,
         epochs: &epochs,
-        view,
+        progress,
         committed_headers: BTreeMap::new(),
         searched_signers: BTreeSet::new(),
     };
@@ -163,28 +149,29 @@ fn get_header_key(table: Table, epoch: Epoch, height: Height, digest: Digest) ->
 }
 
 impl StatementStore<'_> {
-    fn insert_statements(&mut self, statements: Vec<ReceivedStatement>) {
-        let mut windows = BTreeMap::<_, Vec<_>>::new();
-        for mut received in statements {
-            let StatementRecord { epoch, signed, .. } = received.record;
+    fn insert_statements(&mut self, mut statements: Vec<ReceivedStatement>) {
+        for received in &mut statements {
             received.is_committed = received.is_committed || self.is_committed(&received.record);
-            if received.is_committed {
-                let (view, height) = get_slot(&signed.statement);
-                let window = (get_kind(&signed.statement), view, height.0 / SAMPLE_WINDOW);
-                windows.entry((epoch, signed.node_id, window)).or_default().push(received);
-            } else {
-                self.insert_uncommitted(received.record, received.is_logged);
+            if !received.is_committed {
+                // Unlike the record of a page, this one will not be sent again.
+                let _ = self.insert_uncommitted(received.record.clone(), received.is_verified);
             }
         }
-        // Only the two ends of each window are verified, unless they are invalid.
-        for mut window in windows.into_values() {
-            let get_height =
-                |received: &ReceivedStatement| get_slot(&received.record.signed.statement).1;
-            window.sort_by_key(|received| (get_height(received), received.is_logged));
-            window.iter().rev().find(|received| self.insert_committed(received));
-            window.sort_by_key(|received| (get_height(received), !received.is_logged));
-            window.iter().find(|received| self.insert_committed(received));
+        let committed = statements.iter().filter(|received| received.is_committed);
+        let is_valid = |epoch, signed: &_| is_valid(self.epochs, epoch, signed);
+        for (epoch, signed) in select_samples(committed, is_valid) {
+            self.insert_committed(epoch, signed);
         }
+    }
+
+    fn insert_record(&mut self, record: StatementRecord) -> Result<(), QuotaExceeded> {
+        if !self.is_committed(&record) {
+            return self.insert_uncommitted(record, false);
+        }
+        if is_valid(self.epochs, record.epoch, &record.signed) {
+            self.insert_committed(record.epoch, record.signed);
+        }
+        Ok(())
     }
 
     fn find_committed_header(&mut self, epoch: Epoch, height: Height) -> Option<Header> {
@@ -198,57 +185,79 @@ impl StatementStore<'_> {
         })
     }
 
-    fn is_valid(&self, epoch: Epoch, signed: &SignedStatement) -> bool {
-        self.epochs.get_committee(epoch).and_then(|committee| signed.verify(committee)).is_ok()
+    /// Compares and stores a valid committed statement, and removes those that are then redundant.
+    fn insert_committed(&mut self, epoch: Epoch, signed: SignedStatement) {
+        if self.find_statement(&get_statement_key(epoch, &signed)).is_some() {
+            return;
+        }
+        let stored = StoredStatement { signed, is_committed: true };
+        self.store_statement(epoch, stored);
+        let [lower, higher] = self.find_neighbors(epoch, &signed);
+        for candidate in [Some(stored), lower, higher].into_iter().flatten() {
+            if self.is_redundant(epoch, candidate) {
+                self.tables.remove_value(&get_statement_key(epoch, &candidate.signed));
+            }
+        }
     }
 
-    /// Widens the sample of the statement's window. Returns false if its signature is invalid.
-    fn insert_committed(&mut self, received: &ReceivedStatement) -> bool {
-        let StatementRecord { epoch, signed, .. } = received.record;
-        let (view, height) = get_slot(&signed.statement);
-        let key = get_kind_key(Table::Samples, epoch, signed.node_id, get_kind(&signed.statement))
-            .with_numbers(&[view.0, height.0 / SAMPLE_WINDOW]);
-        let get_height = |sample: &SignedStatement| get_slot(&sample.statement).1;
-        let (ends, replaced) = match self.tables.get_value::<[SignedStatement; 2]>(&key) {
-            None => ([signed; 2], None),
-            Some([low, high]) if height < get_height(&low) => ([signed, high], Some(low)),
-            Some([low, high]) if height > get_height(&high) => ([low, signed], Some(high)),
-            Some(_) => return true,
-        };
-        if !received.is_logged && !self.is_valid(epoch, &signed) {
+    /// The next lower and next higher statement of the same signer, kind and view.
+    fn find_neighbors(
+        &self,
+        epoch: Epoch,
+        signed: &SignedStatement,
+    ) -> [Option<StoredStatement>; 2] {
+        let (view_key, key) = (get_view_key(epoch, signed), get_statement_key(epoch, signed));
+        let higher = self.tables.find_first(key.get_end()..view_key.get_end());
+        [self.tables.find_last(view_key..key), higher].map(|found| Some(found?.1))
+    }
+
+    fn is_redundant(&self, epoch: Epoch, stored: StoredStatement) -> bool {
+        let [Some(lower), Some(higher)] = self.find_neighbors(epoch, &stored.signed) else {
             return false;
-        }
-        if let Some(replaced) = replaced.filter(|replaced| !ends.contains(replaced)) {
-            self.tables.remove_value(&get_statement_key(epoch, &replaced));
-        }
-        self.tables.insert_value(&key, &ends);
-        self.store_statement(epoch, StoredStatement { signed, is_committed: true });
-        true
+        };
+        let get_height = |stored: StoredStatement| get_slot(&stored.signed.statement).1.0;
+        [lower, stored, higher].iter().all(|stored| stored.is_committed)
+            && get_height(higher) - get_height(lower) <= SAMPLE_WINDOW
     }
 
-    /// Compares, stores and shares the statement and its headers, unless both are known.
-    fn insert_uncommitted(&mut self, mut record: StatementRecord, is_logged: bool) {
+    /// Compares, stores and shares the statement and its headers, unless both are known or it is
+    /// invalid. After an error it is only compared.
+    fn insert_uncommitted(
+        &mut self,
+        mut record: StatementRecord,
+        is_logged: bool,
+    ) -> Result<(), QuotaExceeded> {
         let epoch = record.epoch;
+        let has_quota = is_logged || self.has_quota(&record);
+        if !has_quota {
+            // A reserved slot holds one statement and its own header.
+            record.headers.drain(..record.headers.len().saturating_sub(1));
+        }
         if !self.has_new_headers(&record) {
             record.headers.clear();
         }
         let known = self.find_statement(&get_statement_key(epoch, &record.signed));
         match known {
-            Some(_) if record.headers.is_empty() => return,
+            Some(_) if record.headers.is_empty() => return Ok(()),
             Some(known) => record.signed = known.signed,
-            None if is_logged || self.is_valid(epoch, &record.signed) => {}
-            None => return,
+            None if is_logged || is_valid(self.epochs, epoch, &record.signed) => {}
+            None => return Ok(()),
         }
         let stored = StoredStatement { signed: record.signed, is_committed: false };
         self.search_log(epoch, &record.signed);
-        if !is_logged && !self.charge_quota(&record) {
-            return self.compare_statement(epoch, stored, false);
+        if !has_quota && !self.has_reserved_slot(&record) {
+            self.compare_statement(epoch, stored, false);
+            return Err(QuotaExceeded);
+        }
+        if has_quota && !is_logged {
+            self.charge_quota(&record);
         }
         record.headers.iter().for_each(|header| self.store_header(epoch, header));
         if known.is_none() {
             self.store_statement(epoch, stored);
         }
         self.share_record(record);
+        Ok(())
     }
 
     fn find_statement(&self, key: &Key) -> Option<StoredStatement> {
@@ -276,25 +285,6 @@ impl StatementStore<'_> {
             && Header::is_chain(headers)
     }
 
-    /// Returns false if the signer has exhausted its quota.
-    fn charge_quota(&mut self, record: &StatementRecord) -> bool {
-        let (epoch, signer_id) = (record.epoch, record.signed.node_id);
-        let ending_proof = self.epochs.proofs().get(epoch.0 as usize);
-        let view = ending_proof.map_or(self.view, |proof| proof.certificate.header.view);
-        let quota = QUOTA_PER_VIEW.saturating_mul(view.0).saturating_add(BASE_QUOTA);
-        let key = Key::new(Table::QuotaUsage, &[epoch.0, signer_id.0.into()]);
-        let usage = self.tables.get_value::<u64>(&key).unwrap_or(0);
-        if usage >= quota {
-            return false;
-        }
-        let usage = usage + record.get_weight() as u64;
-        if usage >= quota {
-            tracing::warn!(%signer_id, %epoch, quota, "the node stores no more of this signer's statements on blocks outside the log");
-        }
-        self.tables.insert_value(&key, &usage);
-        true
-    }
-
     /// If `signed` contradicts a committed block of its view, samples its signer's statements from
     /// the blocks that follow. The store lacks them if it is younger than the log.
     fn search_log(&mut self, epoch: Epoch, signed: &SignedStatement) {
@@ -309,7 +299,7 @@ impl StatementStore<'_> {
         let mut found = Vec::new();
         let accept_record = |record: StatementRecord| {
             if record.signed.node_id == signed.node_id {
-                found.push(ReceivedStatement { record, is_committed: true, is_logged: false });
+                found.push(ReceivedStatement { record, is_committed: true, is_verified: false });
             }
         };
         let committee = self.epochs.get_committee(epoch).ok().map(AsRef::as_ref);

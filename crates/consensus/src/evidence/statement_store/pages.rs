@@ -4,8 +4,8 @@
 
 use nuvale_types::NodeId;
 
+use super::StatementStore;
 use super::map::{Key, Table, Tables};
-use super::{ReceivedStatement, StatementStore};
 use crate::Message;
 use crate::evidence::record::StatementRecord;
 use crate::evidence::sharing::{MAX_PAGE_WEIGHT, ShareCursor, StatementPage};
@@ -31,20 +31,24 @@ impl StatementStore<'_> {
         self.response.shared_end = end;
     }
 
-    /// Stores the page if it continues what this node has of the peer's list, up to the first
-    /// record of an epoch that the node has not reached. Answers with the resulting cursor.
+    /// Stores the page if it continues what this node has of the peer's list. Stops at a record that
+    /// the node may be able to store once it has caught up. Answers with the resulting cursor.
     pub(super) fn accept_page(&mut self, peer: NodeId, page: StatementPage) {
         let key = Key::new(Table::PeerCursors, &[peer.0.into()]);
         let stored = self.tables.get_value(&key).unwrap_or(ShareCursor::START);
         let mut cursor = stored;
         if [stored, ShareCursor::START].contains(&page.start) {
-            let epoch = self.epochs.current().epoch();
-            let records: Vec<_> =
-                page.records.into_iter().take_while(|record| record.epoch <= epoch).collect();
-            cursor = records.iter().fold(page.start, ShareCursor::advance_past);
-            let receive =
-                |record| ReceivedStatement { record, is_committed: false, is_logged: false };
-            self.insert_statements(records.into_iter().map(receive).collect());
+            let is_behind = self.progress.is_behind(page.sender_progress);
+            cursor = page.start;
+            for record in page.records {
+                let next_cursor = cursor.advance_past(&record);
+                if record.epoch > self.progress.epoch
+                    || self.insert_record(record).is_err() && is_behind
+                {
+                    break;
+                }
+                cursor = next_cursor;
+            }
         }
         if cursor != stored {
             self.tables.insert_value(&key, &cursor);
@@ -56,7 +60,8 @@ impl StatementStore<'_> {
         let end = self.response.shared_end;
         let lagging_peers = ready_peers.iter().filter(|(_, cursor)| *cursor != Some(end));
         for &(peer, cursor) in lagging_peers.take(MAX_PAGES_PER_REQUEST) {
-            let empty_page = StatementPage { start: end, records: Vec::new() };
+            let empty_page =
+                StatementPage { start: end, records: Vec::new(), sender_progress: self.progress };
             let page = cursor.map_or(empty_page, |cursor| self.build_page(cursor));
             self.response.messages.push((peer, Message::Statements(page)));
         }
@@ -74,6 +79,6 @@ impl StatementStore<'_> {
             weight += record.get_weight();
             weight <= MAX_PAGE_WEIGHT
         });
-        StatementPage { start, records: records.collect() }
+        StatementPage { start, records: records.collect(), sender_progress: self.progress }
     }
 }
