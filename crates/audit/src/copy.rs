@@ -253,8 +253,8 @@ impl LedgerCopy {
                     format!("{}: {damage}", self.name),
                 ))
             }
-            (None, _) => {
-                self.has_torn_tail = true;
+            (None, content) => {
+                self.has_torn_tail |= matches!(content, Content::TornTail);
                 Ok(())
             }
         }

@@ -11,7 +11,7 @@ use nuvale_types::{Committee, NodeId};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Invocation, Load, TestCluster};
+use crate::support::{Invocation, Load, TestCluster, wait_until};
 
 const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-2-joined";
 const FIXTURE_ENTRY_COUNT: u64 = 415;
@@ -107,9 +107,19 @@ async fn assert_fixture_is_complete(root: &Path, archive: Option<ArchiveOptions>
             let leaves = reader.read_leaves(position..position + 1, 0, |_, _| true).unwrap();
             assert!(matches!(leaves[..], [Leaf::Entry(_)]));
         }
+        storage
     };
-    tokio::task::spawn_blocking(read_entries).await.unwrap();
-    assert_eq!(audit_copy(root, &root.join("data")).await["entry_count"], FIXTURE_ENTRY_COUNT);
+    let storage = tokio::task::spawn_blocking(read_entries).await.unwrap();
+    let has_current_url = |name: &&str| {
+        let manifest = fs::read(root.join("data").join(name)).ok();
+        manifest.is_none_or(|it| String::from_utf8_lossy(&it).contains(root.to_str().unwrap()))
+    };
+    let names = ["archive.manifest", "joined-archive.manifest"];
+    wait_until("the archive's URL is saved", async || names.iter().all(has_current_url)).await;
+    tokio::task::spawn_blocking(|| drop(storage)).await.unwrap();
+    let report = audit_copy(root, &root.join("data")).await;
+    assert_eq!(report["entry_count"], FIXTURE_ENTRY_COUNT);
+    assert_eq!(report["may_be_incomplete"], false);
 }
 
 #[tokio::test]
