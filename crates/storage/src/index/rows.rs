@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::{BlockRef, Digest, MemberId, Submission};
+use nuvale_types::{BlockRef, Digest, Header, MemberId, Submission};
 
 use crate::Extent;
 
@@ -120,6 +120,10 @@ pub(crate) struct BlockRow {
 impl BlockRow {
     pub fn new(extent: Extent, digest: Digest) -> Self {
         Self { extent, digest_prefix: *digest.0.first_chunk().expect("a digest has 32 bytes") }
+    }
+
+    pub fn matches_header(&self, header: &Header) -> bool {
+        header.compute_digest().0.starts_with(&self.digest_prefix)
     }
 }
 

@@ -73,8 +73,8 @@ impl Ledger {
             .truncate(count_within(extents.iter().map(|extent| extent.length as usize), max_bytes));
 
         let mut blocks = Vec::with_capacity(extents.len());
-        for (extent, bytes) in extents.iter().zip(self.log.read_extents(&extents)?) {
-            let Some(block) = self.parse_block(*extent, &bytes) else {
+        for (row, bytes) in rows.iter().zip(self.log.read_extents(&extents)?) {
+            let Some(block) = self.parse_block(row, &bytes) else {
                 let error = self.report_damaged_block(start + blocks.len() as u64);
                 return if blocks.is_empty() {
                     Err(error)
@@ -157,7 +157,7 @@ impl Ledger {
                 .get(RECORD_HEADER_BYTES..)
                 .and_then(|mut body| decode_prefix::<Header>(&mut body).ok());
             header
-                .filter(|header| header.compute_digest().0.starts_with(&rows[index].digest_prefix))
+                .filter(|header| rows[index].matches_header(header))
                 .ok_or_else(|| store.report_damaged_block(first_row + index as u64))
         };
         store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header).collect()
@@ -189,9 +189,12 @@ impl Ledger {
         Ok((store, rows.start + height.0 - 1..rows.end))
     }
 
-    pub(super) fn parse_block(&self, extent: Extent, bytes: &Bytes) -> Option<StoredBlock> {
-        let record = RawRecord::parse(self.log.segments.log_id, extent.offset, bytes)?;
-        StoredBlock::decode(record.body).ok().filter(|_| record.kind == RecordKind::Block)
+    /// Returns `None` unless `bytes` are the intact record of the block that `row` names.
+    pub(super) fn parse_block(&self, row: &BlockRow, bytes: &Bytes) -> Option<StoredBlock> {
+        let record = RawRecord::parse(self.log.segments.log_id, row.extent.offset, bytes)?;
+        StoredBlock::decode(record.body).ok().filter(|stored| {
+            record.kind == RecordKind::Block && row.matches_header(&stored.block.header)
+        })
     }
 
     /// The number of committed blocks that end at or before `offset`. A block follows its parent

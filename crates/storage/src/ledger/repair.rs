@@ -72,17 +72,15 @@ impl Ledger {
             .zip(header.height.0.checked_sub(1))
             .and_then(|(mut rows, skipped)| rows.nth(usize::try_from(skipped).ok()?));
         let Some(row) = row else { return Ok(false) };
-        let BlockRow { extent, digest_prefix } =
-            self.get_reader().read_row(TableId::Blocks, row)?;
+        let row @ BlockRow { extent, .. } = self.get_reader().read_row(TableId::Blocks, row)?;
         let content = RecordContent::Record(LogRecord::Block(Arc::new(block.clone())));
-        let is_committed = header.compute_digest().0.starts_with(&digest_prefix)
+        let is_committed = row.matches_header(header)
             && content.get_length() == extent.length as usize
             && self.verify_block(block).is_ok();
         if !is_committed {
             return Ok(false);
         }
-        let stored = self.parse_block(extent, &self.log.read_extent(extent)?);
-        if stored.is_none_or(|stored| stored.block.header != *header) {
+        if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
             self.log.overwrite_record(extent.offset, &content)?;
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
             self.status.lock().repaired_block_total += 1;
