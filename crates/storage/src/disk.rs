@@ -34,6 +34,9 @@ pub trait PageIo: Debug + Send + Sync {
         file.write_all_at(pages, offset)
     }
 
+    /// Called for files that are listed, or looked up in either tier. Tests count them.
+    fn record_lookups(&self, _file_count: usize) {}
+
     fn measure_usage(&self, directory: &Path) -> io::Result<DiskUsage> {
         let status = rustix::fs::statvfs(directory)?;
         let [free_bytes, total_bytes] =
@@ -50,7 +53,7 @@ impl PageIo for SystemPageIo {}
 /// What the files of one data directory share.
 #[derive(Debug)]
 pub(crate) struct Disk {
-    io: Arc<dyn PageIo>,
+    pub io: Arc<dyn PageIo>,
     /// Becomes false once the file system has refused a direct transfer.
     uses_direct_io: AtomicBool,
     unreadable_page_count: AtomicU64,

@@ -9,6 +9,8 @@ mod error;
 mod evidence;
 mod file;
 mod file_id;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
 mod index;
 mod join;
 mod layout;

@@ -52,6 +52,7 @@ impl Tiers {
 
     /// The local path of a [`FileId`] or of a subdirectory.
     pub fn get_path(&self, name: impl ToString) -> PathBuf {
+        self.disk.io.record_lookups(1);
         self.part.get_path(self.data_directory.as_deref().unwrap_or("".as_ref()), &name.to_string())
     }
 
@@ -62,7 +63,8 @@ impl Tiers {
 
     pub fn list_local(&self, directory: &str) -> Result<Vec<FileId>, StorageError> {
         match &self.data_directory {
-            Some(path) => FileId::list_local(path, self.part, directory),
+            Some(path) => FileId::list_local(path, self.part, directory)
+                .inspect(|files| self.disk.io.record_lookups(files.len())),
             None => Ok(Vec::new()),
         }
     }
@@ -70,6 +72,7 @@ impl Tiers {
     /// The archive, if `file` was uploaded to it.
     pub fn find_archive(&self, file: FileId) -> Option<&Arc<Archive>> {
         let archive = self.archive.as_ref()?;
+        self.disk.io.record_lookups(1);
         if self.is_shared
             && !archive.contains(file)
             && let Ok(Some(manifest)) = Manifest::read(self.data_directory.as_ref()?, self.part)

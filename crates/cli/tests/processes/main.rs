@@ -2,6 +2,7 @@
 //!
 //! All modules share one test binary, which is linked once and limits how many clusters run at once.
 
+mod age;
 mod append;
 mod arbitrary_input;
 mod archive;

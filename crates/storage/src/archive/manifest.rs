@@ -5,6 +5,8 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::LedgerId;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
 
 use super::Branch;
 use crate::file_id::{FileId, get_file_pages, split_by_file};
@@ -41,7 +43,28 @@ fn get_numbers(file: FileId) -> (Series, Range<u64>) {
     }
 }
 
+fn iter_range(
+    (series, range, _): (Series, Range<u64>, Branch),
+) -> Box<dyn Iterator<Item = FileId>> {
+    match series {
+        Series::Segments => Box::new(range.map(|index| FileId::Segment(index as u32))),
+        Series::Snapshots => Box::new(range.map(|index| FileId::Snapshot(index as u32))),
+        Series::Table(id) => {
+            Box::new(split_by_file(range).map(move |it| FileId::from_page(id, it.start)))
+        }
+    }
+}
+
 impl FileSet {
+    /// Each of `last_files`, which are of different series, and the files that precede it.
+    pub fn from_last_files(last_files: impl IntoIterator<Item = FileId>) -> Self {
+        let numbers = last_files.into_iter().map(get_numbers);
+        let mut ranges =
+            Vec::from_iter(numbers.map(|(series, last)| (series, 0..last.end, Branch::ROOT)));
+        ranges.sort_by_key(|(series, ..)| *series);
+        Self { ranges }
+    }
+
     pub fn contains(&self, file: FileId) -> bool {
         self.find_branch(file).is_some()
     }
@@ -72,6 +95,23 @@ impl FileSet {
         });
     }
 
+    pub fn remove_file(&mut self, file: FileId) {
+        let (series, numbers) = get_numbers(file);
+        self.remove_numbers(series, &numbers);
+    }
+
+    pub fn remove_all(&mut self, other: &Self) {
+        other.ranges.iter().for_each(|(series, numbers, _)| self.remove_numbers(*series, numbers));
+    }
+
+    fn remove_numbers(&mut self, series: Series, numbers: &Range<u64>) {
+        for (other, Range { start, end }, branch) in std::mem::take(&mut self.ranges) {
+            let removed = if other == series { numbers } else { &(0..0) };
+            let parts = [start..end.min(removed.start), start.max(removed.end)..end].into_iter();
+            self.ranges.extend(parts.filter(|it| !it.is_empty()).map(|it| (other, it, branch)));
+        }
+    }
+
     pub fn filter_files(&self, is_kept: impl Fn(&FileId) -> bool) -> Self {
         let add_branch = |file| Some((file, self.find_branch(file)?));
         self.iter_files().filter(is_kept).filter_map(add_branch).collect()
@@ -79,16 +119,28 @@ impl FileSet {
 
     /// In ascending order.
     pub fn iter_files(&self) -> impl Iterator<Item = FileId> + '_ {
-        self.ranges.iter().flat_map(|(series, range, _)| -> Box<dyn Iterator<Item = FileId>> {
-            let range = range.clone();
-            match *series {
-                Series::Segments => Box::new(range.map(|index| FileId::Segment(index as u32))),
-                Series::Snapshots => Box::new(range.map(|index| FileId::Snapshot(index as u32))),
-                Series::Table(id) => {
-                    Box::new(split_by_file(range).map(move |it| FileId::from_page(id, it.start)))
-                }
-            }
-        })
+        self.ranges.iter().cloned().flat_map(iter_range)
+    }
+
+    /// Starts at a random file and wraps around, so that frequent restarts leave no part unvisited.
+    pub fn iter_files_from_random(&self) -> impl Iterator<Item = FileId> + use<> {
+        let mut ranges = self.ranges.clone();
+        let get_file_numbers = |series, number: u64| match series {
+            Series::Table(_) => get_file_pages(number),
+            _ => number..number + 1,
+        };
+        let file_counts = ranges.iter().map(|(series, range, _)| {
+            let last = get_file_numbers(*series, range.end - 1);
+            (range.end - range.start) / (last.end - last.start)
+        });
+        if let Ok(weights) = WeightedIndex::new(file_counts) {
+            ranges.rotate_left(weights.sample(&mut rand::rng()));
+            let (series, range, branch) = ranges[0].clone();
+            let start = get_file_numbers(series, rand::random_range(range.clone())).start;
+            ranges[0].1.start = start;
+            ranges.push((series, range.start..start, branch));
+        }
+        ranges.into_iter().flat_map(iter_range)
     }
 
     /// The branch of the highest segment.
@@ -189,7 +241,13 @@ mod tests {
             let expected: BTreeMap<_, _> = files.clone().rev().collect();
             let set: FileSet = files.collect();
             prop_assert!(set.iter_files().eq(expected.keys().copied()));
+            let mut rotated: Vec<_> = set.iter_files_from_random().collect();
+            rotated.sort();
+            prop_assert!(rotated.iter().eq(expected.keys()));
             for file in (0..60).map(build_file) {
+                let mut smaller = set.clone();
+                smaller.remove_file(file);
+                prop_assert!(smaller.iter_files().eq(set.iter_files().filter(|it| *it != file)));
                 prop_assert_eq!(set.find_branch(file), expected.get(&file).copied());
             }
         }

@@ -54,6 +54,20 @@ impl IndexState {
         }
     }
 
+    /// As if each entry of `state` were a submission, and each earlier epoch had one block.
+    #[cfg(feature = "fixtures")]
+    pub fn from_zero_rows(state: &CommittedState, committed_end: LogOffset) -> Self {
+        let epoch = state.committee().epoch().0;
+        let count_rows = |id: TableId| match id {
+            TableId::Blocks => epoch + state.tip().height.0,
+            TableId::Submissions => state.frontier().size(),
+            _ => id.get_first_row(state.tip()),
+        };
+        let tables = TableId::iter_all().map(|id| TableState::from_zero_rows(id, count_rows(id)));
+        let (tables, first_block_rows) = (tables.collect(), (0..=epoch).collect());
+        Self { tables, first_block_rows, committed_end, ..Self::new(state) }
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         Epoch(self.first_block_rows.len() as u64 - 1)
     }

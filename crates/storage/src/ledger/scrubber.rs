@@ -9,8 +9,8 @@ use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::StorageOptions;
-use crate::archive::Archive;
-use crate::file_id::{FileId, split_by_file};
+use crate::archive::{Archive, FileSet};
+use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::index::TableId;
 use crate::worker::Worker;
 
@@ -30,14 +30,6 @@ fn compute_default_rate(total_bytes: u64, pass_days: u64) -> u64 {
 
 fn compute_progress(pacer: &Pacer, total_bytes: u64) -> f64 {
     (pacer.total_bytes as f64 / total_bytes as f64).min(1.0)
-}
-
-/// Starts at a random file, so that frequent restarts leave no part unchecked.
-fn rotate_randomly<Files: Iterator<Item = FileId>>(
-    iter_files: impl Fn() -> Files,
-) -> impl Iterator<Item = FileId> {
-    let first_index = rand::random_range(0..=iter_files().count());
-    iter_files().skip(first_index).chain(iter_files().take(first_index))
 }
 
 pub(super) fn start_scrubbers(
@@ -77,7 +69,7 @@ fn scrub_archive(
         archive.status.lock().scrub_progress = compute_progress(&pacer, total_bytes);
         pacer.limit_rate(byte_count, stop)
     };
-    for file in rotate_randomly(|| files.iter_files()) {
+    for file in files.iter_files_from_random() {
         // Every object of an unmounted directory would be queued as missing.
         while archive.get_status().is_failing && archive.check_marker().is_err() {
             stop.sleep(pause)?;
@@ -110,7 +102,7 @@ impl Scrubber<'_> {
     /// Fails only with [`Interruption::Stopped`].
     fn run_pass(&mut self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
         let (ledger, tiers) = (self.ledger, self.ledger.tiers());
-        let files = self.list_files();
+        let files = self.skip_failure(self.list_files())?.unwrap_or_default();
         let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file)).sum();
         let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
         let mut pacer = Pacer::new(rate, Instant::now());
@@ -134,19 +126,27 @@ impl Scrubber<'_> {
 
     /// The files that should be local. The tables come first, because a segment's repair uses them.
     /// Missing files also precede all others, so that the node does not count as a complete copy for days.
-    fn list_files(&self) -> Vec<FileId> {
-        let table_files = TableId::iter_all().flat_map(|id| {
+    /// The segments start at a random one, so that frequent restarts leave no part unchecked.
+    fn list_files(&self) -> Result<Vec<FileId>, Interruption> {
+        let last_table_files = TableId::iter_all().filter_map(|id| {
             let page_count = self.ledger.index.read().get_table(id).written_page_count;
-            split_by_file(0..page_count).map(move |pages| FileId::from_page(id, pages.start))
+            Some(FileId::from_page(id, page_count.checked_sub(1)?))
         });
-        let last_segment = self.ledger.get_checkable_end().segment;
-        let segments = rotate_randomly(|| (0..=last_segment).map(FileId::Segment));
-        let is_missing = |file: &FileId| self.ledger.tiers().find_local_bytes(*file).is_none();
-        let files: Vec<_> = table_files
-            .chain(segments)
-            .filter(|file| !self.ledger.tiers().is_evicted(*file))
-            .collect();
-        files.iter().copied().filter(is_missing).chain(files.iter().copied()).collect()
+        let last_segment = FileId::Segment(self.ledger.get_checkable_end().segment);
+        let mut expected = FileSet::from_last_files(last_table_files.chain([last_segment]));
+        let tiers = self.ledger.tiers();
+        let archived = tiers.get_archived_files();
+        let mut files =
+            [tiers.list_local(INDEX_DIRECTORY)?, tiers.list_local(LOG_DIRECTORY)?].concat();
+        files.retain(|file| expected.contains(*file) && archived.contains(*file));
+        expected.remove_all(&archived);
+        files.extend(expected.iter_files());
+        files.sort_by_key(|file| (file.as_segment(), *file));
+        let table_count = files.partition_point(|file| file.as_segment().is_none());
+        let segments = &mut files[table_count..];
+        segments.rotate_left(rand::random_range(0..=segments.len()));
+        files.sort_by_cached_key(|file| tiers.find_local_bytes(*file).is_some());
+        Ok(files)
     }
 
     /// One file that cannot be checked must not keep the others from being checked.

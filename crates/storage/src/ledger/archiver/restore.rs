@@ -134,9 +134,7 @@ impl Archiver {
     }
 
     fn forget_file(&mut self, file: FileId) -> Result<(), StorageError> {
-        self.writer.update_manifest(|manifest| {
-            manifest.files = manifest.files.filter_files(|other| *other != file);
-        })
+        self.writer.update_manifest(|manifest| manifest.files.remove_file(file))
     }
 
     /// Creates the local file, with holes where the object is damaged.

@@ -1,0 +1,43 @@
+# Costs that grew with the ledger's age
+
+## Problem
+
+No test had more than a few thousand files, and ten years have 8 million. `nuvale_storage::fixtures` therefore writes the metadata of an
+old ledger without its content: 4 TB a month, 400 members, 4,000 streams and one configuration change a month. Its manifest lists every
+object, its archive has none, and its local files are holes. It is a simulation, so it says nothing about reads of old entries.
+
+## Results
+
+From `cargo test --workspace --test processes -- --nocapture operations_and_bytes ten_years`. "Before" has the changes below turned off.
+
+| | 1 year, before | 10 years, before | 1 year | 10 years |
+|---|---|---|---|---|
+| File lookups of a start | 497,641 | 4,974,572 | 3,701 | 3,749 |
+| File lookups of a scrubber's pass | 2,076,076 | 20,755,666 | 3,996 | 4,049 |
+| Bytes of each snapshot | 475,013 | 2,200,227 | 268,213 | 271,859 |
+| Bytes of the manifest | 557 | 591 | 557 | 591 |
+
+Four nodes on such directories, each with 1 TB of local segments, committed new entries with at most 153 MiB.
+
+| Cause | Change |
+|---|---|
+| A start checked every table file | It checks the newest 64 of each table. An older one is rebuilt while the node runs |
+| A start listed `log/` and `index/` several times, which grows without an archive | It probes the 1,024 names after the last segment, and lists only if one exists |
+| The scrubbers enumerated every file, to skip the evicted ones or to choose a random start | They use the manifest's ranges |
+| Each snapshot repeated all epoch proofs | They have their own file |
+
+A start still verifies one proof per configuration change, and a node keeps those in memory. Each round of the archiver lists the local
+files, which `max_local_bytes` bounds.
+
+## The upgrade from 0.1.0
+
+Splitting the index at the first start took 1.5 s per GiB with all nodes down.
+
+| Option | Result |
+|---|---|
+| Read the long file forever | The archiver could never evict it |
+| Clone ranges into new files | ext4 cannot |
+| Rename it, read it in place, and move its end in the background | Chosen. A start copies only the last, partial file of each table: at most 16 MiB |
+
+The new table of entry ends had the same fault in a smaller form: one sparse file and one sync per 4 million entries. It is now one hole
+that the same thread splits.
