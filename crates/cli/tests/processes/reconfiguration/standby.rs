@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use nuvale_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{Invocation, TIMEOUT, TestCluster};
 
 #[tokio::test]
 async fn restored_standby_nodes_replace_more_voters_than_may_fail() {
@@ -35,11 +35,14 @@ async fn a_standby_node_with_a_hung_enclave_is_not_promoted() {
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
 }
 
-/// The changelog has an advisory for the first, and an upgrade step for the second.
+/// For version 0.1.0, the changelog has an advisory on `verify` and an upgrade step for `audit`.
 #[tokio::test]
-#[ignore = "needs version 0.1.0 in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
-async fn the_previous_release_ignores_recorded_at_and_rejects_the_record_of_a_standby_node() {
+#[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
+async fn a_previous_release_checks_recorded_at_and_accepts_standby_records_unless_it_is_the_first()
+{
     let previous = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
+    let version = Invocation::from_executable(&previous, "--version").run().await.stdout;
+    let is_first_release = version.trim() == "nuvale 0.1.0";
     let mut cluster = TestCluster::start(4).await;
     let executables = [previous, cluster.client_executable.clone()];
     let expect_exit_codes = async |cluster: &mut TestCluster, arguments, exit_codes: [i32; 2]| {
@@ -51,7 +54,8 @@ async fn the_previous_release_ignores_recorded_at_and_rejects_the_record_of_a_st
     let mut receipt = cluster.append_lines(0, "entry").await.remove(0);
     receipt["recorded_at"] = "2000-01-01T00:00:00.000Z".into();
     std::fs::write(cluster.resolve_path("altered.jsonl"), receipt.to_string()).unwrap();
-    expect_exit_codes(&mut cluster, "verify altered.jsonl", [0, 1]).await;
+    expect_exit_codes(&mut cluster, "verify altered.jsonl", [i32::from(!is_first_release), 1])
+        .await;
 
     let audit = "audit --timeout 60s --key auditor.key";
     expect_exit_codes(&mut cluster, audit, [0, 0]).await;
@@ -59,5 +63,5 @@ async fn the_previous_release_ignores_recorded_at_and_rejects_the_record_of_a_st
     cluster.wait_until_active(TIMEOUT).await.unwrap();
     cluster.append_lines(0, "follows the record").await;
     cluster.wait_until_active(TIMEOUT).await.unwrap();
-    expect_exit_codes(&mut cluster, audit, [1, 0]).await;
+    expect_exit_codes(&mut cluster, audit, [i32::from(is_first_release), 0]).await;
 }
