@@ -68,10 +68,11 @@ pub(super) struct Baseline {
 impl Baseline {
     /// One round of messages and writes.
     pub fn get_round_delay(&self, now: Timestamp) -> Duration {
-        self.quorum_delay
-            .find_duration(now)
-            .max(self.vote_latency.find_duration(now))
-            .unwrap_or_default()
+        self.quorum_delay.find_duration(now).unwrap_or_default().max(self.get_vote_latency(now))
+    }
+
+    pub fn get_vote_latency(&self, now: Timestamp) -> Duration {
+        self.vote_latency.find_duration(now).unwrap_or_default()
     }
 
     pub fn record_vote(&mut self, validated_at: Timestamp, now: Timestamp) {
@@ -99,8 +100,7 @@ impl Baseline {
                 self.acknowledged_at.entry((origin, sender == origin)).or_default();
             if now >= *acknowledged_at + config.settings.acknowledgement_interval {
                 *acknowledged_at = now;
-                let vote_latency_us =
-                    encode_microseconds(self.vote_latency.find_duration(now).unwrap_or_default());
+                let vote_latency_us = encode_microseconds(self.get_vote_latency(now));
                 let distance_us =
                     self.placement.find_distance(config.node_id).map(encode_microseconds);
                 environment.outbox.send(

@@ -17,7 +17,7 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
-use nuvale_types::{Batch, NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_types::{Batch, CommitPath, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
 use self::suspensions::Suspensions;
@@ -31,6 +31,8 @@ use crate::{Acknowledgement, Timestamp};
 
 /// A commit takes up to three rounds: the batch, and two of votes. The limit allows one more.
 const ROUNDS_PER_COMMIT: u32 = 4;
+/// After one round of votes, this many of those have needed no write.
+const ROUNDS_WITHOUT_WRITES: u32 = 2;
 /// This many failed views raise no limit, because two faulty leaders in a row explain them.
 const TOLERATED_VIEW_COUNT: u32 = 2;
 /// Enough doublings to reach `max_view_timeout`.
@@ -150,9 +152,13 @@ impl Pacemaker {
     }
 
     /// V1: the time within which a batch commits under an honest leader, and at least `minimum`.
-    fn get_limit(&self, minimum: Duration, now: Timestamp) -> Duration {
+    fn get_limit(&self, path: CommitPath, minimum: Duration, now: Timestamp) -> Duration {
         let settings = &self.config.settings;
-        let expected = settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now);
+        let mut expected =
+            settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now);
+        if path == CommitPath::OneRound {
+            expected -= ROUNDS_WITHOUT_WRITES * self.baseline.get_vote_latency(now);
+        }
         Backoff::new(expected.max(minimum), settings.max_view_timeout)
             .get_delay(self.get_backoff_level())
     }
@@ -162,7 +168,7 @@ impl Pacemaker {
     }
 
     pub fn get_view_timeout(&self, now: Timestamp) -> Duration {
-        self.get_limit(self.config.settings.min_view_timeout, now)
+        self.get_limit(CommitPath::TwoRounds, self.config.settings.min_view_timeout, now)
     }
 
     /// Whether this node has found the leader faulty for so long that the others are probably staying
@@ -209,9 +215,9 @@ impl Pacemaker {
     /// Detects a leader that stays just within the view timeout. `sent_at` is when this node first sent
     /// the oldest of its submissions that were uncommitted until now. Only its own count, because it
     /// knows that it sent those to all nodes.
-    pub fn record_own_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
+    pub fn record_own_commit(&mut self, sent_at: Timestamp, path: CommitPath, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now);
-        let limit = self.get_limit(Duration::ZERO, now);
+        let limit = self.get_limit(path, Duration::ZERO, now);
         self.watchdog.record_commit_delay(delay, limit, now);
     }
 

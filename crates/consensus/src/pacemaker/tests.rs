@@ -69,7 +69,11 @@ impl Follower {
             self.measure_peers(peer_latencies_ms);
             let now = self.environment.now() + interval;
             self.pacemaker.record_commit(now - latency, now);
-            self.pacemaker.record_own_commit(now - latency, now);
+            self.pacemaker.record_own_commit(
+                now - latency,
+                nuvale_types::CommitPath::TwoRounds,
+                now,
+            );
             self.has_timed_out_after(interval)
         })
     }

@@ -289,7 +289,7 @@ impl Replica {
         if let Some(sent_at) = own_batches.filter_map(|own| find_batch_time(&own.batch)).min()
             && self.core.has_committed_in_view()
         {
-            self.pacemaker.record_own_commit(sent_at, now);
+            self.pacemaker.record_own_commit(sent_at, commit.certificate.path(), now);
         }
     }
 }

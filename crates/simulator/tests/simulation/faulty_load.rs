@@ -111,6 +111,15 @@ fn a_leader_that_delays_certificates_is_replaced_at_a_low_rate() -> Result<(), V
 }
 
 #[test]
+fn a_slow_leader_and_its_slow_successor_are_replaced_within_a_second_each() -> Result<(), Violation>
+{
+    let (mut simulation, honest) = start_faulty_cluster("slow-leader", [0, 1])?;
+    measure_max_latency(&mut simulation, &honest, Duration::from_millis(2), REACTION_TIME)?;
+    assert!(honest.contains(&simulation.get_status(honest[0]).leader_id.0.into()));
+    Ok(())
+}
+
+#[test]
 fn a_slow_network_raises_the_limits_instead_of_ending_views() -> Result<(), Violation> {
     let network_delay = Duration::from_millis(15);
     let mut simulation =

@@ -68,8 +68,9 @@ async fn check_faults(faults: &[(u16, &str)]) {
         cluster.resume_node(leader).unwrap();
     }
     load.finish_and_check(&cluster).await;
-    // A withholding leader harms nobody unless clients send to it.
-    if faults[0].0 == leader && faults[0].1 != "withhold-batches" {
+    // A withholding leader harms nobody unless clients send to it. Whether a fixed delay is slow
+    // depends on this machine's speed, so the simulator checks that leader's replacement.
+    if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
         wait_until_replaced(&cluster, leader).await;
     }
     let expected = predict_evidence(leader, &faults);
