@@ -13,6 +13,14 @@ pub struct TrustedCheckpoint {
     pub certificate: Option<VerifiedCertificate>,
 }
 
+impl TrustedCheckpoint {
+    /// Whether a response may omit the proof that it extends this checkpoint. The client fetches that
+    /// later, when a contradiction proves a fork. A checkpoint without a certificate proves none.
+    pub(crate) fn can_link_later(&self) -> bool {
+        self.certificate.is_some() || self.checkpoint.size == 0
+    }
+}
+
 impl From<VerifiedCertificate> for TrustedCheckpoint {
     fn from(certificate: VerifiedCertificate) -> Self {
         Self { checkpoint: certificate.checkpoint(), certificate: Some(certificate) }

@@ -39,6 +39,7 @@ mod read_lines;
 mod read_stream;
 mod receipt_reader;
 mod retry;
+mod stream_head;
 mod time_bound;
 mod times;
 mod writer;

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery};
+use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    Digest, Entry, Epoch, MemberId, Position, Receipt, StreamId, StreamKey, VerifiedCertificate,
+    Checkpoint, Digest, Entry, Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey,
+    VerifiedCertificate,
 };
 
 use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::read::build_freshness;
-use crate::{Client, CommittedEntry, Error, NodeError};
+use crate::{Client, CommittedEntry, Error, NodeError, TrustedCheckpoint};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CertificateChoice {
@@ -63,29 +64,6 @@ impl Client {
         Ok(pages.await?.pop().unwrap_or_default())
     }
 
-    /// The highest verified length of the stream among a quorum of nodes.
-    pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
-        self.check_member(stream.member_id).await?;
-        let next_sequence = AtomicU64::new(0);
-        let read_last = async |node: Node| {
-            let page = match node.clone().read_last_entry(stream).await {
-                // J4: a node that lacks the entry's history can still confirm that none follows.
-                Err(error @ NodeError::Unavailable(_)) => {
-                    let from_sequence = next_sequence.load(Ordering::Relaxed);
-                    let query = StreamQuery::Range { from_sequence, max_count: 1 };
-                    Some(node.read_stream(stream, query, CertificateChoice::Newest).await?)
-                        .filter(Vec::is_empty)
-                        .ok_or(error)
-                }
-                result => result,
-            };
-            let length = page?.last().map_or(0, |entry| entry.get_next_head().next_sequence);
-            Ok(next_sequence.fetch_max(length, Ordering::Relaxed))
-        };
-        self.ask_quorum(read_last, |_| false).await?;
-        Ok(next_sequence.into_inner())
-    }
-
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs
     /// that the pinned node, or more than `max_faulty` nodes of a quorum, report.
     pub async fn list_streams(&self, member_id: MemberId) -> Result<Vec<StreamId>, Error> {
@@ -100,7 +78,7 @@ impl Client {
     }
 
     /// A mistyped `member_id` would otherwise look like a member without entries.
-    async fn check_member(&self, member_id: MemberId) -> Result<(), Error> {
+    pub(crate) async fn check_member(&self, member_id: MemberId) -> Result<(), Error> {
         let is_known = || {
             let epochs = self.cluster().get_epochs();
             (0..=epochs.current().epoch().0).rev().any(|epoch| {
@@ -128,20 +106,23 @@ impl Node {
         Ok(stream_ids.into_iter().map(StreamId).collect())
     }
 
-    pub async fn read_last_entry(
-        self,
-        stream: StreamKey,
-    ) -> Result<Vec<CommittedEntry>, NodeError> {
-        self.read_stream(stream, StreamQuery::LastEntry, CertificateChoice::Newest).await
-    }
-
     /// Every entry of the result is proved. That there are no later ones is not.
     pub async fn read_stream(
-        mut self,
+        self,
         stream: StreamKey,
         query: StreamQuery,
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, NodeError> {
+        Ok(self.read_stream_page(stream, query, choice).await?.0)
+    }
+
+    /// With the head that the node claims, if the last entry is not on its disk.
+    pub async fn read_stream_page(
+        mut self,
+        stream: StreamKey,
+        query: StreamQuery,
+        choice: CertificateChoice,
+    ) -> Result<(Vec<CommittedEntry>, Option<StreamHead>), NodeError> {
         let (from_sequence, max_count) = match query {
             StreamQuery::Range { from_sequence, max_count } => (Some(from_sequence), max_count),
             StreamQuery::LastEntry => (None, 1),
@@ -154,9 +135,25 @@ impl Node {
             from_sequence,
             max_count,
             with_earliest_certificates: choice == CertificateChoice::Earliest,
+            accepts_head: true,
+            accepts_omitted_proof: known.can_link_later(),
         };
         let response = self.send_read_stream(request).await?;
-        let certificate = self.verify_prefix(response.prefix, &known, 0).await?;
+        if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
+            let last_leaf_hash = decode(&head.last_leaf_hash)?;
+            return Ok((
+                vec![],
+                Some(StreamHead { next_sequence: head.next_sequence, last_leaf_hash }),
+            ));
+        }
+        let min_size = known.checkpoint.size;
+        let is_unlinked = response.omits_consistency_proof && known.can_link_later();
+        let base = if is_unlinked {
+            TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }
+        } else {
+            known
+        };
+        let certificate = self.verify_prefix(response.prefix, &base, min_size).await?;
         let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
         let mut remaining = &mut entries[..];
         for group in response.groups {
@@ -179,7 +176,7 @@ impl Node {
         if !is_requested_range {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
         }
-        Ok(entries)
+        Ok((entries, None))
     }
 }
 

@@ -35,10 +35,12 @@ pub(super) struct Call {
 impl Call {
     /// Returns when the node has shown that it has the client's highest checkpoint.
     pub async fn open(mut node: Node, stream: StreamKey) -> Result<Self, NodeError> {
-        let checkpoint = node.client.get_highest_checkpoint();
-        let first_request = build_first_request(&node, checkpoint);
+        let known = node.client.get_trusted_checkpoint();
+        let first_request = build_first_request(&node, known.checkpoint, known.can_link_later());
         let mut transport = Transport::open_framed(&mut node, first_request).await?;
         let hashes = decode_hashes(&transport.receive().await?.hashes)?;
+        let is_unlinked = hashes.is_empty() && known.can_link_later();
+        let checkpoint = if is_unlinked { Checkpoint::empty() } else { known.checkpoint };
         let frontier = Frontier::from_hashes(checkpoint.size, hashes)?;
         if frontier.compute_checkpoint() != checkpoint {
             return Err(NodeError::from_violation("the frontier is not of the known checkpoint"));
@@ -144,8 +146,13 @@ fn convert_refusal(refusal: proto::Refusal) -> Refusal {
     Refusal { reason, retry_after, detail: refusal.detail }
 }
 
-pub(super) fn build_first_request(node: &Node, known: Checkpoint) -> proto::AppendRequest {
+pub(super) fn build_first_request(
+    node: &Node,
+    known: Checkpoint,
+    accepts_empty_frontier: bool,
+) -> proto::AppendRequest {
     let ledger_id = node.client.cluster().ledger_id().0.to_vec().into();
-    let start = Some(proto::AppendStart { ledger_id, known_size: known.size });
+    let start =
+        Some(proto::AppendStart { ledger_id, known_size: known.size, accepts_empty_frontier });
     proto::AppendRequest { start, submissions: Vec::new() }
 }

@@ -47,7 +47,7 @@ async fn send_submissions(
     mut node: Node,
     queue: &mut mpsc::Receiver<Bytes>,
 ) -> Result<(), NodeError> {
-    let first_request = build_first_request(&node, node.client.get_highest_checkpoint());
+    let first_request = build_first_request(&node, node.client.get_highest_checkpoint(), true);
     let opening = timeout(BACKGROUND_TIMEOUT, Transport::open_framed(&mut node, first_request));
     let mut transport = opening.await.map_err(|_| NodeError::Timeout)??;
     let mut unanswered_count = 0usize;

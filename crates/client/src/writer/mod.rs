@@ -22,8 +22,6 @@ use tokio::sync::oneshot;
 
 use self::driver::Driver;
 use self::inbox::{Admission, Inbox, Recipient};
-use crate::client::Node;
-use crate::read_stream::CertificateChoice;
 use crate::{AppendError, Client, CommittedEntry, Error};
 
 /// The outcome of one [`StreamWriter::append_tagged`].
@@ -80,33 +78,6 @@ impl Client {
         let inbox = Arc::new(Inbox::new(self, &options));
         tokio::spawn(Driver::new(self.clone(), stream, head, inbox.clone(), options).run());
         Ok(StreamWriter { stream, first_sequence: head.next_sequence, inbox })
-    }
-
-    async fn find_head(
-        &self,
-        stream: StreamKey,
-        first_sequence: Option<u64>,
-    ) -> Result<StreamHead, Error> {
-        let previous_entry = match first_sequence {
-            // A stale answer is harmless: submissions on it are refused, and then signed again.
-            None => {
-                let read_last = |node: Node| node.read_last_entry(stream);
-                self.retry_for_stream(stream.stream_id, read_last).await?.pop()
-            }
-            Some(0) => None,
-            Some(first_sequence) => {
-                let entry = self
-                    .find_entries(stream, first_sequence - 1, 1, CertificateChoice::Newest)
-                    .await?
-                    .pop();
-                if entry.is_none() {
-                    let next_sequence = self.get_next_sequence(stream).await?;
-                    return Err(Error::SequencePastHead { first_sequence, next_sequence });
-                }
-                entry
-            }
-        };
-        Ok(previous_entry.map_or(StreamHead::EMPTY, |entry| entry.get_next_head()))
     }
 
     /// Checked before anything is sent, because a node's later refusal would prove nothing.

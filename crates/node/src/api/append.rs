@@ -38,6 +38,8 @@ struct AppendCall {
     answers: mpsc::UnboundedReceiver<Answers>,
     /// The size of the client's frontier.
     proven_size: u64,
+    /// The call then fails instead of reading the archive, and the client starts another.
+    accepts_empty_frontier: bool,
 }
 
 impl Drop for AppendCall {
@@ -90,11 +92,16 @@ pub async fn start_append(
             "this node serves ledger {ledger_id}, and the request is for another"
         )));
     }
-    let proven_size = start.known_size;
-    call.wait_for_size(Freshness { known_size: proven_size, min_size: 0, wait_ms: START_WAIT_MS })
-        .await?;
-    let frontier =
-        call.read_for_append(move |reader| reader.get_range_hashes(0..proven_size)).await?;
+    let proto::AppendStart { known_size, accepts_empty_frontier, .. } = start;
+    call.wait_for_size(Freshness { known_size, min_size: 0, wait_ms: START_WAIT_MS }).await?;
+    let read_frontier = call.read_for_append(move |reader| {
+        if accepts_empty_frontier && !reader.can_extend_locally(known_size)? {
+            return Ok(Vec::new());
+        }
+        reader.get_range_hashes(0..known_size)
+    });
+    let frontier = read_frontier.await?;
+    let proven_size = if frontier.is_empty() { 0 } else { known_size };
 
     let (call_id, answers) = ingress.open_call(member_id);
     let mut append_call = AppendCall {
@@ -106,6 +113,7 @@ pub async fn start_append(
         unanswered_count: 0,
         answers,
         proven_size,
+        accepts_empty_frontier,
     };
     append_call.receive_submissions(first.submissions)?;
     let first_response = AppendResponse { hashes: encode_hashes(&frontier), ..Default::default() };
@@ -179,9 +187,11 @@ impl AppendCall {
             let sizes = self.proven_size..certificate.checkpoint().size;
             self.proven_size = sizes.end;
             let runs: Vec<_> = appended.iter().map(|(_, positions)| positions.clone()).collect();
+            let is_local = self.accepts_empty_frontier && sizes.start > 0;
             let proof = self
                 .call
                 .read_for_append(move |reader| {
+                    let reader = if is_local { reader.without_archive() } else { reader };
                     reader.prove_range(sizes.clone(), runs.iter().cloned())
                 })
                 .await?;

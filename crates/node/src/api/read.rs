@@ -1,6 +1,7 @@
 //! The methods that read the ledger. Each proves its answer against one certificate.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nuvale_api::encode_hashes;
@@ -9,7 +10,8 @@ use nuvale_storage::{CertifiedGroup, Leaf, LedgerReader, StorageError};
 use nuvale_types::encoding::encode;
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, prove_inclusion};
 use nuvale_types::{
-    ClientRole, Entry, Epoch, Height, MemberId, Position, StreamId, StreamKey, VerifiedCertificate,
+    ClientRole, Entry, Epoch, Height, MemberId, Position, StreamHead, StreamId, StreamKey,
+    VerifiedCertificate,
 };
 use tonic::Status;
 
@@ -25,9 +27,12 @@ const MAX_BRIEF_PAGE_LEAVES: u64 = 8;
 const MAX_PROOF_BYTES: usize = 4 << 10;
 /// A page ends after this many searches for a certificate.
 const MAX_CERTIFIED_GROUPS: usize = 32;
+/// Or after this long, because each search in archived history takes several round trips.
+const MAX_CERTIFICATION_DURATION: Duration = Duration::from_secs(1);
 const PROOF_WAIT_MS: u32 = 200;
 
 /// The committed prefix against which a response is proved.
+#[derive(Clone)]
 struct Prefix {
     size: u64,
     known_size: u64,
@@ -147,7 +152,7 @@ pub async fn read_stream(
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
-    let read = move |reader: LedgerReader<'_>| {
+    let prove_page = move |reader: LedgerReader<'_>, prefix: &Prefix| {
         let mut entries =
             reader.read_stream(stream, from_sequence, max_count, MAX_PAGE_BYTES, prefix.size)?;
         let groups = match request.with_earliest_certificates {
@@ -163,7 +168,30 @@ pub async fn read_stream(
             runs,
             range_proof,
             groups,
+            head: None,
+            omits_consistency_proof: prefix.known_size != freshness.known_size,
         })
+    };
+    let read = move |reader: LedgerReader<'_>| {
+        let omits_proof =
+            request.accepts_omitted_proof && !reader.can_extend_locally(prefix.known_size)?;
+        let prefix = Prefix {
+            known_size: if omits_proof { 0 } else { prefix.known_size },
+            ..prefix.clone()
+        };
+        if from_sequence.is_some() || !request.accepts_head {
+            return prove_page(reader, &prefix);
+        }
+        match prove_page(reader.without_archive(), &prefix) {
+            Err(StorageError::MissingHistory) => {
+                let StreamHead { next_sequence, last_leaf_hash } =
+                    reader.ledger().get_stream_head(stream);
+                let last_leaf_hash = encode_hashes(&[last_leaf_hash]);
+                let head = Some(proto::StreamHead { next_sequence, last_leaf_hash });
+                Ok(proto::ReadStreamResponse { head, ..Default::default() })
+            }
+            result => result,
+        }
     };
     let response = match request.with_earliest_certificates {
         true => call.read_ledger(MAX_PAGE_BYTES, read).await?,
@@ -184,7 +212,11 @@ fn certify_entries(
 ) -> Result<Vec<proto::CertifiedGroup>, StorageError> {
     let positions: Vec<_> = entries.iter().map(|(position, _)| *position).collect();
     let (mut groups, mut remaining) = (Vec::new(), &positions[..]);
-    while !remaining.is_empty() && groups.len() < MAX_CERTIFIED_GROUPS {
+    let deadline = Instant::now() + MAX_CERTIFICATION_DURATION;
+    while !remaining.is_empty()
+        && groups.len() < MAX_CERTIFIED_GROUPS
+        && (groups.is_empty() || Instant::now() < deadline)
+    {
         let CertifiedGroup { entry_count, certificate, size } =
             reader.certify_first_entries(remaining)?;
         let group = remaining.split_off(..entry_count).expect("the group is a prefix");

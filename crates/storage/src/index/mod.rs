@@ -6,7 +6,7 @@ mod rows;
 mod table;
 mod unsplit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{Commit, CommittedState, ExecutedBlock};
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    BlockRef, Digest, Epoch, EpochChain, Height, StreamKey, Submission, VerifiedCertificate,
+    BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, StreamKey, Submission,
+    VerifiedCertificate,
 };
 
 pub(crate) use files::IndexFiles;
@@ -91,6 +92,7 @@ pub(crate) struct Index {
     tables: Vec<Table>,
     /// Shared with a snapshot until the stream changes, so that capturing one copies little.
     pub streams: BTreeMap<StreamKey, Arc<StreamChain>>,
+    pub stream_heads: HashMap<StreamKey, StreamHead>,
     /// The row of the block at height 1 of each epoch.
     pub first_block_rows: Vec<u64>,
     /// The end of the last committed block in the log.
@@ -110,6 +112,7 @@ impl Index {
                 .map(|(id, table)| Table::new(id, table, id.get_first_row(initial_tip)))
                 .collect(),
             streams,
+            stream_heads: state.streams().iter_heads().collect(),
             first_block_rows,
             committed_end,
             frontier: state.frontier().clone(),
@@ -196,6 +199,7 @@ impl Index {
         let row = Count(self.get_table(TableId::Submissions).get_row_count());
         let chain = self.streams.entry(submission.stream()).or_default();
         let (previous_row, jump_row) = Arc::make_mut(chain).push(row);
+        self.stream_heads.insert(submission.stream(), submission.get_next_head());
         let first_position = Count(self.size());
         self.push_leaves(submission.leaf_hashes());
         EntryEnd::iter_rows(submission)

@@ -6,6 +6,7 @@ use nuvale_types::encoding::decode;
 use nuvale_types::{Certificate, Header, Justification, Position};
 
 use super::LedgerReader;
+use super::block_search::search_range;
 use crate::file::PAGE_BYTES;
 use crate::log::LogScanner;
 use crate::{LogItem, RecordKind, StorageError};
@@ -28,18 +29,18 @@ impl LedgerReader<'_> {
         self,
         positions: &[Position],
     ) -> Result<CertifiedGroup, StorageError> {
-        let (mut entry_count, mut first_ms) = (0, None);
-        for header in self.iter_headers_from(positions[0].0)? {
-            let Header { timestamp_ms, checkpoint, .. } = header?;
-            if timestamp_ms.abs_diff(*first_ms.get_or_insert(timestamp_ms)) > MAX_GROUP_DURATION_MS
-            {
-                break;
-            }
-            entry_count = positions.partition_point(|position| position.0 < checkpoint.size);
-            if entry_count == positions.len() {
-                break;
-            }
+        let read_time_ms = |index: u64| {
+            let header = self.iter_headers_from(positions[index as usize].0)?.next();
+            header.expect("an entry has a block").map(|header| header.timestamp_ms)
+        };
+        let first_ms = read_time_ms(0)?;
+        let is_late = |index| Ok(read_time_ms(index)?.abs_diff(first_ms) > MAX_GROUP_DURATION_MS);
+        // A header may cost a request to the archive, so a group of one entry reads only two.
+        let (mut end, count) = (1, positions.len() as u64);
+        while end < count && !is_late(end)? {
+            end *= 2;
         }
+        let entry_count = search_range(end / 2 + 1..end.min(count), is_late)? as usize;
         let certificate = self.find_earliest_certificate(positions[entry_count - 1].0)?;
         Ok(CertifiedGroup { entry_count, size: self.get_claimed_size(&certificate), certificate })
     }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nuvale_types::{
-    ConfigurationRecord, Digest, Entry, MemberId, Position, StreamId, StreamKey, Submission,
+    ConfigurationRecord, Digest, Entry, MemberId, Position, StreamHead, StreamId, StreamKey,
+    Submission,
 };
 
 use super::payloads::Selection;
@@ -62,6 +63,10 @@ impl ByteBudget {
 }
 
 impl Ledger {
+    pub fn get_stream_head(&self, stream: StreamKey) -> StreamHead {
+        self.index.read().stream_heads.get(&stream).copied().unwrap_or(StreamHead::EMPTY)
+    }
+
     /// The member's streams that have an entry, in ascending order.
     pub fn list_streams(&self, member_id: MemberId) -> Vec<StreamId> {
         let [first, last] =
@@ -133,7 +138,9 @@ impl LedgerReader<'_> {
         max_bytes: usize,
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
-        if max_count == 0 {
+        if max_count == 0
+            || from_sequence.unwrap_or(0) >= self.ledger.get_stream_head(stream).next_sequence
+        {
             return Ok(Vec::new());
         }
         let history = self.ledger.history.as_ref();
@@ -258,12 +265,17 @@ impl LedgerReader<'_> {
         is_beyond: impl Fn(&SubmissionRow) -> bool,
     ) -> Result<Option<SubmissionRow>, StorageError> {
         let read = |row: Count| self.read_row::<SubmissionRow>(TableId::Submissions, row.0);
+        let read_locally = |row: Count| {
+            self.without_archive().read_row::<SubmissionRow>(TableId::Submissions, row.0)
+        };
         let mut row = read(last_row)?;
         while is_beyond(&row) {
             if row.first_sequence.0 == first_sequence {
                 return Ok(None);
             }
-            let target = read(row.jump_row)?;
+            // A jump into the archive may pass the entry, which a local row would have led to.
+            let target = (read_locally(row.jump_row).or_else(|_| read_locally(row.previous_row)))
+                .or_else(|_| read(row.jump_row))?;
             let can_jump = target.first_sequence != row.first_sequence && is_beyond(&target);
             row = if can_jump { target } else { read(row.previous_row)? };
         }

@@ -1,6 +1,7 @@
 //! Reading and repairing the committed ledger.
 
 mod archiver;
+mod block_search;
 mod blocks;
 mod certificates;
 mod challenge;

@@ -7,6 +7,7 @@ use nuvale_types::encoding::decode_prefix;
 use nuvale_types::{Digest, Entry, Submission, SubmissionHeader};
 
 use super::LedgerReader;
+use crate::file_id::FileId;
 use crate::index::{EntryEnd, MIN_INDEXED_SUBMISSION_BYTES, SubmissionRow, TableId};
 use crate::log::MAX_READ_GAP_BYTES;
 use crate::{Extent, StorageError};
@@ -135,7 +136,7 @@ impl ExtentReader<'_> {
             if let Some(bytes) = self.reader.ledger.recent_batches.read().find_bytes(extent) {
                 return Ok(bytes);
             }
-            self.reader.check_disk_access()?;
+            self.reader.check_file_access(FileId::Segment(extent.offset.segment))?;
             let window = self.merge_following(extent);
             self.window = Some((window, self.reader.ledger.log.read_extent(window)?));
         }

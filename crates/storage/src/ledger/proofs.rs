@@ -30,6 +30,18 @@ impl LedgerReader<'_> {
         }
         Ok(proof)
     }
+
+    /// Whether the frontier at `size`, and its extension to the whole ledger, need no archive.
+    pub fn can_extend_locally(self, size: u64) -> Result<bool, StorageError> {
+        let (reader, end) = (self.without_archive(), self.ledger.index.read().size());
+        match [0..size, size..end]
+            .into_iter()
+            .try_for_each(|it| reader.prove_range(it, []).map(drop))
+        {
+            Err(StorageError::MissingHistory) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
 }
 
 /// Answers from memory, and records the lookups that need the disk.

@@ -7,6 +7,7 @@ use borsh::BorshDeserialize;
 
 use super::Ledger;
 use crate::StorageError;
+use crate::file_id::{FileId, split_by_file};
 use crate::index::TableId;
 
 /// A read of more pages is a scan, whose pages would only displace others from the cache.
@@ -17,6 +18,7 @@ const MAX_CACHED_READ_PAGES: u64 = 4;
 pub struct LedgerReader<'read> {
     pub(super) ledger: &'read Ledger,
     pub(super) may_read_disk: &'read (dyn Fn() -> bool + Sync),
+    pub(super) may_read_archive: bool,
 }
 
 impl Ledger {
@@ -31,13 +33,24 @@ impl Ledger {
         &'read self,
         may_read_disk: &'read (dyn Fn() -> bool + Sync),
     ) -> LedgerReader<'read> {
-        LedgerReader { ledger: self, may_read_disk }
+        LedgerReader { ledger: self, may_read_disk, may_read_archive: true }
     }
 }
 
 impl<'read> LedgerReader<'read> {
     pub fn ledger(self) -> &'read Ledger {
         self.ledger
+    }
+
+    /// Fails with [`StorageError::MissingHistory`] where a read of entries or hashes needs the archive.
+    pub fn without_archive(self) -> Self {
+        Self { may_read_archive: false, ..self }
+    }
+
+    pub(super) fn check_file_access(self, file: FileId) -> Result<(), StorageError> {
+        self.check_disk_access()?;
+        let is_allowed = self.may_read_archive || !self.ledger.tiers().is_evicted(file);
+        is_allowed.then_some(()).ok_or(StorageError::MissingHistory)
     }
 
     pub(super) fn check_disk_access(self) -> Result<(), StorageError> {
@@ -83,7 +96,8 @@ impl<'read> LedgerReader<'read> {
     }
 
     fn load_pages(self, id: TableId, pages: Range<u64>) -> Result<Vec<Arc<[u8]>>, StorageError> {
-        self.check_disk_access()?;
+        split_by_file(pages.clone())
+            .try_for_each(|pages| self.check_file_access(FileId::from_page(id, pages.start)))?;
         let is_cached = pages.end - pages.start <= MAX_CACHED_READ_PAGES;
         let contents = self.ledger.files.read_pages(id, pages.clone())?;
         let accept_page = |(page, content): (u64, Option<bytes::Bytes>)| {

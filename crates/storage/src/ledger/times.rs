@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use nuvale_types::{Epoch, Header, Height};
 
+use super::block_search::search_range;
 use super::time_index::Run;
 use super::{Ledger, LedgerReader};
 use crate::StorageError;
@@ -187,11 +188,11 @@ impl LedgerReader<'_> {
             .map(|history| history.state().get_epoch_and_height())
             .filter(|(epoch, _)| epoch.0 == index as u64)
             .map_or(0, |(_, height)| height.0);
-        let mut height = self.search_heights(
-            Epoch(index as u64),
-            skipped_height + 1..last_heights[index] + 1,
-            covers_position,
-        )?;
+        let heights = skipped_height + 1..last_heights[index] + 1;
+        let mut height = match self.find_block_height(position)? {
+            Some(Height(height)) => height,
+            None => self.search_heights(Epoch(index as u64), heights, covers_position)?,
+        };
         let mut read_count = 0;
         Ok(std::iter::from_fn(move || {
             while height > *last_heights.get(index)? {
@@ -205,23 +206,14 @@ impl LedgerReader<'_> {
         }))
     }
 
-    /// The first of `heights` for which `is_reached` holds, or their end. The probes are multiples of
-    /// falling powers of two, so that searches share the first ones through the cache.
+    /// The first of `heights` for which `is_reached` holds, or their end.
     fn search_heights(
         self,
         epoch: Epoch,
-        mut heights: Range<u64>,
+        heights: Range<u64>,
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
-        while !heights.is_empty() {
-            let shift = ((heights.start - 1) ^ (heights.end - 1)).ilog2();
-            let probe = (heights.end - 1) >> shift << shift;
-            match is_reached(&self.get_first_header(epoch, probe..probe + 1)?) {
-                true => heights.end = probe,
-                false => heights.start = probe + 1,
-            }
-        }
-        Ok(heights.start)
+        search_range(heights, |it| Ok(is_reached(&self.get_first_header(epoch, it..it + 1)?)))
     }
 
     fn get_size_before(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {

@@ -124,7 +124,11 @@ impl Log {
     /// Appends pause meanwhile, because they rewrite the last page.
     pub fn overwrite(&self, offset: LogOffset, bytes: &[u8]) -> Result<(), StorageError> {
         let mut appender = self.appender.lock();
-        self.segments.open_for_writing(offset.segment)?.overwrite(offset.byte.into(), bytes)?;
+        match self.segments.open_for_writing(offset.segment) {
+            // The archiver has just found the archived copy intact, and removed this one.
+            Err(error) if error.is_not_found() => return Ok(()),
+            segment => segment?.overwrite(offset.byte.into(), bytes)?,
+        }
         appender.patch_last_page(offset, bytes);
         Ok(())
     }

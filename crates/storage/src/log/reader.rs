@@ -10,7 +10,7 @@ use nuvale_types::LedgerId;
 
 use super::record::{RECORD_HEADER_BYTES, RecordHeader};
 use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory};
-use crate::archive::{Archive, Manifest, SequentialReader};
+use crate::archive::{Archive, CHUNK_BYTES, Manifest, SequentialReader};
 use crate::disk::Disk;
 use crate::file_id::FileId;
 use crate::layout::LogPart;
@@ -344,13 +344,12 @@ impl Window {
         let file = FileId::Segment(offset.segment);
         self.archived.take_if(|reader| reader.file != file);
         self.bytes = match self.segments.tiers.locate_file(file) {
-            Tier::Archived(archive) => {
+            Tier::Archived(archive) if self.read_bytes > CHUNK_BYTES => {
                 let open = || SequentialReader::new(archive.clone(), file, self.read_bytes);
                 self.archived.get_or_insert_with(open).read(offset.byte.into(), length)?
             }
-            Tier::Local | Tier::Missing => {
-                self.segments.read(offset, length.max(self.read_bytes))?
-            }
+            // A short scan of the archive uses its cache, and requests nothing ahead.
+            _ => self.segments.read(offset, length.max(self.read_bytes))?,
         };
         self.start = offset;
         Ok(self.bytes.clone())

@@ -191,7 +191,8 @@ impl SegmentDirectory {
     /// Opens segment `index`, which is created if it is missing. Each write is durable on return.
     pub fn open_for_writing(&self, index: u32) -> Result<PagedFile, StorageError> {
         let path = self.get_path(index);
-        if !path.exists() {
+        // A new file would hide an archived one.
+        if !path.exists() && self.tiers.find_archive(FileId::Segment(index)).is_none() {
             file::write_atomically(&path, &self.encode_header(index))?;
         }
         self.tiers.open_local(FileId::Segment(index), OFlags::RDWR | OFlags::DSYNC)

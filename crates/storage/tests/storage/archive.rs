@@ -1,6 +1,7 @@
 //! History in two tiers: eviction, crashes, a faulty archive, and restoration.
 
 mod identity;
+mod outage;
 mod transfers;
 
 use std::fs::{self, File};

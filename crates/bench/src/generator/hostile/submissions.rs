@@ -26,7 +26,7 @@ impl HostileLoad {
             StreamKey { member_id: self.member_id, stream_id: StreamId(connection_index + 1) };
         let send_requests = async {
             let ledger_id = Bytes::copy_from_slice(&self.ledger_id.0);
-            let mut start = Some(AppendStart { ledger_id, known_size: 0 });
+            let mut start = Some(AppendStart { ledger_id, ..Default::default() });
             let mut interval = self.create_interval();
             loop {
                 interval.tick().await;

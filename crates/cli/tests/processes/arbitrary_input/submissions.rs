@@ -84,7 +84,7 @@ async fn bad_submissions_are_refused_with_their_reason() {
     ];
     let mut submissions: Vec<_> = cases.iter().map(|(submission, ..)| submission.clone()).collect();
     submissions.push(sign(ledger_id, &key, stream(0, 6), 0, b"good"));
-    let start = Some(AppendStart { ledger_id: ledger_id.0.to_vec().into(), known_size: 0 });
+    let start = Some(AppendStart { ledger_id: ledger_id.0.to_vec().into(), ..Default::default() });
     let body = frame_message(AppendRequest { start, submissions }.encode_to_vec());
 
     let tls = connect_tls(&node.client_address, &key, node.host_key, b"h2").await;

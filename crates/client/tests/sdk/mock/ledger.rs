@@ -148,10 +148,10 @@ impl MockLedger {
             .collect();
         let range_proof = self.prove_runs(0, runs.iter().map(|run| (run.first_position, 1)));
         proto::ReadStreamResponse {
-            groups: Vec::new(),
             prefix: self.certify_prefix(request.freshness),
             runs,
             range_proof,
+            ..Default::default()
         }
     }
 }

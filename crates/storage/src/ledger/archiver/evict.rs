@@ -119,7 +119,7 @@ impl Ledger {
             // The leaf may be a configuration record, which is in no submission.
             let positions = leaves.start.max(position.saturating_sub(1))..size;
             let offset = self.get_reader().find_submissions(positions).ok()?.first()?.extent.offset;
-            let row = self.count_blocks_before(offset).ok()? - self.get_rows(id).start;
+            let row = self.get_reader().find_block_row(offset).ok()? - self.get_rows(id).start;
             Some((offset.segment, row / id.get_rows_per_page()))
         };
         let (segment, page) = find_start().unwrap_or_default();

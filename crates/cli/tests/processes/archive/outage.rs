@@ -1,0 +1,43 @@
+//! Clusters whose archives are unreachable.
+
+use super::*;
+
+const FIRST_TREE_FILE: &str = "index/tree-00.table";
+
+#[tokio::test]
+async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_the_archive() {
+    let mut cluster = TestCluster::create(4).await;
+    let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
+    write_settings(&cluster, &url, "");
+    cluster.start_and_wait().await;
+    let append = |cluster: &TestCluster, member_id, options: &str| {
+        let arguments = format!("append --stream 9 --lines - {options}");
+        cluster.invoke_as_member(member_id, &arguments).with_input("payment\n")
+    };
+    append(&cluster, 1, "").read_json().await;
+    let old_checkpoint = cluster.get_directory().path().join("members/1.key.checkpoint");
+    let old_content = fs::read(&old_checkpoint).unwrap();
+    append(&cluster, 0, "").with_input("entry\n".repeat(9000)).run().await.expect_exit_code(0);
+    let load = Load::start(&cluster).await;
+    for &node_id in &node_ids {
+        let path = cluster.get_state_path(node_id, StatePart::Data).join(FIRST_TREE_FILE);
+        wait_until("the first leaf hashes are evicted", async || {
+            let index_path = path.with_file_name("tree-00.0000000000064.table");
+            index_path.exists() && !path.exists()
+        })
+        .await;
+    }
+    load.finish().await;
+    fs::write(old_checkpoint, old_content).unwrap();
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    restart_nodes(&mut cluster, &node_ids).await;
+
+    // The second command repeats the first.
+    let mut receipts = append(&cluster, 1, "").read_json().await;
+    assert_eq!(receipts[0]["sequence"], 1);
+    receipts.extend(append(&cluster, 1, "--first-sequence 1").read_json().await);
+    receipts
+        .extend(cluster.invoke_as_member(1, "receipt --stream 9 --sequence 1").read_json().await);
+    assert!(receipts.iter().all(|receipt| receipt["position"] == receipts[0]["position"]));
+    cluster.verify_lines(&receipts).await;
+}

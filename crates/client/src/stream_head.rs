@@ -1,0 +1,114 @@
+//! Finds where a stream continues.
+//!
+//! The last entry proves the head. A node that has that entry only in its archive, or has not fetched
+//! it yet (J4), claims the head instead, so that no append depends on old history.
+
+use std::cmp::Ordering;
+
+use nuvale_flow::StreamQuery;
+use nuvale_types::{StreamHead, StreamKey};
+
+use crate::client::Node;
+use crate::read_stream::CertificateChoice;
+use crate::{Client, Error, NodeError};
+
+#[derive(Clone, Copy)]
+struct HeadAnswer {
+    head: StreamHead,
+    is_proved: bool,
+}
+
+impl Client {
+    /// The highest length of the stream, among a quorum of nodes, that an entry proves or that more
+    /// than `max_faulty` of them report.
+    pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
+        self.check_member(stream.member_id).await?;
+        Ok(self.confirm_head(stream).await?.next_sequence)
+    }
+
+    /// The head before `first_sequence`, or else a recent one.
+    pub(crate) async fn find_head(
+        &self,
+        stream: StreamKey,
+        first_sequence: Option<u64>,
+    ) -> Result<StreamHead, Error> {
+        if first_sequence == Some(0) {
+            return Ok(StreamHead::EMPTY);
+        }
+        // A stale answer is harmless: submissions on it are refused, and then signed again.
+        let answer = self.retry_for_stream(stream.stream_id, |node| node.read_head(stream)).await?;
+        let is_usable = answer.is_proved && first_sequence <= Some(answer.head.next_sequence);
+        let head = if is_usable { answer.head } else { self.confirm_head(stream).await? };
+        let (next_sequence, first_sequence) =
+            (head.next_sequence, first_sequence.unwrap_or(head.next_sequence));
+        match first_sequence.cmp(&next_sequence) {
+            // That number is used, so the first submission is refused whatever hash it names. The
+            // writer then compares its entries with the committed ones, and continues from those.
+            Ordering::Less => Ok(StreamHead { next_sequence: first_sequence, ..StreamHead::EMPTY }),
+            Ordering::Equal => Ok(head),
+            Ordering::Greater => Err(Error::SequencePastHead { first_sequence, next_sequence }),
+        }
+    }
+
+    async fn confirm_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
+        let answers = self.ask_quorum(|node| node.read_head(stream), |_| false).await?;
+        let max_faulty = self.cluster().get_committee().quorums().max_faulty;
+        let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
+        // Too few nodes claim a later head: they are faulty, or the others are behind.
+        let mut end_position = None;
+        while answers.iter().any(|answer| answer.head.next_sequence > head.next_sequence)
+            && let Some(last) = self
+                .find_entries(stream, head.next_sequence, u64::MAX, CertificateChoice::Newest)
+                .await?
+                .last()
+        {
+            head = last.get_next_head();
+            // A stream that keeps growing must not keep this loop running.
+            if last.position.0 >= *end_position.get_or_insert(self.get_highest_checkpoint().size) {
+                break;
+            }
+        }
+        Ok(head)
+    }
+}
+
+/// The latest head that is proved, or that `required_count` of `answers` have.
+fn select_head(answers: &[HeadAnswer], required_count: usize) -> StreamHead {
+    let count_answers = |head| answers.iter().filter(|other| other.head == head).count();
+    let confirmed =
+        answers.iter().filter(|it| it.is_proved || count_answers(it.head) >= required_count);
+    confirmed.map(|it| it.head).max_by_key(|head| head.next_sequence).unwrap_or(StreamHead::EMPTY)
+}
+
+impl Node {
+    async fn read_head(self, stream: StreamKey) -> Result<HeadAnswer, NodeError> {
+        let page = self.read_stream_page(stream, StreamQuery::LastEntry, CertificateChoice::Newest);
+        let (entries, claimed_head) = page.await?;
+        let proved_head = entries.last().map_or(StreamHead::EMPTY, |entry| entry.get_next_head());
+        Ok(HeadAnswer {
+            head: claimed_head.unwrap_or(proved_head),
+            is_proved: claimed_head.is_none(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::Digest;
+
+    use super::*;
+
+    #[test]
+    fn faulty_nodes_alone_cannot_claim_a_head() {
+        let claim = |next_sequence, byte| {
+            let head = StreamHead { next_sequence, last_leaf_hash: Digest([byte; 32]) };
+            HeadAnswer { head, is_proved: false }
+        };
+        let honest = claim(5, 1);
+        for forged in [claim(9, 1), claim(5, 2), claim(2, 1)] {
+            assert_eq!(select_head(&[honest, honest, honest, forged, forged], 3), honest.head);
+        }
+        let proved = HeadAnswer { is_proved: true, ..claim(6, 3) };
+        assert_eq!(select_head(&[proved, honest, honest, honest, honest], 3), proved.head);
+    }
+}

@@ -1,0 +1,76 @@
+//! What must work without the archive, and how few requests the rest takes.
+
+use nuvale_storage::BlockPage;
+use nuvale_types::Position;
+
+use super::*;
+
+#[test]
+fn stream_heads_and_new_receipts_need_no_archive() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    let (mut node, stream) = (tiers.open(tiers.build_options()), build_stream(2, 7));
+    let head = node.storage.ledger.get_stream_head(stream);
+    assert_eq!(head, history.builder.state.streams().get_head(stream));
+    history.add_entries(stream, &["after a long pause"]);
+    history.add_blocks(3);
+    node.commit(node.get_missing(&history));
+
+    let reader = node.storage.ledger.get_reader();
+    let page = reader.read_stream(stream, Some(head.next_sequence), 1, 0, u64::MAX).unwrap();
+    let [(position, _)] = page[..] else { panic!("{page:?}") };
+    let group = reader.certify_first_entries(&[position]).unwrap();
+    assert_eq!(group.size, position.0 + 1);
+    reader.prove_range(0..group.size, std::iter::once(position.0..group.size)).unwrap();
+    assert!(reader.can_extend_locally(position.0).unwrap());
+    assert!(!reader.can_extend_locally(1).unwrap());
+}
+
+#[test]
+fn an_archived_receipt_reads_only_the_blocks_around_its_entry() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.build_options());
+    let reader = node.storage.ledger.get_reader();
+    let request_count = Arc::new(Mutex::new(0));
+    let hook_count = request_count.clone();
+    tiers.store.set_hook(move |_, path| {
+        let is_early = path.contains("log/000000000") || path.contains("log/000000001");
+        *hook_count.lock() += u32::from(is_early && path.ends_with(".segment"));
+        Response::Normal
+    });
+    // The first of 20 blocks of 66 KB.
+    let (position, _) = HISTORY.get_stream_entries(build_stream(2, 7))[0];
+    let group = reader.certify_first_entries(&[position, Position(node.get_size() - 1)]).unwrap();
+    assert!(group.size > position.0);
+    assert!(*request_count.lock() <= 4, "{} requests", request_count.lock());
+}
+
+#[test]
+fn the_blocks_that_a_voter_lacks_stay_local_until_it_has_them() {
+    let tiers = Tiers::new();
+    HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());
+    let header = HISTORY.iter_blocks().nth(100).unwrap().block.header;
+    let node = tiers.open(tiers.change_options(|it| it.min_voter_size = header.checkpoint.size));
+    wait_until("only retained files are left", || {
+        let status = get_status(&node);
+        status.retained_bytes > 0 && status.backlog_bytes == 0
+    });
+    assert!(!tiers.get_data_path(SEGMENT).exists());
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    let page = node.storage.ledger.read_blocks(header.epoch, header.height.next(), usize::MAX);
+    assert!(matches!(page, Ok(BlockPage { certificate: Some(_), .. })));
+
+    tiers.store.set_hook(|_, _| Response::Normal);
+    node.storage.ledger.retain_blocks_after(node.get_size());
+    tiers.wait_until_evicted(&["log/0000000030.segment"]);
+}
+
+#[test]
+fn a_node_that_is_short_of_space_retains_nothing() {
+    let tiers = Tiers::new();
+    HISTORY.write_to(&tiers.get_data_path(""), HISTORY.commits.len());
+    let page_io = SmallDisk::new(tiers.get_data_path(SEGMENT), false);
+    let options = tiers.change_options(|archive| archive.min_voter_size = 0);
+    let _node = tiers.open(StorageOptions { page_io, ..options });
+    tiers.wait_until_evicted(&[SEGMENT]);
+}
