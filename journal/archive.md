@@ -31,6 +31,31 @@ and left the auditor a log that changed its layout in the middle.
 | Conditional writes | The library has none for multipart uploads |
 | Read the tags before an upload, and start a branch if they differ | **Chosen.** One request per file. Equal tags show a crash before the manifest was written |
 
+The shared `ledger-id` object first decided whether a URL was the node's archive. Any node of the ledger writes it, so another node's URL, or a mount point that a wiped
+node had claimed, received segments that were then deleted locally.
+
+| Option | Verdict |
+|---|---|
+| Require any object below the node's prefix | An upload during an unmount creates one in the mount point |
+| Require the newest archived segment | Refuses an outdated copy too, but the loss of that one object would stop its own restoration |
+| A marker below the prefix, checked after each transfer | **Chosen.** One request per file, and no upload creates it. A copy of the archive has it too, so a changed URL must also hold most of the oldest and of the newest segments. The same check admits archives of 0.2.0, with no change to the manifest |
+
+A node that has archived nothing has nothing to compare, so it cannot tell an empty mount point from a new archive.
+
+Timeouts first covered a whole request, and the library had another of 30 s. Downloads now time out per step of the body. For uploads:
+
+| Option | Verdict |
+|---|---|
+| An HTTP client of our own that reports each sent buffer | Loses the library's proxy and TLS settings, and still cannot see the socket's buffer drain. Not built |
+| Parts short enough for any link | S3 requires 5 MiB |
+| Repeat the one part, with twice the timeout | **Chosen.** It wastes less than one final timeout, at most once an hour. The library's `BufWriter` can neither repeat a part nor abort after a failed last one, so the parts are ours |
+
+Appends depended on the archive in four places: the last entry of an idle stream, the hashes at an old checkpoint, the binary search for a
+receipt's block, and a voter's catch-up. Keeping each stream's last entry local would also need its proof, and nothing local can prove every old checkpoint. So the
+node states the head, which `f + 1` must confirm, and the consistency proof follows in the background, as it did for concurrent requests. A snapshot cannot replace a lagging
+voter's blocks, because the three nodes that are left are no quorum to attest it. Retention stops at half of the free space: a faulty voter can claim
+any lag, and a full disk would turn the next outage of the archive into one of appends.
+
 Without credentials the library queries the instance metadata service, so a forgotten variable would look like a slow archive. The node refuses to start instead.
 
 ## Measurements
@@ -51,9 +76,14 @@ made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more t
   Truncating in steps was rejected: a backup that has the segment open would copy a short file without an error. Reusing the file as the next
   segment has the same flaw. A smaller `segment_bytes` shortens the delay.
 - A stream page of 8,192 entries would have taken up to 24,000 requests in series. It now ends after about 16 submissions.
+- Listing 16 archived receipts took up to 315 round trips, because each group read every header of the next 250 ms. Comparing only the entries' own
+  blocks, finding those through the index, and reading the records between blocks through the chunk cache left 92.
 
 ## Mistakes
 
+- A restoration made the file local with holes, which then hid the object when that returned. Reading through to the archive on a short read would make
+  every scan to the end of a local file a request. The archiver instead checks the object again, and removes an incomplete local file.
+- Any error other than a missing or altered object was taken for an outage, so one unreadable object stopped everything. Reading the marker tells the two apart.
 - A snapshot was skipped while the flusher was busy, and "the next commit tries again". After the last commit of a burst there is none, and
   segments stayed local. The newest snapshot now replaces a waiting one.
 - The scrubber reported a lost snapshot again after the archiver had dropped it, and the archiver panicked. Nothing showed that the
