@@ -172,6 +172,9 @@ pub async fn read_stream(
             omits_consistency_proof: prefix.known_size != freshness.known_size,
         })
     };
+    let visible_start = get_visible_start(&call);
+    // A head does not show whether its stream is of a former member with the same ID.
+    let may_claim_head = request.accepts_head && visible_start == Position(0);
     let read = move |reader: LedgerReader<'_>| {
         let omits_proof =
             request.accepts_omitted_proof && !reader.can_extend_locally(prefix.known_size)?;
@@ -179,7 +182,7 @@ pub async fn read_stream(
             known_size: if omits_proof { 0 } else { prefix.known_size },
             ..prefix.clone()
         };
-        if from_sequence.is_some() || !request.accepts_head {
+        if from_sequence.is_some() || !may_claim_head {
             return prove_page(reader, &prefix);
         }
         match prove_page(reader.without_archive(), &prefix) {
@@ -197,7 +200,6 @@ pub async fn read_stream(
         true => call.read_ledger(MAX_PAGE_BYTES, read).await?,
         false => read_page(&call, max_count, read).await?,
     };
-    let visible_start = get_visible_start(&call);
     call.require(
         response.runs.iter().all(|run| run.first_position >= visible_start.0),
         "these entries are of a former member with the same ID: use another stream",
