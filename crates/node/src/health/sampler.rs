@@ -142,7 +142,11 @@ impl Sampler {
             clock_offset_ms: clock_offset_ms.unwrap_or(0),
             block_time_offset: clock_offset_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
-            damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),
+            // Every object of an unmounted directory appears to be missing.
+            damaged_archive_file_count: (storage
+                .archive
+                .filter(|it| it.unreachable_since.is_none()))
+            .map_or(0, |it| it.damaged_file_count),
             is_archive_failing: storage.archive.is_some_and(|archive| archive.is_failing),
             archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
                 .map_or(Duration::ZERO, |start| start.elapsed()),

@@ -26,9 +26,14 @@ async fn a_voter_that_the_quorum_needs_catches_up_without_an_archive() {
     cluster.start_node(NodeId(3)).unwrap();
     let append = cluster.invoke_as_member(0, "append --timeout 80s --lines -");
     append.with_input("during the outage\n").read_json().await;
+    // The scrubber of a node that starts now finds every object missing.
+    cluster.kill_nodes(&[NODE]).unwrap();
+    cluster.start_node(NODE).unwrap();
+    cluster.wait_for_cause(NODE, None).await;
     wait_until("the status names the archive", async || {
         let status = cluster.invoke_as_auditor("status").run().await;
         status.stdout.contains("The archive is failing on nodes 1, 2")
+            && !status.stdout.contains("Data awaits repair")
     })
     .await;
 }
