@@ -1,4 +1,6 @@
-# Catching up at the peak
+# Catching up
+
+The first four sections describe the design of 0.2.0. [One transfer mechanism](#one-transfer-mechanism) replaced all of it but the rate.
 
 ## The node that stopped committing
 
@@ -65,3 +67,52 @@ Two nodes were down for 4 s under `peak.toml`, on one machine with a healthy p99
 The signatures do not matter there: all nodes share one disk, and catch-up saturated it. The first and last seconds have the start of the
 processes and a leader change. The limit costs time where nothing is shared: an hour of the peak takes 53 minutes, and a day at the
 average rate 25 minutes. It is therefore a setting. It does not apply while no batches arrive, because the quorum may then be waiting for this node.
+
+## One transfer mechanism
+
+Shaped links showed four more stalls, and that catch-up, snapshots, history and repairs each had their own timeouts:
+
+| Stall | Cause |
+|---|---|
+| On a slow link, a node received its backlog many times over and never caught up | A page had 800 ms whatever its length, and a partial one was discarded. The fetcher also requested the same batches every 100 ms |
+| Three of four peers had joined from snapshots | An empty page counted as a failure, and enough failures reset the progress |
+| A saturated link | Live batches and proposals took the link, and the 1,024 pending blocks evicted the next one. The end of a late page ended a newer request |
+| A peer sent one block per 700 ms to a node that had missed an epoch | The first peer that claimed to be ahead was asked until it failed |
+
+`consensus/src/transfer` now serves all four uses. These options were only argued:
+
+| Option | Why it lost |
+|---|---|
+| Stream a page's batches, and restart a timer with each | One batch of 2 MB takes 12 s on a sixth of 1 MB/s, and a connection is replaced after 2.5 s without a frame |
+| Let any peer continue a partial item | An invalid item then names no peer, and two nodes encode one snapshot differently |
+| Keep the proof ahead of each page | It cost the server a dozen serial reads, and would be a third of a small page. The recipient now holds blocks until a later justification commits them, which it had to await anyway |
+| Always prefer the fastest peer | A peer with a small window never looks fast, so one connection would carry everything |
+
+Blocks that arrive in fragments are hashed on the consensus thread of the node that is behind. Whole ones are hashed by the transport.
+
+### Measured
+
+Real processes on a machine that other work loaded heavily, so only the counts matter.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| A link of 15 MB/s for 10 s, while the ledger grows by 20 MB/s | Committed nothing | Committed 141 MB |
+| 6 MB behind, at 1 MB/s and 60 ms | | Stored 95% of the carried bytes |
+| The same for a snapshot and its history | | 96% |
+
+### What the first version got wrong
+
+The tests of `transfer/tests.rs` and the simulator's lagging quorum found each of these. The figures are simulated.
+
+| Mistake | Effect | Rule |
+|---|---|---|
+| A disconnection suspended the peer that held a long item | With an outage every 3 s, 8 MB cost 39 MB | While no peer serves, none is suspended |
+| A refusing peer's request kept other refusing peers from its items | At an epoch's end, the peer without the block always got it, and the peer with it got a height past the end | Only a serving peer's request counts |
+| The fetcher stayed on while most peers refused, for a block that no peer has committed | With one server, its duplicates filled the link for 3.6 s | The fetcher is off, and a refusing peer is sent the certificate |
+| A transfer started at once only if the very next block was missing | A restarted node had that block in its log, and the fetcher requested all 12 MB more than once | Any missing height starts it |
+| A peer that withheld only the last fragment looked almost done | Each cost the whole timeout | A request's remaining time is at least its age |
+| The node that the quorum needed joined the others' timeouts | Views failed throughout the transfer, and their timeout had reached 1.6 s when it could vote | It defers that (V1) |
+| After a pause, the transfer kept following the certificates | It duplicated the live traffic. On a link of twice the load, 4 of 8 runs were still behind at their end | It stops at the last missed proposal |
+| Fixing that by a fixed last height, with no pause while all is requested | A saturated link was never paused, and stored 4% of what it carried | The pause depends on the transfer's duration alone |
+
+Pausing the batches alone would not do. By computation, the proposals and votes of 1,000 blocks a second exceed 1 MB/s.

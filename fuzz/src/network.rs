@@ -164,8 +164,9 @@ impl Network {
             Output::DiscardBatch(_) => return,
             Output::StoreEvidence(evidence) => return assert_eq!(evidence.node_id, FAULTY_NODE_ID),
             Output::StoreEpochs(_) => panic!("no operator has signed a recovery plan"),
-            Output::ServePage { recipient, epoch, .. } => {
-                let envelope = Envelope { epoch, message: Message::PageEnd { certificate: None } };
+            Output::ServePage { recipient, epoch, request } => {
+                let page = nuvale_consensus::BlockPage::from_blocks(request, &[], None);
+                let envelope = Envelope { epoch, message: Message::CommittedPage(page) };
                 return self
                     .perform_output(sender, Output::Send(Recipients::One(recipient), envelope));
             }

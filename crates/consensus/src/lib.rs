@@ -5,6 +5,7 @@
 //! returns what has happened to the replica, which routes that to the other components.
 
 mod availability;
+mod catch_up;
 mod certificate_records;
 mod clock;
 mod core;
@@ -29,6 +30,7 @@ mod settings;
 mod state_machine;
 mod status;
 mod timers;
+mod transfer;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
 pub use clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
@@ -38,10 +40,10 @@ pub use evidence::{
 };
 pub use input::Input;
 pub use join::{
-    FalseSnapshotError, HistoryFetcher, HistoryPage, JoinReply, JoinRequest, Joiner,
-    SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest, lacks_last_vote, may_join,
+    FalseSnapshotError, HistoryFetcher, JoinReply, JoinRequest, Joiner, SnapshotProvider,
+    SnapshotRecorder, SnapshotReply, SnapshotRequest, lacks_last_vote, may_join,
 };
-pub use message::{Acknowledgement, Envelope, MAX_PAGE_BLOCKS, MAX_PAGE_BYTES, Message, Vote};
+pub use message::{Acknowledgement, Envelope, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
 pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 pub use rejoin::{PollReply, build_rejoin_nonce};
@@ -49,6 +51,9 @@ pub use replica::{Replica, ReplicaOptions};
 pub use settings::{Settings, SettingsOverrides, VoteRouting};
 pub use state_machine::{StateMachine, TestSwitch};
 pub use status::{NodeState, Status};
+pub use transfer::{
+    BlockPage, Page, PageBatch, PageBlock, PageContent, PageRequest, Transfer, TransferGoal,
+};
 
 /// The time since 1970 on a clock that never goes back. Safety does not depend on it.
 pub type Timestamp = std::time::Duration;

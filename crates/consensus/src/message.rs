@@ -10,12 +10,10 @@ use nuvale_types::{
     SignedStatement, Timeout, View,
 };
 
-use crate::{ClockAnnouncement, PollReply, Report, ShareCursor, StatementPage};
+use crate::{
+    BlockPage, ClockAnnouncement, PageRequest, PollReply, Report, ShareCursor, StatementPage,
+};
 
-/// The most blocks in one answer to [`Message::FetchCommitted`].
-pub const MAX_PAGE_BLOCKS: usize = 96;
-/// The most bytes in an answer to [`Message::FetchCommitted`] that has more than one block.
-pub const MAX_PAGE_BYTES: usize = 2 << 20;
 /// The most digests in a query, an acknowledgement or an offer of batches.
 pub(crate) const MAX_LISTED_DIGESTS: usize = 256;
 
@@ -74,17 +72,14 @@ pub enum Message {
     /// V1: tells an origin that its batch has arrived.
     BatchReceived(Acknowledgement),
 
-    /// Asks for a page of committed blocks. The answer is each [`Message::CommittedBlock`] followed
-    /// by its batches, then [`Message::PageEnd`].
-    FetchCommitted {
-        from_height: Height,
-        block_count: u32,
-    },
-    CommittedBlock(Arc<Block>),
-    /// Has a certificate if the page reaches the sender's last committed block of the epoch.
-    PageEnd {
-        certificate: Option<Arc<Certificate>>,
-    },
+    /// Asks for committed blocks of the envelope's epoch, which may have ended.
+    FetchCommitted(PageRequest),
+    CommittedPage(BlockPage),
+    /// Asks for the recipient's highest certificate of the envelope's epoch, which may have ended.
+    FetchCertificate,
+    /// For the recipient's transport: while this is set, the sender is catching up and has no use for
+    /// new batches or for [live traffic](Message::is_live_traffic). A new connection resets it.
+    PauseLiveTraffic(bool),
     /// Answers a message of an earlier epoch.
     EpochEnded,
 
@@ -110,19 +105,31 @@ pub enum Message {
     /// Asks for all evidence, after the sender has reached the epoch of some that it was sent.
     FetchEvidence,
 
-    /// C5: accompanies the pages of an epoch that the operators ended.
+    /// C5: answers [`Message::FetchCertificate`] for an epoch that the operators ended.
     RecoveryProof(Arc<EpochProof>),
 }
 
 impl Message {
-    /// An offer follows the batches that it names, and a page is in order with its batches.
+    /// Whether only a node that is current can use the message. Each is repeated or can be fetched.
+    pub fn is_live_traffic(&self) -> bool {
+        matches!(
+            self,
+            Self::Proposal { .. }
+                | Self::Votes(_)
+                | Self::Report(_)
+                | Self::NewView { .. }
+                | Self::QueryBatches(_)
+                | Self::OfferBatches(_)
+        )
+    }
+
+    /// An offer follows the batches that it names.
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::OfferBatches(_) => Channel::Payload,
-            Self::CommittedBlock(_)
-            | Self::PageEnd { .. }
-            | Self::RecoveryProof(_)
-            | Self::Statements(_) => Channel::CatchUp,
+            Self::CommittedPage(_) | Self::RecoveryProof(_) | Self::Statements(_) => {
+                Channel::CatchUp
+            }
             _ => Channel::Control,
         }
     }

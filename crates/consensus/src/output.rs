@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_execution::{Commit, LogRecord};
-use nuvale_types::{Batch, Epoch, EpochChain, Height, NodeId, VerifiedEvidence};
+use nuvale_types::{Batch, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
-use crate::{Envelope, Message, StoreRequest};
+use crate::{Envelope, Message, PageRequest, StoreRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -46,8 +46,7 @@ pub enum Output {
     ServePage {
         recipient: NodeId,
         epoch: Epoch,
-        from_height: Height,
-        block_count: usize,
+        request: PageRequest,
     },
     /// Run [`crate::handle_store_request`] on another thread, and answer with `Input::StatementsStored`.
     StoreStatements(StoreRequest),

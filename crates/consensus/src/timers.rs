@@ -24,8 +24,6 @@ pub(crate) enum Timer {
     Fetch,
     /// An own batch that no proposal has named is offered to the leader.
     Offer,
-    /// Pages are requested again, after too many peers have failed to deliver them.
-    PageRetry,
     /// The last certificate gets a log record of its own.
     CertificateRecord,
 }

@@ -34,8 +34,10 @@ pub const FRAME_COST_BYTES: usize = 1024;
 pub const MAX_PARALLEL_CHUNKS: usize = 4;
 /// What one peer may have waiting for the consensus thread.
 pub const MAX_QUEUED_PEER_BYTES: usize = 2 << 20;
-/// How many storage reads run for one peer at a time.
-pub const MAX_READS_PER_PEER: usize = 2;
+/// How many pages one transfer requests from a peer at a time.
+pub const MAX_PAGE_REQUESTS_PER_PEER: usize = 4;
+/// How many storage reads run for one peer at a time. It may run two transfers.
+pub const MAX_READS_PER_PEER: usize = 2 * MAX_PAGE_REQUESTS_PER_PEER;
 
 /// How long a node may wait for a size that the client knows to be committed.
 pub const CATCH_UP_WAIT: Duration = Duration::from_millis(200);

@@ -210,8 +210,8 @@ impl Driver {
                 Output::StoreEpochs(epochs) => {
                     replace_json_file(&self.received_epoch_file, &epochs.proofs())?;
                 }
-                Output::ServePage { recipient, epoch, from_height, block_count } => {
-                    self.stored_blocks.serve_page(recipient, epoch, from_height, block_count);
+                Output::ServePage { recipient, epoch, request } => {
+                    self.stored_blocks.serve_page(recipient, epoch, request);
                 }
                 Output::StoreStatements(request) => drop(self.store_requests.send(request)),
             }

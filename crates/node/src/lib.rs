@@ -37,6 +37,7 @@ mod opening;
 mod peer;
 mod progress;
 mod recovery_files;
+mod repair;
 mod resources;
 mod settings;
 mod startup;

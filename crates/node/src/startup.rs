@@ -42,6 +42,7 @@ use crate::opening::{open_resources, start_monitor};
 use crate::peer::{Connector, Inbound, Peers, run_peers};
 use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
+use crate::repair::Repairer;
 use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
 use crate::statements::StatementWriter;
@@ -195,14 +196,6 @@ impl Wiring {
         self.outcomes.push(failure.boxed());
     }
 
-    fn build_stored_blocks(&self) -> StoredBlocks {
-        StoredBlocks {
-            ledger: self.ledger.clone(),
-            peers: self.peers.clone(),
-            events: self.events.clone(),
-        }
-    }
-
     fn start_statement_writer(&mut self) -> anyhow::Result<Sender<StoreRequest>> {
         let file = StatementFile::new(&self.options.data_directory);
         let mut writer =
@@ -253,7 +246,7 @@ impl Wiring {
             evidence: self.evidence.clone(),
             received_epoch_file: get_received_epoch_file(&self.options.data_directory),
             store_requests,
-            stored_blocks: self.build_stored_blocks(),
+            stored_blocks: StoredBlocks::new(self.ledger.clone(), self.peers.clone()),
             status: self.status.clone(),
             committed_size: self.committed_size.clone(),
             metrics: self.metrics.clone(),
@@ -277,8 +270,14 @@ impl Wiring {
 
     fn start_join(&mut self, step: Option<JoinStep>) -> Arc<JoinService> {
         let recorder = self.snapshot_recorder.clone();
-        let (service, client) =
+        let (service, [client, repair_client]) =
             JoinService::start(self.clock, self.ledger.clone(), self.peers.clone(), recorder);
+        let repairer = Repairer {
+            client: repair_client,
+            ledger: self.ledger.clone(),
+            membership: self.membership.clone(),
+        };
+        self.start_worker("repair", move || repairer.run());
         match step {
             Some(JoinStep::Adopt(joiner)) => {
                 let adoption = Adoption {
@@ -318,7 +317,6 @@ impl Wiring {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
             peers: self.peers.clone(),
-            repairs: Box::new(self.build_stored_blocks()),
             joins: Box::new(joins),
             forwarded_frames: self.metrics.forwarded_frames.clone(),
             certified_batches: self.metrics.certified_batches.clone(),
@@ -342,7 +340,6 @@ impl Wiring {
         };
         let handshake_runtime = DedicatedRuntime::start("peer-handshake", 1)?;
         tokio::spawn(run_peers(connector, listener, limits.peer_handshakes, handshake_runtime));
-        tokio::spawn(self.build_stored_blocks().request_repairs());
         Ok(())
     }
 

@@ -1,132 +1,132 @@
-//! Reads committed blocks from storage for peers, and repairs damaged ones (R5).
+//! Reads pages of committed blocks from storage, for peers that catch up, fetch history or repair.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use nuvale_consensus::{Envelope, MAX_PAGE_BYTES, Message, Recipients};
-use nuvale_execution::FullBlock;
-use nuvale_flow::peer::Channel;
-use nuvale_storage::{BlockPage, Ledger, StorageError};
+use nuvale_consensus::{
+    BlockPage, Envelope, Message, Page, PageBatch, PageBlock, PageRequest, Recipients,
+};
+use nuvale_storage::{Ledger, StorageError, StoredBlock};
 use nuvale_types::encoding::encode;
-use nuvale_types::{Batch, Epoch, Height, NodeId, VerifyError};
+use nuvale_types::{Certificate, Epoch, Height, NodeId};
+use parking_lot::Mutex;
 
-use crate::events::{Event, EventSender};
-use crate::peer::{Frame, Peers, RepairBlock, RepairHandler};
+use crate::peer::Peers;
 
-const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_REPAIRS_PER_INTERVAL: usize = 256;
+const MAX_CACHED_BYTES: usize = 48 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageCertificates {
+    /// That of the epoch's last committed block, if the page reaches it.
+    Last,
+    /// Also those that the log has between the blocks. They give the peer's later receipts the time
+    /// of their entries, and cost further reads.
+    Logged,
+}
+
+/// A block that is being sent in fragments, each of which would otherwise read all of it.
+struct CachedBlock {
+    key: (Epoch, u64, PageCertificates),
+    encoded: Vec<u8>,
+    certificates: Vec<Arc<Certificate>>,
+}
 
 #[derive(Clone)]
 pub struct StoredBlocks {
     pub ledger: Arc<Ledger>,
-    pub peers: Arc<Peers>,
-    pub events: EventSender,
+    peers: Arc<Peers>,
+    /// Least recently used first.
+    cache: Arc<Mutex<VecDeque<CachedBlock>>>,
 }
 
 impl StoredBlocks {
-    fn read_page(&self, epoch: Epoch, from_height: Height, block_count: usize) -> BlockPage {
-        let result = self.ledger.read_limited_blocks(
-            epoch,
-            from_height,
-            block_count.max(1) as u64,
-            MAX_PAGE_BYTES,
-        );
-        result.unwrap_or_else(|error| {
-            if !matches!(error, StorageError::MissingHistory) {
-                tracing::warn!(%epoch, %from_height, %error, "cannot read blocks");
-            }
-            BlockPage { blocks: Vec::new(), certificate: None }
+    pub fn new(ledger: Arc<Ledger>, peers: Arc<Peers>) -> Self {
+        Self { ledger, peers, cache: Arc::default() }
+    }
+
+    /// Answers a `Message::FetchCommitted`.
+    pub fn serve_page(&self, peer: NodeId, epoch: Epoch, request: PageRequest) {
+        self.spawn_read(peer, epoch, request, PageCertificates::Last, move |peers, page| {
+            let message = Message::CommittedPage(page);
+            peers.send_message(Recipients::One(peer), &Envelope { epoch, message });
+        });
+    }
+
+    /// Reads on a blocking thread. The page is unavailable while `peer` has its limit of reads in progress.
+    pub fn spawn_read(
+        &self,
+        peer: NodeId,
+        epoch: Epoch,
+        request: PageRequest,
+        certificates: PageCertificates,
+        send_page: impl FnOnce(&Peers, BlockPage) + Send + 'static,
+    ) {
+        let Some(permit) = self.peers.try_start_read(peer) else {
+            return send_page(&self.peers, BlockPage::from_blocks(request, &[], None));
+        };
+        let reader = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let page = reader.read_page(epoch, request, certificates).unwrap_or_else(|error| {
+                // Storage reports damage and an unreachable archive itself.
+                tracing::debug!(%peer, %epoch, ?request, %error, "cannot serve a page");
+                BlockPage::from_blocks(request, &[], None)
+            });
+            drop(permit);
+            send_page(&reader.peers, page);
+        });
+    }
+
+    fn read_page(
+        &self,
+        epoch: Epoch,
+        request: PageRequest,
+        selection: PageCertificates,
+    ) -> Result<BlockPage, StorageError> {
+        let key = (epoch, request.first_index, selection);
+        if let Some(cached) = self.take_cached_block(key) {
+            return Ok(self.build_fragment(request, cached));
+        }
+        let (height, count) = (Height(request.first_index), request.get_item_count() as u64);
+        let stored =
+            self.ledger.read_limited_blocks(epoch, height, count, request.get_max_bytes())?;
+        let mut certificates = Vec::new();
+        for stored in stored.blocks.iter().filter(|_| selection == PageCertificates::Logged) {
+            let logged = self.ledger.get_reader().read_certificates_after(&stored.block.header);
+            certificates.extend(logged.unwrap_or_default());
+        }
+        certificates.extend(stored.certificate);
+        let blocks: Vec<_> = stored.blocks.into_iter().map(build_page_block).collect();
+        Ok(match blocks.first().filter(|first| Page::needs_fragments(request, *first)) {
+            Some(first) => self
+                .build_fragment(request, CachedBlock { key, encoded: encode(first), certificates }),
+            None => BlockPage { page: Page::from_items(request, blocks), certificates },
         })
     }
 
-    /// Runs `read` on a blocking thread, unless `peer` already has its limit of reads in progress.
-    fn spawn_peer_read(&self, peer: NodeId, read: impl FnOnce(&Self) + Send + 'static) {
-        if let Some(permit) = self.peers.try_start_read(peer) {
-            let reader = self.clone();
-            tokio::task::spawn_blocking(move || {
-                read(&reader);
-                drop(permit);
-            });
-        }
+    fn take_cached_block(&self, key: (Epoch, u64, PageCertificates)) -> Option<CachedBlock> {
+        let mut cache = self.cache.lock();
+        let index = cache.iter().position(|cached| cached.key == key)?;
+        cache.remove(index)
     }
 
-    pub fn serve_page(&self, peer: NodeId, epoch: Epoch, from_height: Height, block_count: usize) {
-        self.spawn_peer_read(peer, move |reader| {
-            let page = reader.read_page(epoch, from_height, block_count);
-            let send = |message| {
-                reader.peers.send_message(Recipients::One(peer), &Envelope { epoch, message })
-            };
-            if let Some(proof) = reader.ledger.prove_batches(&page) {
-                reader.peers.send_frame(
-                    peer,
-                    Channel::CatchUp,
-                    Frame::BatchProof(encode(&proof).into()),
-                );
-            }
-            for stored in page.blocks {
-                send(Message::CommittedBlock(stored.block));
-                for batch in stored.batches {
-                    reader.peers.send_frame(peer, Channel::CatchUp, Frame::Batch(batch));
-                }
-            }
-            send(Message::PageEnd { certificate: page.certificate });
-        });
-    }
-
-    /// Asks peers in turn for the blocks that reads and the scrubber found damaged, until each is repaired.
-    pub async fn request_repairs(self) {
-        let mut last_requested = None;
-        for attempt in 0usize.. {
-            tokio::time::sleep(REPAIR_INTERVAL).await;
-            let peers = self.peers.list_connected();
-            let Some(index) = attempt.checked_rem(peers.len()) else { continue };
-            let damaged = self.ledger.list_damaged_blocks(last_requested, MAX_REPAIRS_PER_INTERVAL);
-            last_requested = damaged.last().copied();
-            if !damaged.is_empty() {
-                tracing::warn!(peer = %peers[index], block_count = damaged.len(), "fetching damaged blocks");
-                self.peers.send_frame(
-                    peers[index],
-                    Channel::CatchUp,
-                    Frame::build_repair_request(&damaged),
-                );
-            }
+    /// Caches `block` unless the fragment is its last.
+    fn build_fragment(&self, request: PageRequest, block: CachedBlock) -> BlockPage {
+        let page = Page::from_encoded_item(request, &block.encoded);
+        if request.offset as usize + request.get_max_bytes() >= block.encoded.len() {
+            return BlockPage { page, certificates: block.certificates };
         }
+        let mut cache = self.cache.lock();
+        cache.push_back(block);
+        while cache.iter().map(|cached| cached.encoded.len()).sum::<usize>() > MAX_CACHED_BYTES {
+            cache.pop_front();
+        }
+        BlockPage { page, certificates: Vec::new() }
     }
 }
 
-impl RepairHandler for StoredBlocks {
-    fn serve_repairs(&self, peer: NodeId, blocks: Vec<(Epoch, Height)>) {
-        self.spawn_peer_read(peer, move |reader| {
-            for (epoch, height) in blocks.into_iter().take(MAX_REPAIRS_PER_INTERVAL) {
-                if let Some(stored) = reader.read_page(epoch, height, 1).blocks.pop() {
-                    let batches = stored.batches.iter().map(|batch| batch.to_vec()).collect();
-                    reader.peers.send_frame(
-                        peer,
-                        Channel::CatchUp,
-                        Frame::build_repair_reply(&RepairBlock { block: stored.block, batches }),
-                    );
-                }
-            }
-        });
-    }
-
-    /// Storage accepts only the exact committed block.
-    fn apply_repair(&self, RepairBlock { block, batches }: RepairBlock) -> Result<(), VerifyError> {
-        let batches = batches
-            .into_iter()
-            .map(|batch| Batch::decode(batch.into()).map(Arc::new))
-            .collect::<Result<_, _>>()?;
-        let id = block.header.compute_id();
-        match self.ledger.repair_block(&FullBlock { id, block, batches }) {
-            Ok(is_intact) => {
-                tracing::info!(height = %id.height, is_intact, "received a block for repair")
-            }
-            Err(error @ StorageError::Io { .. }) if !error.is_out_of_space() => {
-                self.events.send_event(Event::Failure(error.into()))
-            }
-            // The block stays queued, and is requested again.
-            Err(error) => tracing::warn!(height = %id.height, %error, "cannot repair a block yet"),
-        }
-        Ok(())
+fn build_page_block(StoredBlock { block, batches }: StoredBlock) -> PageBlock {
+    PageBlock {
+        block,
+        batches: batches.into_iter().map(|it| PageBatch::Encoded(it.into())).collect(),
     }
 }

@@ -135,6 +135,17 @@ impl Simulation {
     /// Gives entries to the writer of the client numbered `client_index`. Unless it has a call to
     /// `host_index` and no other, its connections break and the next one goes there.
     pub fn submit_entries(&mut self, client_index: u32, host_index: HostIndex, entry_count: usize) {
+        self.submit_sized_entries(client_index, host_index, entry_count, 8);
+    }
+
+    /// Like [`Simulation::submit_entries`]. `entry_bytes` is a multiple of 8.
+    pub fn submit_sized_entries(
+        &mut self,
+        client_index: u32,
+        host_index: HostIndex,
+        entry_count: usize,
+        entry_bytes: usize,
+    ) {
         let (stream, now) = (get_stream_key(client_index), self.environment.now);
         if !self.clients.by_stream.contains_key(&stream) {
             let client = self.start_client(stream);
@@ -149,7 +160,7 @@ impl Simulation {
         }
         let random = &mut self.environment.random;
         let entries = (client.submitted_count..).take(entry_count).map(|sequence| {
-            let payload = Bytes::copy_from_slice(&random.draw_bytes::<8>());
+            let payload = Bytes::from(random.draw_bytes::<8>().repeat(entry_bytes / 8));
             QueuedEntry::new(payload, Timestamp::MAX, sequence)
         });
         client.writer.handle_entries(entries, now);

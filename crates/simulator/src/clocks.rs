@@ -3,7 +3,7 @@
 use nuvale_consensus::Input;
 
 use crate::host::Event;
-use crate::{HostIndex, Simulation};
+use crate::{Fault, HostIndex, Simulation};
 
 const HOUR_MS: i64 = 3600 * 1000;
 
@@ -21,7 +21,7 @@ impl Simulation {
         self.hosts[index].schedule_event(self.environment.now, Event::Input(Input::RequestBlock));
     }
 
-    /// Without Byzantine nodes, any clocks may be wrong. Otherwise they count toward `f`.
+    /// Without Byzantine nodes and lost state (R4), any clocks may be wrong. Otherwise they count toward `f`.
     pub(crate) fn set_random_clock_errors(&mut self, target: HostIndex) {
         let (mut hosts, mut error_ms) = (self.choose_hosts(), self.draw_clock_error_ms());
         hosts.remove(&target);
@@ -30,7 +30,9 @@ impl Simulation {
             let scenario = &self.environment.scenario;
             let fault_count = scenario.byzantine_count
                 + self.environment.checker.clocks.count_other_wrong_clocks(index);
-            if scenario.byzantine_count == 0 || fault_count < scenario.get_max_faulty() {
+            let has_faulty_nodes =
+                scenario.byzantine_count > 0 || scenario.faults.contains(&Fault::StateLoss);
+            if !has_faulty_nodes || fault_count < scenario.get_max_faulty() {
                 self.set_clock_error(index, error_ms);
             }
             if !is_error_shared {

@@ -9,6 +9,7 @@ use nuvale_types::{
 };
 
 use crate::Packet;
+use crate::host::corrupt_page;
 use crate::identity::Identity;
 use crate::random::Random;
 
@@ -90,9 +91,7 @@ impl Forgery<'_> {
 
     fn alter_message(&mut self, message: &mut Message) {
         match message {
-            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
-                self.alter_block(block)
-            }
+            Message::Proposal { block, .. } => self.alter_block(block),
             Message::Blocks(blocks) => blocks.iter_mut().for_each(|block| self.alter_block(block)),
             Message::Votes(votes) => votes.iter_mut().for_each(|vote| self.alter_vote(vote)),
             Message::Certificate(certificate) => self.alter_certificate(certificate),
@@ -130,8 +129,7 @@ impl Forgery<'_> {
                 announcement.requests_waiver = true;
             }
             Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
-            Message::FetchBlocks { height, .. }
-            | Message::FetchCommitted { from_height: height, .. } => {
+            Message::FetchBlocks { height, .. } => {
                 alter_number(&mut height.0, self.random);
             }
             Message::FetchBatches(digests)
@@ -144,7 +142,14 @@ impl Forgery<'_> {
                 acknowledgement.vote_latency_us = u32::MAX;
                 acknowledgement.distance_us = Some(self.random.choose_from([0, u32::MAX]));
             }
-            Message::PageEnd { certificate } => *certificate = None,
+            Message::FetchCommitted(request) => alter_number(&mut request.first_index, self.random),
+            Message::CommittedPage(page) => match self.random.draw_index(0..3) {
+                0 => page.certificates.clear(),
+                1 => corrupt_page(page, self.random),
+                _ => {
+                    page.get_blocks_mut().iter_mut().for_each(|it| self.alter_block(&mut it.block))
+                }
+            },
             Message::PollReply { reply, certificate, statements } => {
                 reply.highest_view = Some(self.random.choose_from([View(0), View(u64::MAX)]));
                 reply.is_starting = true;
@@ -159,7 +164,9 @@ impl Forgery<'_> {
             Message::FetchEvidence
             | Message::Poll { .. }
             | Message::RecoveryProof(_)
-            | Message::EpochEnded => {}
+            | Message::EpochEnded
+            | Message::FetchCertificate
+            | Message::PauseLiveTraffic(_) => {}
         }
     }
 

@@ -14,6 +14,7 @@ mod faults;
 mod forger;
 mod host;
 mod identity;
+mod lagging_quorum;
 mod liveness;
 mod maintenance;
 mod network;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuvale_consensus::{NodeState, Timestamp};
 
 use crate::host::Host;
-use crate::{Simulation, Violation};
+use crate::{HostIndex, Simulation, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Allows for clients that retry at random nodes, and for a run of Byzantine leaders.
@@ -14,6 +14,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than the interval at which a node repeats its rejoin record.
 const IDLE_PERIOD: Duration = Duration::from_millis(1500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The blocks that the lagging host misses cost more than all the rest of a run.
+const LAGGING_QUORUM_PROBABILITY: f64 = 0.1;
+const MAX_LAGGING_QUORUM_HOSTS: usize = 12;
 
 impl Simulation {
     /// The honest hosts whose keys are in the newest configuration.
@@ -22,7 +25,7 @@ impl Simulation {
         self.hosts.iter().filter(|host| !host.is_byzantine && host.identity.is_listed(committee))
     }
 
-    fn is_host_current(&self, host: &Host) -> bool {
+    pub(crate) fn is_host_current(&self, host: &Host) -> bool {
         let checker = &self.environment.checker;
         let committee = checker.get_newest_committee();
         let expected_state = match committee.get_voter(host.identity.node_id()) {
@@ -41,7 +44,7 @@ impl Simulation {
             && self.iter_required_hosts().all(|host| self.is_host_current(host))
     }
 
-    fn describe_cluster(&self) -> String {
+    pub(crate) fn describe_cluster(&self) -> String {
         let hosts = self.hosts.iter().enumerate().map(|(index, host)| {
             let role = if host.is_byzantine { "Byzantine" } else { "honest" };
             format!(
@@ -64,6 +67,7 @@ impl Simulation {
     pub fn run_liveness_phase(&mut self) -> Result<(), Violation> {
         tracing::debug!(time = ?self.environment.now, "starting the liveness phase");
         self.end_benign_faults();
+        self.limit_link_rates();
         if self.environment.random.draw_bool(0.4) {
             self.corrupt_nodes()?;
             self.stop_byzantine_hosts();
@@ -98,9 +102,39 @@ impl Simulation {
         if !self.run_until(10 * POLL_INTERVAL, RECOVERY_TIMEOUT, has_history)? {
             return Err(Violation::NoProgress(format!("J4: {}", self.describe_cluster())));
         }
-        let checker = &self.environment.checker;
-        checker.check_entry_count(self.clients.count_submitted_entries())?;
-        self.check_evidence()
+        self.check_evidence()?;
+        if self.hosts.len() <= MAX_LAGGING_QUORUM_HOSTS
+            && self.environment.random.draw_bool(LAGGING_QUORUM_PROBABILITY)
+        {
+            self.run_lagging_quorum()?;
+        }
+        self.environment.checker.check_entry_count(self.clients.count_submitted_entries())
+    }
+
+    /// The slowest rate is 1 MB/s for 7 nodes, and grows as the messages of a leader change do.
+    fn limit_link_rates(&mut self) {
+        let min_rate =
+            1e6 * (f64::from(self.environment.scenario.node_count) / 7.0).max(1.0).powi(2);
+        for index in 0..self.hosts.len() {
+            let rate = self.environment.random.choose_from([1e6_f64, 15e6, 250e6, 250e6]);
+            self.set_link_rate(index, rate.max(min_rate));
+        }
+    }
+
+    /// While its archive is unreachable, the host serves no block that it had committed before.
+    pub fn set_archive_reachable(&mut self, index: HostIndex, is_reachable: bool) {
+        let host = &mut self.hosts[index];
+        let last_header = host.iter_committed_headers().last().filter(|_| !is_reachable);
+        host.last_unreachable_block = last_header.map(|header| (header.epoch, header.height));
+    }
+
+    /// Takes effect at the host's next start.
+    pub fn set_catch_up_rate(&mut self, index: HostIndex, bytes_per_second: u64) {
+        self.hosts[index].catch_up_bytes_per_second = Some(bytes_per_second);
+    }
+
+    pub fn set_history_rate(&mut self, index: HostIndex, bytes_per_second: Option<u64>) {
+        self.hosts[index].history_bytes_per_second = bytes_per_second;
     }
 
     /// P5: every honest node has evidence of each conflict that honest nodes have received.

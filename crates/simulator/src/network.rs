@@ -6,8 +6,15 @@ use std::time::Duration;
 
 use nuvale_consensus::{Envelope, JoinReply, JoinRequest, Message, Timestamp};
 use nuvale_types::Batch;
+use nuvale_types::encoding::encode;
 
+use crate::Simulation;
 use crate::random::Random;
+
+/// The headers of a frame, TLS, TCP and IP.
+const FRAMING_BYTES: usize = 80;
+/// Live traffic beyond this waits in its sender's outbox, which a pause clears. The model drops it.
+const MAX_LIVE_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 /// A simulated machine. It equals the node ID for the nodes of the genesis configuration. Twins and
 /// the machines that operators add have higher indexes.
@@ -24,6 +31,16 @@ pub enum Packet {
 }
 
 impl Packet {
+    fn measure_bytes(&self) -> usize {
+        FRAMING_BYTES
+            + match self {
+                Self::Message(envelope) => encode(envelope).len(),
+                Self::Batch(batch) => batch.encoded().len(),
+                Self::JoinRequest(request) => encode(request).len(),
+                Self::JoinReply(reply) => encode(reply).len(),
+            }
+    }
+
     pub fn find_message(&self) -> Option<&Message> {
         match self {
             Self::Message(envelope) => Some(&envelope.message),
@@ -45,6 +62,14 @@ pub(crate) struct Impairment {
     pub added_delay: Duration,
 }
 
+/// One first-in, first-out queue for all that a host receives.
+#[derive(Default)]
+struct InboundLink {
+    bytes_per_second: f64,
+    idle_at: Timestamp,
+    carried_bytes: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
     pub blocked_links: BTreeSet<Link>,
@@ -54,23 +79,48 @@ pub(crate) struct Network {
     pub heal_at: Option<Timestamp>,
     /// Keeps each link first-in, first-out.
     last_arrivals: BTreeMap<Link, Timestamp>,
+    /// The other hosts' links have no limit.
+    inbound_links: BTreeMap<HostIndex, InboundLink>,
+}
+
+impl Simulation {
+    /// Limits what the host receives, for the rest of the run.
+    pub fn set_link_rate(&mut self, index: HostIndex, bytes_per_second: f64) {
+        self.network.inbound_links.entry(index).or_default().bytes_per_second = bytes_per_second;
+    }
+
+    /// What has entered the host's link since it got a rate.
+    pub fn get_carried_bytes(&self, index: HostIndex) -> usize {
+        self.network.inbound_links[&index].carried_bytes
+    }
 }
 
 impl Network {
     pub fn heal_links(&mut self) {
-        *self = Self { last_arrivals: std::mem::take(&mut self.last_arrivals), ..Self::default() };
+        (self.blocked_links, self.impairment, self.filter, self.heal_at) = Default::default();
+    }
+
+    pub fn get_queue_delay(&self, index: HostIndex, now: Timestamp) -> Duration {
+        self.inbound_links
+            .get(&index)
+            .map_or(Duration::ZERO, |link| link.idle_at.saturating_sub(now))
+    }
+
+    pub fn is_congested(&self, index: HostIndex, now: Timestamp) -> bool {
+        self.get_queue_delay(index, now) > MAX_LIVE_QUEUE_DELAY
     }
 
     pub fn is_blocked(&self, link: Link) -> bool {
         self.blocked_links.contains(&link)
     }
 
-    /// The arrival time of each copy of `packet`. Without faults it arrives at `earliest`.
+    /// The arrival time of each copy of `packet`. Without faults it arrives after `delay`.
     pub fn draw_arrivals(
         &mut self,
         link: Link,
         packet: &Packet,
-        earliest: Timestamp,
+        now: Timestamp,
+        delay: Duration,
         random: &mut Random,
     ) -> [Option<Timestamp>; 2] {
         let Impairment { loss, duplication, reordering, added_delay } = self.impairment;
@@ -78,6 +128,14 @@ impl Network {
             self.filter.as_mut().is_some_and(|filter| !filter(link.0, link.1, packet));
         if is_filtered || self.is_blocked(link) || random.draw_bool(loss) {
             return [None; 2];
+        }
+        let mut earliest = now + delay;
+        if let Some(inbound) = self.inbound_links.get_mut(&link.1) {
+            let bytes = packet.measure_bytes();
+            let duration = Duration::from_secs_f64(bytes as f64 / inbound.bytes_per_second);
+            inbound.carried_bytes += bytes;
+            inbound.idle_at = inbound.idle_at.max(now) + duration;
+            earliest = inbound.idle_at + delay;
         }
         let last_arrival = self.last_arrivals.entry(link).or_default();
         let arrival = (earliest + random.draw_jitter(added_delay)).max(*last_arrival);

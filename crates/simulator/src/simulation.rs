@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_consensus::{Recipients, Status, Timestamp};
+use nuvale_consensus::{Message, Recipients, Status, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_types::{Committee, NodeId, StreamKey, VerifiedEvidence};
 
@@ -236,10 +236,20 @@ impl Simulation {
 
     fn send_packet(&mut self, from: HostIndex, recipients: Recipients, packet: &Packet) {
         let sender = self.hosts[from].identity.node_id();
+        // The transport never loses this message, because a new connection repeats it.
+        if let Some(Message::PauseLiveTraffic(is_paused)) = packet.find_message() {
+            self.hosts[from].is_live_traffic_paused = *is_paused;
+            return;
+        }
+        let is_live_traffic = matches!((packet, recipients), (Packet::Batch(_), Recipients::All))
+            || packet.find_message().is_some_and(Message::is_live_traffic);
         for to in 0..self.hosts.len() {
+            let refuses_live_traffic = self.hosts[to].is_live_traffic_paused
+                || self.network.is_congested(to, self.environment.now);
             let addressee = Recipients::One(self.hosts[to].identity.node_id());
             if ![Recipients::All, addressee].contains(&recipients)
                 || !self.can_authenticate(from, to)
+                || is_live_traffic && refuses_live_traffic
             {
                 continue;
             }
@@ -249,8 +259,8 @@ impl Simulation {
                 Some((committee, forger)) => forger.forge_packet(packet, &committee, random),
                 None => packet.clone(),
             };
-            let earliest = *now + random.draw_jitter(scenario.network_delay);
-            let arrivals = self.network.draw_arrivals((from, to), &packet, earliest, random);
+            let delay = random.draw_jitter(scenario.network_delay);
+            let arrivals = self.network.draw_arrivals((from, to), &packet, *now, delay, random);
             for arrival in arrivals.into_iter().flatten() {
                 self.hosts[to]
                     .schedule_event(arrival, Event::Packet { sender, packet: packet.clone() });

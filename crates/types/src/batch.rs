@@ -2,15 +2,12 @@
 //!
 //! Encoding: the header, the submission count (`u32`), then the submissions.
 
-mod proof;
-
 use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 
-pub use self::proof::{BatchProof, CertifiedBatches};
 use crate::encoding::{decode_prefix, encode};
 use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_CONTROL_RECORDS};
 use crate::{

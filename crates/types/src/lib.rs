@@ -33,9 +33,7 @@ mod statement;
 mod submission;
 mod votes;
 
-pub use batch::{
-    Batch, BatchHeader, BatchProof, CertifiedBatches, ControlRecord, RejoinRecord, VerifiedBatch,
-};
+pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
 pub use block::{Block, BlockId, BlockRef, Checkpoint, FORMAT_VERSION, Header, VoteProof};
 pub use block_time::BlockTime;
 pub use certificate::{Certificate, CommitPath, Justification, NodeSignature, VerifiedCertificate};

@@ -25,5 +25,6 @@ mod relays;
 mod storage;
 mod support;
 mod system_faults;
+mod transfers;
 mod upgrade;
 mod verify;

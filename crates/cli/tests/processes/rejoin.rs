@@ -51,9 +51,8 @@ async fn catch_up_verifies_batches_by_their_certificates() {
     let peer = NodeId((node_id.0 + 1) % 7);
     cluster.kill_nodes(&[node_id]).unwrap();
     let count_blocks = async || cluster.read_metric(peer, "nuvale_committed_blocks_total").await;
-    // The last page has no descendant with a justification.
-    let min_block_count = count_blocks().await + 2.0 * nuvale_consensus::MAX_PAGE_BLOCKS as f64;
-    wait_until("two pages are committed", async || count_blocks().await > min_block_count).await;
+    let min_block_count = count_blocks().await + 192.0;
+    wait_until("the node is far behind", async || count_blocks().await > min_block_count).await;
     cluster.start_and_wait().await;
     assert!(cluster.read_metric(node_id, "nuvale_peer_certified_batches_total").await > 0.0);
     check_with_minimal_quorum(cluster, load, &[node_id]).await;

@@ -1,8 +1,6 @@
 //! Holds the batches that blocks name, and obtains the blocks and batches that are missing.
 
-mod catch_up;
 mod fetch;
-mod page_rate;
 mod pool;
 mod serve;
 mod stale;
@@ -14,13 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_execution::{BatchEffect, Commit};
-use nuvale_types::{Batch, Block, BlockId, Digest, Height, NodeId, View};
+use nuvale_types::{Batch, Block, BlockId, Digest, NodeId, View};
 
-use self::catch_up::CatchUp;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
 use self::fetch::{Fetcher, get_fetch_delay};
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
-pub(crate) use self::serve::{answer_batch_query, serve_batches, serve_blocks, serve_page};
+pub(crate) use self::serve::{answer_batch_query, serve_batches, serve_blocks, serve_certificate};
 use self::stale::{StaleBatches, send_offers};
 use self::unproposed::UnproposedBatches;
 use crate::core::{BlockKey, Chain};
@@ -39,10 +36,6 @@ pub(crate) struct Demand {
     /// The blocks that the leader change waits for, each with a node that should have it.
     pub leader_change_goals: Vec<(BlockKey, NodeId)>,
     pub last_vote: Option<BlockId>,
-    /// C5: the height of the rebuilt chain, if the operators ended the epoch.
-    pub recovered_height: Option<Height>,
-    pub is_log_full: bool,
-    pub is_cut_off_from_leader: bool,
     pub commit_latency: Duration,
     pub round_delay: Duration,
 }
@@ -52,7 +45,6 @@ pub(crate) struct Availability {
     config: EpochConfig,
     pool: Pool,
     fetcher: Fetcher,
-    catch_up: CatchUp,
     stale_batches: StaleBatches,
     unproposed_batches: UnproposedBatches,
     scanned_at: Timestamp,
@@ -65,7 +57,6 @@ impl Availability {
         Self {
             pool: Pool::default(),
             fetcher: Fetcher::default(),
-            catch_up: CatchUp::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             unproposed_batches: UnproposedBatches::default(),
             scanned_at: now,
@@ -76,11 +67,6 @@ impl Availability {
 
     pub fn pool(&self) -> &Pool {
         &self.pool
-    }
-
-    /// Searches the pool, and the pages that wait for their validation.
-    pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
-        self.pool.find_batch(digest).or_else(|| self.catch_up.find_batch(digest))
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
@@ -100,7 +86,6 @@ impl Availability {
                 self.unproposed_batches.insert_batch(batch.digest(), environment.now());
             }
         }
-        self.catch_up.accept_batch(sender, batch, &self.config.settings, environment.now());
         self.insert_batch(sender, batch.clone(), environment);
     }
 
@@ -188,7 +173,6 @@ impl Availability {
     pub fn apply_commit(&mut self, commit: &Commit, chain: &Chain, environment: &mut Environment) {
         for block in &commit.blocks {
             self.pool.retire_batches(&block.full_block.batches);
-            self.catch_up.record_committed_block(block.full_block.get_batch_bytes());
         }
         let own_source = Source::from_origin(self.config.node_id);
         self.discard_useless_batches(own_source, Duration::ZERO, chain, environment);
@@ -224,14 +208,20 @@ impl Availability {
     }
 
     /// V1: discards the batches that are of no use, and offers those that have waited for `timeout`.
-    pub fn scan_pool(&mut self, timeout: Duration, chain: &Chain, environment: &mut Environment) {
+    pub fn scan_pool(
+        &mut self,
+        timeout: Duration,
+        is_behind: bool,
+        chain: &Chain,
+        environment: &mut Environment,
+    ) {
         let (now, interval) = (environment.now(), self.config.settings.heartbeat_interval);
         if !environment.timers.is_due(Timer::StaleScan, self.scanned_at + interval) {
             return;
         }
         self.scanned_at = now;
         // A node that is behind cannot tell what is uncommitted.
-        let sources: Vec<_> = self.pool.iter_sources().filter(|_| !chain.is_far_behind()).collect();
+        let sources: Vec<_> = self.pool.iter_sources().filter(|_| !is_behind).collect();
         let find_oldest =
             |source| self.discard_useless_batches(source, timeout, chain, environment);
         let oldest: Vec<_> = sources.into_iter().filter_map(find_oldest).collect();
@@ -268,22 +258,8 @@ impl Availability {
         }
     }
 
-    /// Notes that `peer` may have commits beyond the highest certificate.
-    pub fn record_peer_ahead(&mut self, peer: NodeId) {
-        self.catch_up.record_peer_ahead(peer);
-    }
-
     pub fn is_block_requested(&self, key: BlockKey) -> bool {
         self.fetcher.is_block_requested(key)
-    }
-
-    /// Returns whether `block` is the next one of the page that `sender` was asked for.
-    pub fn accept_page_block(&mut self, sender: NodeId, block: &Arc<Block>) -> bool {
-        self.catch_up.accept_block(sender, block)
-    }
-
-    pub fn end_page(&mut self, sender: NodeId, now: Timestamp) {
-        self.catch_up.end_page(sender, now);
     }
 
     pub fn request_missing_data(
@@ -292,9 +268,6 @@ impl Availability {
         chain: &Chain,
         environment: &mut Environment,
     ) {
-        if !demand.is_log_full {
-            self.catch_up.request_pages(demand, &self.config, chain, environment);
-        }
         self.fetcher.request_missing_data(demand, &self.config, chain, &self.pool, environment);
         let timeout = demand.commit_latency + get_fetch_delay(demand, &self.config.settings);
         let leader_id = self.config.committee.get_leader(demand.view);

@@ -9,7 +9,7 @@ use super::{MAX_BLOCKS_PER_REPLY, Pool};
 use crate::core::{BlockKey, Chain};
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
-use crate::{Envelope, MAX_PAGE_BLOCKS, Message, Output, Recipients};
+use crate::{Envelope, Message, Output, Recipients};
 
 /// Sends the block `key` and its ancestors above the peer's `committed_height`.
 pub(crate) fn serve_blocks(
@@ -77,24 +77,15 @@ pub(crate) fn answer_batch_query(
     }
 }
 
-/// Has the driver send a page of committed blocks. The end of a past epoch precedes it: a node that
-/// knows the last height requests pages from several peers at once, and a recovery block has no other
-/// authentication (C5).
-pub(crate) fn serve_page(
-    recipient: NodeId,
-    epoch: Epoch,
-    from_height: Height,
-    block_count: u32,
-    chain: &Chain,
-    outbox: &mut Outbox,
-) {
-    if let Some(proof) = chain.state().epochs().proofs().get(epoch.0 as usize) {
-        let message = match proof.certificate.header.is_recovery() {
-            true => Message::RecoveryProof(proof.clone()),
-            false => Message::Certificate(proof.certificate.clone()),
-        };
-        outbox.push(Output::Send(Recipients::One(recipient), Envelope { epoch, message }));
-    }
-    let block_count = MAX_PAGE_BLOCKS.min(block_count as usize);
-    outbox.push(Output::ServePage { recipient, epoch, from_height, block_count });
+/// Sends the certificate of this node's last commit in `epoch`, which may have ended. A recovery block
+/// has no other authentication than its proof (C5).
+pub(crate) fn serve_certificate(peer: NodeId, epoch: Epoch, chain: &Chain, outbox: &mut Outbox) {
+    let Some(proof) = chain.state().epochs().proofs().get(epoch.0 as usize) else {
+        return send_highest_certificate(peer, chain, outbox);
+    };
+    let message = match proof.certificate.header.is_recovery() {
+        true => Message::RecoveryProof(proof.clone()),
+        false => Message::Certificate(proof.certificate.clone()),
+    };
+    outbox.push(Output::Send(Recipients::One(peer), Envelope { epoch, message }));
 }

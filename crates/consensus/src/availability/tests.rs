@@ -9,7 +9,7 @@ use super::{Availability, Demand, Source};
 use crate::core::{Chain, PendingBlock};
 use crate::environment::Environment;
 use crate::fixtures::*;
-use crate::{Envelope, Message, Output, Recipients};
+use crate::{Message, Output};
 
 const NODE_ID: NodeId = NodeId(0);
 const PEER: NodeId = NodeId(2);
@@ -25,9 +25,6 @@ fn build_demand() -> Demand {
         has_view_started: false,
         leader_change_goals: Vec::new(),
         last_vote: None,
-        recovered_height: None,
-        is_log_full: false,
-        is_cut_off_from_leader: false,
         commit_latency: Duration::ZERO,
         round_delay: Duration::ZERO,
     }
@@ -41,7 +38,7 @@ fn scan_after(
 ) {
     environment.take_outputs();
     environment.advance_time(duration);
-    availability.scan_pool(TIMEOUT, chain, environment);
+    availability.scan_pool(TIMEOUT, false, chain, environment);
 }
 
 #[test]
@@ -175,101 +172,6 @@ fn a_missing_block_is_requested_again_with_backoff() {
     assert_eq!((0..300).filter(is_requested).collect::<Vec<_>>(), [0, 25, 75, 175, 275]);
 }
 
-/// Returns the peer and the first height of each page that a node far behind requests now.
-fn request_pages(
-    availability: &mut Availability,
-    environment: &mut Environment,
-) -> Vec<(NodeId, Height)> {
-    availability.record_peer_ahead(PEER);
-    let demand = Demand { recovered_height: Some(Height(10_000)), ..build_demand() };
-    availability.request_missing_data(&demand, &build_chain(&[]), environment);
-    let find_request = |output| match output {
-        Output::Send(
-            Recipients::One(peer),
-            Envelope { message: Message::FetchCommitted { from_height, .. }, .. },
-        ) => Some((peer, from_height)),
-        _ => None,
-    };
-    environment.take_outputs().into_iter().filter_map(find_request).collect()
-}
-
-fn build_page_block(height: Height, batch_digests: Vec<Digest>) -> Arc<Block> {
-    let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());
-    let mut block = Block::clone(&commit.blocks[0].full_block.block);
-    (block.header.height, block.batch_digests) = (height, batch_digests);
-    Arc::new(block)
-}
-
-#[test]
-fn a_waiting_page_keeps_its_batches_when_the_pool_evicts_them() {
-    let (mut availability, mut environment) = start_node();
-    let (peer, height) = request_pages(&mut availability, &mut environment)[1];
-    let batch = build_batch(peer, 0, &sign_stream::<1>(0, 1));
-    assert!(availability.accept_page_block(peer, &build_page_block(height, vec![batch.digest()])));
-    availability.handle_batch(peer, &batch, &mut environment);
-    availability.end_page(peer, environment.now());
-
-    let large = sign_stream::<1>(1, 1_000_000);
-    for nonce in 1..=20 {
-        availability.handle_batch(peer, &build_batch(peer, nonce, &large), &mut environment);
-    }
-    assert_eq!(availability.pool().find_batch(&batch.digest()), None);
-    assert_eq!(availability.find_batch(&batch.digest()), Some(&batch));
-}
-
-#[test]
-fn a_page_that_holds_up_all_others_is_requested_from_another_peer() {
-    let ((mut availability, mut environment), page_duration) = (start_node(), TIMEOUT / 5);
-    let mut requests = request_pages(&mut availability, &mut environment);
-    let (slow_peer, first_height) = requests.remove(0);
-    while requests.iter().all(|(_, height)| *height != first_height) {
-        environment.advance_time(page_duration);
-        for (peer, height) in requests {
-            assert!(availability.accept_page_block(peer, &build_page_block(height, Vec::new())));
-            availability.end_page(peer, environment.now());
-        }
-        requests = request_pages(&mut availability, &mut environment);
-    }
-    assert_eq!(environment.now(), START_TIME + 4 * page_duration);
-    assert!(requests.iter().all(|(peer, _)| *peer != slow_peer));
-}
-
-#[test]
-fn pages_are_requested_at_the_rate_of_new_batches_plus_the_surplus() {
-    // Each page has 1 MB, and takes 10 ms.
-    for (batch_bytes, expected_count) in [(Some(1), 100), (Some(500_000), 150), (None, 600)] {
-        let ((mut availability, mut environment), mut page_count) = (start_node(), 0usize);
-        availability.catch_up.record_committed_block(1_000_000);
-        let batch = batch_bytes.map(|bytes| build_batch(PEER, 0, &sign_stream::<1>(0, bytes)));
-        for _ in 0..100 {
-            batch.iter().for_each(|batch| availability.handle_batch(PEER, batch, &mut environment));
-            page_count += request_pages(&mut availability, &mut environment).len();
-            environment.advance_time(Duration::from_millis(10));
-            availability.catch_up.clear_pages();
-        }
-        assert!(page_count.abs_diff(expected_count) <= 4, "{page_count} of {expected_count} pages");
-    }
-}
-
-#[test]
-fn a_node_that_stays_one_block_behind_requests_pages_and_pauses_when_they_fail() {
-    let ((mut availability, mut environment), mut chain) = (start_node(), build_chain(&[]));
-    let mut builder = ChainBuilder::new(build_committee(7, 1));
-    builder.commit_batches(Vec::new());
-    chain.set_highest_certificate(builder.commit_batches(Vec::new()).certificate);
-    let demand = Demand { commit_latency: Duration::from_millis(40), ..build_demand() };
-    let is_page_requested = |_: &u32| {
-        availability.request_missing_data(&demand, &chain, &mut environment);
-        environment.advance_time(Duration::from_millis(1));
-        (1..7).for_each(|peer| availability.end_page(NodeId(peer), environment.now()));
-        environment
-            .take_messages()
-            .iter()
-            .any(|message| matches!(message, Message::FetchCommitted { .. }))
-    };
-    assert_eq!((0..135).filter(is_page_requested).collect::<Vec<_>>(), [80, 81, 82, 83, 134]);
-}
-
 #[test]
 fn the_leader_is_offered_all_waiting_own_batches_together() {
     let (mut availability, mut environment) = start_node();
@@ -315,4 +217,24 @@ fn an_own_batch_that_no_proposal_names_is_offered_once_in_a_large_cluster() {
         environment.take_messages().contains(&Message::OfferBatches(vec![batch.digest()]))
     };
     assert_eq!((0..400).filter(is_offered).collect::<Vec<_>>(), [60]);
+}
+
+#[test]
+fn the_next_blocks_and_the_newest_outlast_a_flood_of_pending_blocks() {
+    let mut chain = build_chain(&[]);
+    let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());
+    for height in 2..3000 {
+        let mut block = Block::clone(&commit.blocks[0].full_block.block);
+        block.header.height = Height(height);
+        chain.insert_pending(PendingBlock {
+            id: block.header.compute_id(),
+            block: Arc::new(block),
+            source: PEER,
+            received_at: START_TIME + Duration::from_millis(height),
+            origins: Vec::new(),
+            logged: None,
+        });
+    }
+    let are_kept = [2, 65, 66, 2999].map(|height| chain.has_block_of_height(Height(height)));
+    assert_eq!(are_kept, [true, true, false, true]);
 }

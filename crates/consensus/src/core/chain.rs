@@ -1,5 +1,6 @@
 //! The tree of blocks around the committed tip.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -175,6 +176,13 @@ impl Chain {
             || self.validated.range(keys).any(|(_, executed)| executed.full_block.id.view == view)
     }
 
+    /// Whether a pending or validated block of any view has `height`.
+    pub fn has_block_of_height(&self, height: Height) -> bool {
+        let keys = (height, Digest::ZERO)..(height.next(), Digest::ZERO);
+        self.pending.range(keys.clone()).next().is_some()
+            || self.validated.range(keys).next().is_some()
+    }
+
     /// Lowest first.
     pub fn iter_validated(&self) -> impl DoubleEndedIterator<Item = &Arc<ExecutedBlock>> {
         self.validated.values()
@@ -199,7 +207,8 @@ impl Chain {
         self.pending.values().any(|pending| pending.block.batch_digests.contains(digest))
     }
 
-    /// When full, evicts the oldest block of the source that has the most.
+    /// When full, evicts the oldest block of the source that has the most. Those within
+    /// `PIPELINE_WINDOW` of the validated ones are needed next, so they go last and highest first.
     pub fn insert_pending(&mut self, block: PendingBlock) {
         self.pending.insert(get_key(block.id), block);
         if self.pending.len() <= MAX_PENDING_BLOCKS {
@@ -211,9 +220,15 @@ impl Chain {
         }
         let source = counts.into_iter().max_by_key(|(_, count)| *count).map(|(source, _)| source);
         let of_source = self.pending.values().filter(|pending| Some(pending.source) == source);
-        let oldest =
-            of_source.min_by_key(|pending| pending.received_at).expect("the source has a block");
-        self.pending.remove(&get_key(oldest.id));
+        let max_needed_height = self.get_top_height().0 + PIPELINE_WINDOW;
+        let evicted = of_source.max_by_key(|pending| {
+            (pending.id.height.0.min(max_needed_height + 1), Reverse(pending.received_at))
+        });
+        self.pending.remove(&get_key(evicted.expect("the source has a block").id));
+    }
+
+    fn get_top_height(&self) -> Height {
+        self.validated.last_key_value().map_or(self.committed_height(), |(key, _)| key.0)
     }
 
     pub fn remove_pending(&mut self, key: BlockKey) -> Option<PendingBlock> {
@@ -227,8 +242,7 @@ impl Chain {
 
     /// The first pending block after `after` whose parent can be extended.
     pub fn find_next_connected(&self, after: BlockKey) -> Option<&PendingBlock> {
-        let top_height =
-            self.validated.last_key_value().map_or(self.committed_height(), |(key, _)| key.0);
+        let top_height = self.get_top_height();
         let candidates = self
             .pending
             .range((Bound::Excluded(after), Bound::Unbounded))
@@ -274,6 +288,7 @@ impl Chain {
     }
 
     pub fn insert_validated(&mut self, block: Arc<ExecutedBlock>) {
+        self.pending.remove(&get_key(block.full_block.id));
         self.validated.insert(get_key(block.full_block.id), block);
     }
 

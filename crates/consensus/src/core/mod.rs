@@ -21,7 +21,9 @@ use std::sync::Arc;
 use nuvale_enclave::Counter;
 use nuvale_types::{BlockId, NodeId, View, VoteProof};
 
-pub(crate) use self::chain::{Chain, PendingBlock, get_key, get_parent_key, get_ref_key};
+pub(crate) use self::chain::{
+    Chain, PendingBlock, get_key, get_parent_key, get_ref_key, remove_below,
+};
 use self::leader_change::LeaderChange;
 use self::log::Log;
 pub use self::report::Report;

@@ -107,11 +107,13 @@ pub(super) struct Extractor<'epoch, F> {
 impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
     pub fn extract_from_message(&mut self, sender: NodeId, message: &Message) {
         match message {
-            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
-                self.extract_from_block(block)
-            }
+            Message::Proposal { block, .. } => self.extract_from_block(block),
             Message::Blocks(blocks) => {
                 blocks.iter().for_each(|block| self.extract_from_block(block))
+            }
+            Message::CommittedPage(page) => {
+                page.get_blocks().iter().for_each(|it| self.extract_from_block(&it.block));
+                page.certificates.iter().for_each(|it| self.extract_from_certificate(it));
             }
             Message::Votes(votes) => {
                 for vote in votes {
@@ -178,9 +180,9 @@ impl<F: FnMut(StatementRecord)> Extractor<'_, F> {
 pub(super) fn find_certificate(message: &Message) -> Option<&std::sync::Arc<Certificate>> {
     match message {
         Message::Certificate(certificate) => Some(certificate),
-        Message::Heartbeat { certificate, .. }
-        | Message::PageEnd { certificate }
-        | Message::PollReply { certificate, .. } => certificate.as_ref(),
+        Message::Heartbeat { certificate, .. } | Message::PollReply { certificate, .. } => {
+            certificate.as_ref()
+        }
         _ => None,
     }
 }

@@ -1,4 +1,4 @@
-//! J2 and J3: finds a snapshot that a quorum attests, and fetches it from one of those nodes.
+//! J2 and J3: finds a snapshot that a quorum attests, and fetches it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,15 +10,11 @@ use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, NodeId, VerifyError
 
 use super::provider::{MAX_ATTESTED_SNAPSHOTS, MAX_EPOCH_PROOFS};
 use super::{SnapshotReply, SnapshotRequest};
-use crate::Timestamp;
+use crate::{Timestamp, Transfer, TransferGoal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a snapshot, the node also catches up block by block.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// For the whole snapshot, or a peer could hold it by sending one byte at a time. It doubles with
-/// each failure of the peer, so that a slow link succeeds in a later turn.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 /// Above 10 million stream heads.
 const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
 
@@ -37,16 +33,6 @@ pub fn lacks_last_vote(recovered: &Recovered, counter: &Counter) -> bool {
 }
 
 #[derive(Clone, Debug)]
-struct Transfer {
-    peer: NodeId,
-    id: SnapshotId,
-    bytes: Vec<u8>,
-    /// When the next chunk is requested, or requested again.
-    request_at: Timestamp,
-    deadline: Timestamp,
-}
-
-#[derive(Clone, Debug)]
 pub struct Joiner {
     node_id: NodeId,
     epochs: EpochChain,
@@ -54,8 +40,8 @@ pub struct Joiner {
     planned_id: Option<SnapshotId>,
     /// The newest attestation of each peer.
     attestations: BTreeMap<NodeId, Vec<SnapshotId>>,
-    failure_counts: BTreeMap<NodeId, u32>,
-    transfer: Option<Transfer>,
+    fetched_id: Option<SnapshotId>,
+    transfer: Transfer<Vec<u8>>,
     poll_at: Timestamp,
     suspension_end: Timestamp,
 }
@@ -67,17 +53,15 @@ impl Joiner {
         planned_id: Option<SnapshotId>,
         now: Timestamp,
     ) -> Self {
-        let suspension_end = now + SUSPENSION_TIMEOUT;
-        let (attestations, failure_counts, transfer, poll_at) = Default::default();
         Self {
             node_id,
             epochs,
             planned_id,
-            attestations,
-            failure_counts,
-            transfer,
-            poll_at,
-            suspension_end,
+            attestations: BTreeMap::new(),
+            fetched_id: None,
+            transfer: Transfer::new(0..1, MAX_SNAPSHOT_BYTES),
+            poll_at: Timestamp::ZERO,
+            suspension_end: now + SUSPENSION_TIMEOUT,
         }
     }
 
@@ -99,25 +83,31 @@ impl Joiner {
         now: Timestamp,
         min_size: u64,
     ) -> Vec<(NodeId, SnapshotRequest)> {
-        if self.transfer.as_ref().is_some_and(|transfer| now >= transfer.deadline) {
-            self.fail_transfer();
+        let peers: Vec<_> = self.attestations.keys().copied().collect();
+        let max_faulty = self.committee().quorums().max_faulty;
+        // A newer snapshot replaces the fetched one only if no honest peer is sure to have that.
+        if (self.fetched_id.is_none() || self.transfer.count_possible_servers(&peers) <= max_faulty)
+            && let Some(id) =
+                self.select_snapshot(min_size).filter(|id| Some(*id) != self.fetched_id)
+        {
+            (self.fetched_id, self.poll_at) = (Some(id), now);
+            self.transfer.restart(0..1);
         }
-        let mut requests = Vec::new();
-        // Polls continue during a transfer, so that the next attempt has current attestations.
+        let (mut requests, fetched_digest) = (Vec::new(), self.fetched_id.map(|id| id.digest));
         if now >= self.poll_at {
             self.poll_at = now + POLL_INTERVAL;
-            let request =
-                SnapshotRequest::Attestation { known_epoch: self.committee().epoch(), min_size };
+            let known_epoch = self.committee().epoch();
+            let request = SnapshotRequest::Attestation { known_epoch, min_size, fetched_digest };
             let voters = self.committee().configuration().nodes.iter();
             requests.extend(voters.filter(|it| it.id != self.node_id).map(|it| (it.id, request)));
         }
-        if self.transfer.is_none() {
-            self.transfer = self.select_transfer(now, min_size);
-        }
-        if let Some(transfer) = self.transfer.as_mut().filter(|it| now >= it.request_at) {
-            transfer.request_at = now + TRANSFER_TIMEOUT / 2;
-            let (digest, offset) = (transfer.id.digest, transfer.bytes.len() as u64);
-            requests.push((transfer.peer, SnapshotRequest::Chunk { digest, offset }));
+        if let Some(digest) = fetched_digest {
+            let goal =
+                TransferGoal { peers: &peers, max_faulty, end_index: 1, bytes_per_second: None };
+            let pages = self.transfer.poll_requests(now, goal).into_iter();
+            requests.extend(
+                pages.map(|(peer, request)| (peer, SnapshotRequest::Page { digest, request })),
+            );
         }
         requests
     }
@@ -125,23 +115,23 @@ impl Joiner {
     /// Returns the snapshot once it is complete and verified.
     pub fn handle_reply(
         &mut self,
+        now: Timestamp,
         sender: NodeId,
         reply: SnapshotReply,
     ) -> Result<Option<JoinSnapshot>, VerifyError> {
-        match reply {
+        let (digest, page) = match reply {
             SnapshotReply::Attestation { ids, epoch_proofs } => {
-                self.handle_attestation(sender, ids, epoch_proofs).map(|()| None)
+                return self.handle_attestation(sender, ids, epoch_proofs).map(|()| None);
             }
-            SnapshotReply::Chunk { digest, offset, bytes, is_last } => {
-                let expected = (self.transfer.as_ref()).map(|transfer| {
-                    (transfer.peer, transfer.id.digest, transfer.bytes.len() as u64)
-                });
-                if expected != Some((sender, digest, offset)) {
-                    return Ok(None);
-                }
-                self.append_chunk(&bytes, is_last).inspect_err(|_| self.fail_transfer())
-            }
-        }
+            SnapshotReply::Page { digest, page } => (digest, page),
+        };
+        let Some(id) = self.fetched_id.filter(|id| id.digest == digest) else { return Ok(None) };
+        self.transfer.handle_page(now, sender, page);
+        let Some((peer, bytes)) = self.transfer.take_item() else { return Ok(None) };
+        self.verify_snapshot(id, &bytes).map(Some).inspect_err(|error| {
+            self.transfer.ban_peer(peer, error);
+            self.transfer.rewind(0, []);
+        })
     }
 
     fn handle_attestation(
@@ -162,7 +152,7 @@ impl Joiner {
             if proof.record.change.epoch > self.committee().epoch() {
                 self.epochs.extend(proof)?;
                 // The new epoch may have removed their senders, or replaced those senders' keys.
-                (self.attestations, self.transfer, self.poll_at) = Default::default();
+                (self.attestations, self.fetched_id, self.poll_at) = Default::default();
             }
         }
         Ok(())
@@ -182,46 +172,23 @@ impl Joiner {
         self.attestations.iter().filter(move |(_, ids)| ids.contains(&id)).map(|(peer, _)| *peer)
     }
 
-    /// The highest snapshot that has enough attesters, from the one with the fewest failures.
-    fn select_transfer(&self, now: Timestamp, min_size: u64) -> Option<Transfer> {
+    /// The highest snapshot that has enough attesters.
+    fn select_snapshot(&self, min_size: u64) -> Option<SnapshotId> {
         let is_usable = |id: &&SnapshotId| {
             id.epoch == self.committee().epoch()
                 && id.size >= min_size
                 && self.iter_attesters(**id).count() >= self.count_required_attesters(id)
         };
-        let id = *self.attestations.values().flatten().filter(is_usable).max()?;
-        let count_failures = |peer| (self.failure_counts.get(&peer).copied().unwrap_or(0), peer);
-        let (failure_count, peer) = self.iter_attesters(id).map(count_failures).min()?;
-        let deadline = now + TRANSFER_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
-        Some(Transfer { peer, id, bytes: Vec::new(), request_at: now, deadline })
+        self.attestations.values().flatten().filter(is_usable).max().copied()
     }
 
-    fn append_chunk(
-        &mut self,
-        bytes: &[u8],
-        is_last: bool,
-    ) -> Result<Option<JoinSnapshot>, VerifyError> {
-        let transfer = self.transfer.as_mut().expect("the chunk is of the current transfer");
-        let total_bytes = transfer.bytes.len() + bytes.len();
-        VerifyError::check_limit("the snapshot's length", total_bytes, MAX_SNAPSHOT_BYTES)?;
-        transfer.bytes.extend_from_slice(bytes);
-        transfer.request_at = Timestamp::ZERO;
-        if !is_last {
-            return Ok(None);
-        }
+    fn verify_snapshot(&self, id: SnapshotId, bytes: &[u8]) -> Result<JoinSnapshot, VerifyError> {
         let genesis = Committee::clone(self.epochs.get_committee(Epoch(0))?);
-        let snapshot = JoinSnapshot::decode(genesis, &transfer.bytes)?;
+        let snapshot = JoinSnapshot::decode(genesis, bytes)?;
         let state = snapshot.state();
-        let is_attested = state.compute_snapshot_id() == transfer.id
+        let is_attested = state.compute_snapshot_id() == id
             && state.committee().genesis_block() == self.epochs.current().genesis_block();
         let error = VerifyError::InvalidProof("the snapshot is not the attested one");
-        is_attested.then_some(Some(snapshot)).ok_or(error)
-    }
-
-    /// The peer is asked again only after its next attestation.
-    fn fail_transfer(&mut self) {
-        let Some(Transfer { peer, .. }) = self.transfer.take() else { return };
-        *self.failure_counts.entry(peer).or_default() += 1;
-        self.attestations.remove(&peer);
+        is_attested.then_some(snapshot).ok_or(error)
     }
 }

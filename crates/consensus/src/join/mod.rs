@@ -10,28 +10,34 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::SnapshotId;
-use nuvale_types::{Block, Certificate, Digest, Epoch, EpochProof, Height};
+use nuvale_types::{Digest, Epoch, EpochProof};
 
 pub use self::history::{FalseSnapshotError, HistoryFetcher};
 pub use self::joiner::{Joiner, lacks_last_vote, may_join};
 pub use self::provider::SnapshotProvider;
 pub use self::recorder::SnapshotRecorder;
+use crate::{BlockPage, Page, PageRequest};
 
 /// The transport authenticates the sender, and may lose, repeat or reorder any request or reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JoinRequest {
     Snapshot(SnapshotRequest),
-    /// Asks for a [`HistoryPage`].
     History {
         epoch: Epoch,
-        from_height: Height,
+        request: PageRequest,
+    },
+    /// R5: asks for blocks that are damaged in the sender's log.
+    Repair {
+        epoch: Epoch,
+        request: PageRequest,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JoinReply {
     Snapshot(SnapshotReply),
-    History(HistoryPage),
+    History { epoch: Epoch, page: BlockPage },
+    Repair { epoch: Epoch, page: BlockPage },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,30 +46,25 @@ pub enum SnapshotRequest {
     Attestation {
         known_epoch: Epoch,
         min_size: u64,
+        /// The snapshot that the sender is fetching, which the recipient keeps for it.
+        fetched_digest: Option<Digest>,
     },
-    Chunk {
-        digest: Digest,
-        offset: u64,
-    },
+    /// The encoded snapshot is the only item.
+    Page { digest: Digest, request: PageRequest },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotReply {
     /// J1: the sender has derived each of these snapshots from its committed blocks. The proofs
     /// follow the asker's `known_epoch`.
-    Attestation { ids: Vec<SnapshotId>, epoch_proofs: Vec<Arc<EpochProof>> },
-    /// Part of an encoded snapshot. It is empty if the sender no longer has that snapshot.
-    Chunk { digest: Digest, offset: u64, bytes: Vec<u8>, is_last: bool },
-}
-
-/// Consecutive committed blocks with their encoded batches. It is empty if the sender lacks them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HistoryPage {
-    pub epoch: Epoch,
-    pub from_height: Height,
-    pub blocks: Vec<(Arc<Block>, Vec<Vec<u8>>)>,
-    /// Commit certificates for these blocks or earlier ones, lowest first.
-    pub certificates: Vec<Arc<Certificate>>,
+    Attestation {
+        ids: Vec<SnapshotId>,
+        epoch_proofs: Vec<Arc<EpochProof>>,
+    },
+    Page {
+        digest: Digest,
+        page: Page<Vec<u8>>,
+    },
 }
 
 #[cfg(test)]

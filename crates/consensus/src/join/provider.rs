@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::DerefMut;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nuvale_execution::{JoinSnapshot, SnapshotId};
+use nuvale_types::encoding::encode;
 use nuvale_types::{Digest, NodeId};
 
 use super::recorder::CAPTURE_COUNT;
 use super::{SnapshotRecorder, SnapshotReply, SnapshotRequest};
-use crate::Timestamp;
+use crate::{Page, PageRequest, Timestamp};
 
 pub(super) const MAX_ATTESTED_SNAPSHOTS: usize = 2 * CAPTURE_COUNT;
 pub(super) const MAX_EPOCH_PROOFS: usize = 4;
-pub(super) const CHUNK_BYTES: usize = 1 << 20;
 /// Bounds the copying and hashing that requests cause, however many there are.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// After a longer pause the earlier snapshots are withdrawn. A quorum would agree on one of those
@@ -23,18 +23,19 @@ const MAX_REFRESH_GAP: Duration = Duration::from_secs(2);
 /// The snapshots are dropped this long after the last request.
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Attested {
+    digest: Digest,
     snapshot: JoinSnapshot,
-    encoded: Option<Arc<[u8]>>,
+    encoded: OnceLock<Vec<u8>>,
 }
 
 /// Its methods take a function that locks the recorder, so that commits do not wait for hashing.
 #[derive(Clone, Debug, Default)]
 pub struct SnapshotProvider {
-    attested: BTreeMap<SnapshotId, Attested>,
+    attested: BTreeMap<SnapshotId, Arc<Attested>>,
     /// What each peer is fetching. It outlasts `attested`, so that a slow transfer completes.
-    transfers: BTreeMap<NodeId, (Digest, Arc<[u8]>)>,
+    transfers: BTreeMap<NodeId, Arc<Attested>>,
     refresh_at: Timestamp,
     expires_at: Option<Timestamp>,
 }
@@ -49,9 +50,17 @@ impl SnapshotProvider {
     ) -> SnapshotReply {
         self.expires_at = Some(now + RETENTION_TIMEOUT);
         let (known_epoch, min_size) = match request {
-            SnapshotRequest::Attestation { known_epoch, min_size } => (known_epoch, min_size),
-            SnapshotRequest::Chunk { digest, offset } => {
-                return self.read_chunk(sender, digest, offset);
+            SnapshotRequest::Attestation { known_epoch, min_size, fetched_digest } => {
+                if let Some(digest) = fetched_digest {
+                    self.retain_snapshot(sender, digest);
+                }
+                (known_epoch, min_size)
+            }
+            SnapshotRequest::Page { digest, request } => {
+                return SnapshotReply::Page {
+                    digest,
+                    page: self.read_page(sender, digest, request),
+                };
             }
         };
         let mut recorder = lock_recorder();
@@ -86,23 +95,26 @@ impl SnapshotProvider {
 
     fn insert_snapshot(&mut self, snapshot: JoinSnapshot) {
         let id = snapshot.state().compute_snapshot_id();
-        self.attested.entry(id).or_insert(Attested { snapshot, encoded: None });
+        self.attested.entry(id).or_insert_with(|| {
+            Arc::new(Attested { digest: id.digest, snapshot, encoded: OnceLock::new() })
+        });
         if self.attested.len() > MAX_ATTESTED_SNAPSHOTS {
             self.attested.pop_first();
         }
     }
 
-    fn read_chunk(&mut self, peer: NodeId, digest: Digest, offset: u64) -> SnapshotReply {
-        if let Some((_, Attested { snapshot, encoded })) =
-            self.attested.iter_mut().find(|(id, _)| id.digest == digest)
-        {
-            let encoded = encoded.get_or_insert_with(|| snapshot.encode().into());
-            self.transfers.insert(peer, (digest, encoded.clone()));
+    fn retain_snapshot(&mut self, peer: NodeId, digest: Digest) -> Option<&Arc<Attested>> {
+        if let Some(attested) = self.attested.values().find(|it| it.digest == digest) {
+            self.transfers.insert(peer, attested.clone());
         }
-        let transfer = self.transfers.get(&peer).filter(|(transferred, _)| *transferred == digest);
-        let remaining = transfer.and_then(|(_, encoded)| encoded.get(offset as usize..));
-        let remaining = remaining.unwrap_or_default();
-        let bytes = remaining[..remaining.len().min(CHUNK_BYTES)].to_vec();
-        SnapshotReply::Chunk { digest, offset, is_last: bytes.len() == remaining.len(), bytes }
+        self.transfers.get(&peer).filter(|attested| attested.digest == digest)
+    }
+
+    fn read_page(&mut self, peer: NodeId, digest: Digest, request: PageRequest) -> Page<Vec<u8>> {
+        let Some(attested) = self.retain_snapshot(peer, digest) else {
+            return Page::from_items(request, []);
+        };
+        let encoded = attested.encoded.get_or_init(|| encode(&attested.snapshot.encode()));
+        Page::from_encoded_item(request, encoded)
     }
 }

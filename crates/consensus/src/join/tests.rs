@@ -3,13 +3,17 @@ use std::time::Duration;
 use nuvale_enclave::{Counter, LastVote};
 use nuvale_execution::fixtures::{ChainBuilder, add_false_stream_head};
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, Replay};
-use nuvale_types::fixtures::{build_committee, sign_configuration_record};
-use nuvale_types::{ControlRecord, MemberId, NodeId, Signature, StreamId, StreamKey};
+use nuvale_types::fixtures::{build_committee, sign_configuration_record, sign_statement};
+use nuvale_types::{
+    Block, ControlRecord, MemberId, NodeId, Signature, Statement, StreamId, StreamKey,
+};
 
 use super::*;
-use crate::Timestamp;
+use crate::{PageBatch, PageContent, Timestamp};
 
 const STEP: Duration = Duration::from_millis(100);
+const FIRST_PAGE: PageRequest =
+    PageRequest { first_index: 0, item_count: 1, offset: 0, max_bytes: 1000 };
 const STANDBY_ID: NodeId = NodeId(7);
 
 /// Seven voters. Epoch 1 starts after 11 commits.
@@ -53,20 +57,12 @@ impl TestLedger {
         self.build_recorder(self.commits.len()).take_snapshots().pop().unwrap()
     }
 
-    fn read_page(&self, request: JoinRequest) -> HistoryPage {
-        let JoinRequest::History { epoch, from_height } = request else { unreachable!() };
+    fn read_page(&self, epoch: Epoch, request: PageRequest) -> BlockPage {
         let commits = || self.commits.iter().filter(|it| it.certificate.header.epoch == epoch);
-        let blocks = commits().skip(from_height.0 as usize - 1).take(4).map(|commit| {
-            let block = &commit.blocks[0].full_block;
-            (block.block.clone(), block.batches.iter().map(|it| it.encoded().to_vec()).collect())
-        });
+        let blocks = commits().skip(request.first_index as usize - 1).take(4);
+        let blocks: Vec<_> = blocks.map(|commit| commit.blocks[0].full_block.clone()).collect();
         let last = commits().next_back().map(|commit| commit.certificate.as_shared().clone());
-        HistoryPage {
-            epoch,
-            from_height,
-            blocks: blocks.collect(),
-            certificates: Vec::from_iter(last),
-        }
+        BlockPage::from_blocks(request, &blocks, last)
     }
 }
 
@@ -95,7 +91,7 @@ fn run_joiner(
     attesters: [Attester; 7],
     planned_id: Option<SnapshotId>,
 ) -> Option<SnapshotId> {
-    use {Attester::*, SnapshotRequest::*};
+    use Attester::*;
     let (mut recorder, forged) =
         (ledger.build_recorder(ledger.commits.len()), forge_snapshot(&ledger.capture_snapshot()));
     let mut provider = SnapshotProvider::default();
@@ -105,19 +101,21 @@ fn run_joiner(
         for (peer, request) in joiner.poll_requests(now, 1) {
             let mut reply = provider.handle_request(now, node_id, request, || &mut recorder);
             match (attesters[usize::from(peer.0)], request, &mut reply) {
-                (Silent, ..) | (Withholding, Chunk { .. }, _) => continue,
+                (Silent, ..) | (Withholding, SnapshotRequest::Page { .. }, _) => continue,
                 (Forging, _, SnapshotReply::Attestation { ids, .. }) => {
                     *ids = vec![forged.state().compute_snapshot_id(); 7];
                 }
-                (Forging | SendingForgery, _, SnapshotReply::Chunk { bytes, .. }) => {
-                    *bytes = forged.encode()
+                (Forging | SendingForgery, _, SnapshotReply::Page { page, .. }) => {
+                    *page = Page::from_items(page.request, [forged.encode()]);
                 }
-                (SendingSlowly, _, SnapshotReply::Chunk { bytes, is_last, .. }) => {
-                    (*bytes, *is_last) = (bytes[..1].to_vec(), false);
+                (SendingSlowly, _, SnapshotReply::Page { page, .. }) => {
+                    if let PageContent::Fragment { bytes, .. } = &mut page.content {
+                        bytes.truncate(1);
+                    }
                 }
                 _ => {}
             }
-            if let Ok(Some(snapshot)) = joiner.handle_reply(peer, reply) {
+            if let Ok(Some(snapshot)) = joiner.handle_reply(now, peer, reply) {
                 return Some(snapshot.state().compute_snapshot_id());
             }
         }
@@ -164,7 +162,7 @@ fn catch_up_starts_once_more_than_f_peers_have_no_snapshot_or_after_a_timeout() 
     assert!(!joiner.is_snapshot_expected(STEP * 100));
     let expectations = [0, 1, 1, 2].map(|peer| {
         let reply = SnapshotReply::Attestation { ids: Vec::new(), epoch_proofs: Vec::new() };
-        joiner.handle_reply(NodeId(peer), reply).unwrap();
+        joiner.handle_reply(STEP, NodeId(peer), reply).unwrap();
         joiner.is_snapshot_expected(STEP)
     });
     assert_eq!(expectations, [true, true, true, false]);
@@ -240,14 +238,15 @@ fn only_a_node_whose_log_lacks_its_last_vote_may_join() {
 fn fetch_history(
     ledger: &TestLedger,
     target: SnapshotId,
-    tamper: impl Fn(&mut HistoryPage) -> bool,
+    tamper: impl Fn(&mut BlockPage) -> bool,
 ) -> Result<Vec<Commit>, FalseSnapshotError> {
     let (mut fetcher, mut commits) = (HistoryFetcher::new(&recover_empty(), target), Vec::new());
     for now in (0..600).map(|index| STEP * index) {
-        if let Some((peer, request)) = fetcher.poll_request(now, &[0, 1, 2].map(NodeId)) {
-            let mut page = ledger.read_page(request);
-            if peer == NodeId(2) || tamper(&mut page) {
-                commits.extend(fetcher.handle_page(now, peer, page)?.unwrap_or_default());
+        for (peer, request) in fetcher.poll_requests(now, &[0, 1, 2].map(NodeId), None) {
+            let JoinRequest::History { epoch, request } = request else { unreachable!() };
+            let mut page = ledger.read_page(epoch, request);
+            if peer == NodeId(2) || page.get_blocks().is_empty() || tamper(&mut page) {
+                commits.extend(fetcher.handle_page(now, peer, epoch, page)?);
             }
         }
     }
@@ -258,24 +257,31 @@ fn fetch_history(
 #[test]
 fn faulty_peers_neither_change_nor_block_the_history() {
     let ledger = TestLedger::new(9);
-    let mut fork =
-        TestLedger { builder: ChainBuilder::new(build_committee(7, 1)), commits: vec![] };
-    fork.commits.push(fork.builder.commit_batches(Vec::new()));
-    let tamperings: [&dyn Fn(&mut HistoryPage); 7] = [
-        &|page| (page.blocks, page.certificates) = Default::default(),
-        &|page| *page.blocks[1].1[0].last_mut().unwrap() ^= 1,
-        &|page| Arc::make_mut(&mut page.blocks[1].0).proposal_signature = Signature::ZERO,
-        &|page| Arc::make_mut(&mut page.blocks[0].0).justification = None,
-        &|page| drop(page.blocks.remove(1)),
-        &|page| page.certificates = vec![ledger.commits[0].certificate.as_shared().clone()],
+    // A broken leader has signed another block of the same height.
+    let replace_by_fork = |block: &mut Arc<Block>| {
+        let block = Arc::make_mut(block);
+        block.header.timestamp_ms += 1;
+        let committee = ledger.builder.state.epochs().get_committee(block.header.epoch).unwrap();
+        let proposal = Statement::Proposal(block.header.compute_id());
+        block.proposal_signature =
+            sign_statement(committee, committee.get_leader(block.header.view), proposal).signature;
+    };
+    let tamperings: [&dyn Fn(&mut BlockPage); 8] = [
+        &|page| *page = BlockPage::from_blocks(page.page.request, &[], None),
         &|page| {
-            page.blocks = fork
-                .read_page(JoinRequest::History {
-                    epoch: page.epoch,
-                    from_height: page.from_height,
-                })
-                .blocks;
+            let batch = &mut page.get_blocks_mut()[0].batches[0];
+            let mut bytes = borsh::to_vec(batch).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            *batch = borsh::from_slice::<PageBatch>(&bytes).unwrap();
         },
+        &|page| {
+            Arc::make_mut(&mut page.get_blocks_mut()[0].block).proposal_signature = Signature::ZERO
+        },
+        &|page| Arc::make_mut(&mut page.get_blocks_mut()[0].block).justification = None,
+        &|page| page.get_blocks_mut().reverse(),
+        &|page| page.certificates = vec![ledger.commits[0].certificate.as_shared().clone()],
+        &|page| Arc::make_mut(&mut page.certificates[0]).votes[0].signature = Signature::ZERO,
+        &|page| replace_by_fork(&mut page.get_blocks_mut()[0].block),
     ];
     let list_blocks = |commits: &[Commit]| -> Vec<_> {
         commits.iter().flat_map(|it| &it.blocks).map(|block| block.full_block.clone()).collect()
@@ -288,7 +294,7 @@ fn faulty_peers_neither_change_nor_block_the_history() {
         for max_height in [u64::MAX, 1] {
             let commits = fetch_history(&ledger, target, |page| {
                 tamper(page);
-                page.from_height.0 <= max_height
+                page.page.request.first_index <= max_height
             });
             assert_eq!(list_blocks(&commits.unwrap()), expected);
         }
@@ -315,7 +321,8 @@ fn a_provider_ignores_a_small_lag_and_drops_its_snapshots_when_nobody_asks() {
     let (mut provider, mut recorder) = (SnapshotProvider::default(), ledger.build_recorder(16));
     let id = ledger.builder.state.compute_snapshot_id();
     for (min_size, is_attested) in [(id.size + 1, false), (id.size, true)] {
-        let request = SnapshotRequest::Attestation { known_epoch: id.epoch, min_size };
+        let request =
+            SnapshotRequest::Attestation { known_epoch: id.epoch, min_size, fetched_digest: None };
         let reply = provider.handle_request(Timestamp::ZERO, STANDBY_ID, request, || &mut recorder);
         assert!(
             matches!(reply, SnapshotReply::Attestation { ids, .. } if ids.is_empty() != is_attested)
@@ -323,9 +330,11 @@ fn a_provider_ignores_a_small_lag_and_drops_its_snapshots_when_nobody_asks() {
     }
     for (now, is_kept) in [(STEP, true), (STEP * 1000, false)] {
         provider.remove_expired(now, || &mut recorder);
-        let request = SnapshotRequest::Chunk { digest: id.digest, offset: 0 };
+        let request = SnapshotRequest::Page { digest: id.digest, request: FIRST_PAGE };
         let reply = provider.handle_request(now, STANDBY_ID, request, || &mut recorder);
-        assert!(matches!(reply, SnapshotReply::Chunk { bytes, .. } if bytes.is_empty() != is_kept));
+        assert!(
+            matches!(reply, SnapshotReply::Page { page, .. } if (page.content != PageContent::Unavailable) == is_kept)
+        );
     }
 }
 
@@ -334,10 +343,11 @@ fn requests_of_a_faulty_peer_do_not_keep_an_old_snapshot_attested() {
     let ledger = TestLedger::new(50);
     let (mut provider, mut recorder) = (SnapshotProvider::default(), ledger.build_recorder(11));
     let mut list_heights = |recorder: &mut SnapshotRecorder, now, min_size| {
-        let request = SnapshotRequest::Attestation { known_epoch: Epoch(1), min_size };
+        let request =
+            SnapshotRequest::Attestation { known_epoch: Epoch(1), min_size, fetched_digest: None };
         match provider.handle_request(now, STANDBY_ID, request, || recorder) {
             SnapshotReply::Attestation { ids, .. } => ids.iter().map(|id| id.height.0).collect(),
-            SnapshotReply::Chunk { .. } => Vec::new(),
+            SnapshotReply::Page { .. } => Vec::new(),
         }
     };
     assert_eq!(list_heights(&mut recorder, Timestamp::ZERO, 0), [0]);
@@ -352,8 +362,29 @@ fn requests_of_a_faulty_peer_do_not_keep_an_old_snapshot_attested() {
 fn a_page_is_requested_again_as_soon_as_its_peer_disconnects() {
     let target = TestLedger::new(0).builder.state.compute_snapshot_id();
     let mut fetcher = HistoryFetcher::new(&recover_empty(), target);
-    let peers = [NodeId(0), NodeId(1)];
-    let recipients = [&peers[..], &peers[..], &peers[1..]]
-        .map(|connected| fetcher.poll_request(STEP, connected).map(|(peer, _)| peer));
-    assert_eq!(recipients, [Some(peers[0]), None, Some(peers[1])]);
+    let [first, second, third] =
+        [0, 0, 1].map(|peer| fetcher.poll_requests(STEP, &[NodeId(peer)], None));
+    assert_eq!((second, third[0]), (vec![], (NodeId(1), first[0].1)));
+}
+
+#[test]
+fn every_attester_keeps_the_snapshot_that_a_peer_is_fetching() {
+    let ledger = TestLedger::new(50);
+    let (mut provider, mut recorder) = (SnapshotProvider::default(), ledger.build_recorder(11));
+    let digest = recorder.state().compute_snapshot_id().digest;
+    let poll = SnapshotRequest::Attestation {
+        known_epoch: Epoch(1),
+        min_size: 0,
+        fetched_digest: Some(digest),
+    };
+    for (index, commit) in (0..).zip(&ledger.commits[11..]) {
+        provider.handle_request(STEP * 2 * index, STANDBY_ID, poll, || &mut recorder);
+        recorder.apply_commit(commit);
+    }
+    let are_served = [STANDBY_ID, NodeId(0)].map(|peer| {
+        let request = SnapshotRequest::Page { digest, request: FIRST_PAGE };
+        let reply = provider.handle_request(STEP * 100, peer, request, || &mut recorder);
+        matches!(reply, SnapshotReply::Page { page, .. } if page.content != PageContent::Unavailable)
+    });
+    assert_eq!(are_served, [true, false]);
 }

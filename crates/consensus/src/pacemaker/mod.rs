@@ -380,11 +380,16 @@ impl Pacemaker {
         is_disconnected || self.excluded_leaders.contains(&leader_id)
     }
 
-    /// V1: joins `f + 1` timeouts, and returns the view to enter once a quorum has timed out.
-    pub fn poll_next_view(&mut self, environment: &mut Environment) -> Option<View> {
+    /// V1: joins `f + 1` timeouts if `may_join`, and returns the view to enter once a quorum has timed out.
+    pub fn poll_next_view(
+        &mut self,
+        may_join: bool,
+        environment: &mut Environment,
+    ) -> Option<View> {
         let quorums = self.config.quorums();
         // More timeouts than faulty nodes: an honest node has asked to leave.
         if let Some(view) = self.timeouts.find_view_with_timeouts(quorums.max_faulty + 1, self.view)
+            && may_join
         {
             // Nodes may disagree on who is remote or suspended. Skipping those again could go on forever.
             self.request_timeout_skipping(view, view == self.view, environment);

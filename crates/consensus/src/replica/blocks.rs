@@ -76,32 +76,6 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn handle_page_block(
-        &mut self,
-        sender: NodeId,
-        block: Arc<Block>,
-    ) -> Result<(), VerifyError> {
-        if self.availability.accept_page_block(sender, &block)
-            && let Some(id) = self.verify_new_block(&block)?
-        {
-            self.insert_block(sender, id, block, Vec::new());
-        }
-        Ok(())
-    }
-
-    pub(super) fn handle_page_end(
-        &mut self,
-        sender: NodeId,
-        certificate: Option<Arc<Certificate>>,
-    ) -> Result<(), VerifyError> {
-        self.availability.end_page(sender, self.environment.now());
-        // The certificate commits only blocks that are validated, unless it is the highest.
-        let epoch = self.config.epoch();
-        self.validate_blocks();
-        let certificate = certificate.filter(|_| epoch == self.config.epoch());
-        certificate.map_or(Ok(()), |certificate| self.handle_certificate(certificate))
-    }
-
     /// Verifies the proposal signature. Returns `None` if the block is not needed.
     fn verify_new_block(&mut self, block: &Block) -> Result<Option<BlockId>, VerifyError> {
         let Some(id) = self.core.verify_proposal(block)? else { return Ok(None) };
@@ -167,7 +141,7 @@ impl Replica {
         let has_waiver = self.environment.clock.has_waiver();
         self.core.validate_next_block(
             cursor,
-            |digest| self.availability.find_batch(digest),
+            |digest| self.availability.pool().find_batch(digest),
             |block| (block.height > committed_height && !has_waiver).then_some(rules),
             &mut self.environment.outbox,
         )
@@ -231,11 +205,15 @@ impl Replica {
     }
 
     /// `is_logged` tells whether the log has the certificate, as the justification of a block.
-    fn accept_certificate(&mut self, certificate: VerifiedCertificate, is_logged: bool) {
+    pub(super) fn accept_certificate(&mut self, certificate: VerifiedCertificate, is_logged: bool) {
         let view = certificate.header.view;
         if self.core.chain().is_certificate_newer(view, certificate.committed_block().height) {
             self.enter_view(view);
             self.core.set_highest_certificate(certificate.clone());
+            // Without proposals, only new certificates show that the leader works.
+            if self.catch_up.is_live_traffic_paused() {
+                self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
+            }
         }
         self.try_commit(certificate, is_logged);
     }

@@ -3,9 +3,9 @@
 use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
 use super::Replica;
-use crate::availability::{answer_batch_query, serve_batches, serve_blocks, serve_page};
+use crate::availability::{answer_batch_query, serve_batches, serve_blocks, serve_certificate};
 use crate::core::EnclaveEvent;
-use crate::{Envelope, Input, Message, Timestamp};
+use crate::{Envelope, Input, Message, Output, Timestamp};
 
 impl Replica {
     pub fn handle_input(&mut self, now: Timestamp, input: Input) {
@@ -23,6 +23,9 @@ impl Replica {
                 if is_connected {
                     let announcement = self.environment.clock.build_announcement(now);
                     self.environment.outbox.send(peer, Message::Clock(announcement));
+                    if self.catch_up.is_live_traffic_paused() {
+                        self.environment.outbox.send(peer, Message::PauseLiveTraffic(true));
+                    }
                     self.availability.handle_connection(peer, &mut self.environment);
                 }
             }
@@ -63,12 +66,19 @@ impl Replica {
                 let now = self.environment.now();
                 self.environment.clock.handle_announcement(sender, announcement, &self.config, now);
             }
-            Message::FetchCommitted { from_height, block_count } if epoch <= own_epoch => {
-                let outbox = &mut self.environment.outbox;
-                serve_page(sender, epoch, from_height, block_count, self.core.chain(), outbox);
+            Message::PauseLiveTraffic(_) => {}
+            Message::FetchCommitted(request) => {
+                self.environment.outbox.push(Output::ServePage {
+                    recipient: sender,
+                    epoch,
+                    request,
+                });
+            }
+            Message::FetchCertificate if epoch <= own_epoch => {
+                serve_certificate(sender, epoch, self.core.chain(), &mut self.environment.outbox);
             }
             _ if epoch > own_epoch => {
-                self.availability.record_peer_ahead(sender);
+                self.catch_up.record_peer_ahead(sender);
                 if epoch == own_epoch.next() {
                     self.next_epoch_messages.insert(sender, message);
                 }
@@ -120,6 +130,8 @@ impl Replica {
                     proposer.record_holder(sender, &digests, self.environment.now());
                 }
             }
+            // The transfer may be delivering the same batches.
+            Message::OfferBatches(_) if self.catch_up.is_transferring(self.core.chain()) => {}
             Message::OfferBatches(digests) => self.handle_offer(sender, digests),
             Message::BatchReceived(acknowledgement) => {
                 self.config.committee.get_voter(sender)?;
@@ -129,8 +141,7 @@ impl Replica {
                     self.environment.now(),
                 );
             }
-            Message::CommittedBlock(block) => self.handle_page_block(sender, block)?,
-            Message::PageEnd { certificate } => self.handle_page_end(sender, certificate)?,
+            Message::CommittedPage(page) => self.handle_page(sender, page),
             Message::Poll { nonce } => self.answer_poll(sender, nonce),
             Message::PollReply { reply, certificate, statements } => {
                 self.handle_poll_reply(sender, reply, certificate, &statements)?;
@@ -142,7 +153,9 @@ impl Replica {
             | Message::Evidence(_)
             | Message::FetchEvidence
             | Message::Clock(_)
-            | Message::FetchCommitted { .. }
+            | Message::FetchCommitted(_)
+            | Message::FetchCertificate
+            | Message::PauseLiveTraffic(_)
             | Message::EpochEnded => {}
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! handler that caused the change has returned.
 
 mod blocks;
+mod catch_up;
 mod clock;
 mod disaster;
 mod dispatch;
@@ -18,6 +19,7 @@ use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
 use self::disaster::RecoveryPlans;
 use self::early_messages::EarlyMessages;
 use crate::availability::{Availability, Demand};
+use crate::catch_up::CatchUp;
 use crate::certificate_records::CertificateRecords;
 use crate::core::{Chain, Core, SigningPermission};
 use crate::environment::Environment;
@@ -48,6 +50,7 @@ pub struct Replica {
     core: Core,
     pacemaker: Pacemaker,
     availability: Availability,
+    catch_up: CatchUp,
     is_fetching_suspended: bool,
     /// Set while this node proposes.
     proposer: Option<Proposer>,
@@ -76,6 +79,7 @@ impl Replica {
             environment: Environment::new(options.node_id, config.epoch(), now),
             pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
             availability: Availability::new(config.clone(), core.view(), now),
+            catch_up: CatchUp::default(),
             is_fetching_suspended: false,
             proposer: None,
             repeater: Repeater::default(),
@@ -101,6 +105,7 @@ impl Replica {
         self.set_time(now);
         let tick_at = self.environment.now() + self.config.settings.heartbeat_interval;
         self.environment.timers.reset(tick_at);
+        self.commit_fetched_blocks();
         self.validate_blocks();
         self.advance_recovery_plans();
         self.advance_rejoin();
@@ -112,7 +117,7 @@ impl Replica {
         );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.advance_proposer();
-        if !self.is_fetching_suspended {
+        if !self.advance_catch_up() {
             self.request_missing_data();
         }
         self.advance_witness();
@@ -189,11 +194,15 @@ impl Replica {
             may_report: self.rejoin.may_report(),
         };
         let timeout = self.pacemaker.get_view_timeout(self.environment.now());
-        self.availability.scan_pool(timeout, chain, &mut self.environment);
+        let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
+        self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
         let offered_at = self.availability.find_oldest_offer_time();
         self.pacemaker.check_leader(participation, offered_at, chain, &mut self.environment);
         self.pacemaker.send_recorded_timeout(self.core.counter(), &mut self.environment);
-        if let Some(view) = self.pacemaker.poll_next_view(&mut self.environment) {
+        // V1: while the others wait for this node, further views would only raise their backoff.
+        let may_join = participation.may_report && !self.catch_up.is_transferring(chain)
+            || self.catch_up.is_ledger_growing(&self.config.settings, self.environment.now());
+        if let Some(view) = self.pacemaker.poll_next_view(may_join, &mut self.environment) {
             self.enter_view(view);
             // The new leader may be unusable too.
             self.environment.timers.wake_now();
@@ -207,11 +216,6 @@ impl Replica {
             has_view_started: self.core.has_view_started(),
             leader_change_goals: self.core.list_leader_change_goals(),
             last_vote: self.core.get_last_vote(),
-            recovered_height: self.find_recovered_height(),
-            is_log_full: self.core.is_log_full(),
-            is_cut_off_from_leader: self
-                .pacemaker
-                .is_cut_off_from_leader(self.availability.find_oldest_offer_time(), now),
             commit_latency: self.pacemaker.get_commit_latency(),
             round_delay: self.pacemaker.get_round_delay(now),
         };
@@ -240,6 +244,7 @@ impl Replica {
         self.environment.outbox.set_epoch(epoch);
         self.core.enter_epoch(self.config.clone());
         self.pacemaker.enter_epoch(self.config.clone(), self.core.view(), now);
+        self.catch_up.reset_transfer(now);
         self.availability = Availability::new(self.config.clone(), self.core.view(), now);
         (self.proposer, self.repeater) = (None, Repeater::default());
         self.update_excluded_leaders();

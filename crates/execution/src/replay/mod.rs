@@ -147,10 +147,6 @@ impl Replay {
         Ok(is_new.then_some((claimed.height, certificate)))
     }
 
-    pub fn discard_uncommitted(&mut self) {
-        self.uncommitted_blocks.clear();
-    }
-
     /// Executes `batches` in place of the block `header`, whose parent is the tip or above it.
     pub fn execute_uncommitted(
         &self,

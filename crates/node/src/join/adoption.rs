@@ -71,7 +71,7 @@ impl Adoption {
             return None;
         };
         self.joiner.committee().find_node(sender).filter(|node| node.host_key == host_key)?;
-        let result = self.joiner.handle_reply(sender, reply);
+        let result = self.joiner.handle_reply(self.client.clock.read_time(), sender, reply);
         self.membership.publish_known_committee(self.joiner.committee());
         result.inspect_err(|error| tracing::debug!(%sender, %error, "refused a snapshot")).ok()?
     }

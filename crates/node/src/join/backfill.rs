@@ -1,7 +1,7 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nuvale_consensus::{HistoryFetcher, JoinReply};
 use nuvale_storage::HistoryWriter;
@@ -33,7 +33,6 @@ impl Backfill {
         if !fetcher.is_complete() {
             tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
         }
-        let mut page_started_at = Instant::now();
         while !fetcher.is_complete() {
             while !writer.has_space() {
                 tracing::warn!(
@@ -42,24 +41,20 @@ impl Backfill {
                 thread::sleep(SPACE_POLL_INTERVAL);
             }
             let (now, peers) = (client.clock.read_time(), client.peers.list_connected());
-            if let Some((peer, request)) = fetcher.poll_request(now, &peers) {
+            for (peer, request) in fetcher.poll_requests(now, &peers, Some(self.bytes_per_second)) {
                 client.send_request(peer, request);
-                page_started_at = Instant::now();
             }
-            let Some(ReceivedReply { sender, reply: JoinReply::History(page), .. }) =
-                client.wait_for_reply()
-            else {
-                continue;
-            };
-            let page_bytes = borsh::object_length(&page)?;
-            let Some(commits) = fetcher.handle_page(client.clock.read_time(), sender, page)? else {
-                continue;
-            };
-            writer.append_commits(&commits)?;
-            self.fetched_bytes.inc_by(page_bytes as u64);
-            let page_duration =
-                Duration::from_secs_f64(page_bytes as f64 / self.bytes_per_second as f64);
-            thread::sleep(page_duration.saturating_sub(page_started_at.elapsed()));
+            if let Some(ReceivedReply { sender, reply, .. }) = client.wait_for_reply()
+                && let JoinReply::History { epoch, page } = reply
+            {
+                let commits = fetcher.handle_page(client.clock.read_time(), sender, epoch, page)?;
+                writer.append_commits(&commits)?;
+                for executed in commits.iter().flat_map(|commit| &commit.blocks) {
+                    let block = &executed.full_block;
+                    let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
+                    self.fetched_bytes.inc_by(bytes as u64);
+                }
+            }
         }
         writer.seal()?;
         tracing::info!(

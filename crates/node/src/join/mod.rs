@@ -13,7 +13,7 @@ use nuvale_types::EpochChain;
 
 pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
-pub use self::service::JoinService;
+pub use self::service::{JoinClient, JoinService, ReceivedReply};
 use crate::recovery_files::read_planned_snapshot_id;
 use crate::resources::NodeOptions;
 

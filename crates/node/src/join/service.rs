@@ -1,24 +1,25 @@
-//! Answers the requests of joining peers, and queues the replies to this node's own.
+//! Answers the requests of peers that join or repair, and queues the replies to this node's own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use nuvale_consensus::{HistoryPage, JoinReply, JoinRequest, SnapshotProvider, SnapshotRecorder};
+use nuvale_consensus::{JoinReply, JoinRequest, SnapshotProvider, SnapshotRecorder};
+use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
-use nuvale_storage::{BlockPage, Ledger, StoredBlock};
+use nuvale_storage::Ledger;
 use nuvale_types::encoding::encode;
-use nuvale_types::{Epoch, Height, NodeId, PublicKey};
+use nuvale_types::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
+use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
-const MAX_HISTORY_PAGE_BYTES: usize = 4 << 20;
-/// One peer's requests and replies that may be in progress or queued. Further ones are dropped.
-const MAX_MESSAGES_PER_PEER: usize = 4;
+/// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
+const MAX_MESSAGES_PER_PEER: usize = MAX_READS_PER_PEER;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -28,17 +29,34 @@ pub struct ReceivedReply {
     pub reply: JoinReply,
 }
 
+#[derive(Default)]
+struct PeerPermits(Mutex<BTreeMap<NodeId, Arc<Semaphore>>>);
+
+impl PeerPermits {
+    fn try_acquire_permit(&self, peer: NodeId) -> Option<OwnedSemaphorePermit> {
+        let create_semaphore = || Arc::new(Semaphore::new(MAX_MESSAGES_PER_PEER));
+        let semaphore = self.0.lock().entry(peer).or_insert_with(create_semaphore).clone();
+        semaphore.try_acquire_owned().ok()
+    }
+}
+
+struct ReplyQueue {
+    permits: PeerPermits,
+    sender: Sender<(ReceivedReply, OwnedSemaphorePermit)>,
+}
+
 pub struct JoinService {
     clock: Clock,
-    ledger: Arc<Ledger>,
+    stored_blocks: StoredBlocks,
     peers: Arc<Peers>,
     recorder: Arc<Mutex<SnapshotRecorder>>,
     provider: Mutex<SnapshotProvider>,
-    permits: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
-    replies: Sender<(ReceivedReply, OwnedSemaphorePermit)>,
+    permits: PeerPermits,
+    join_replies: ReplyQueue,
+    repair_replies: ReplyQueue,
 }
 
-/// The `join` thread's access to the peers.
+/// The access of the `join` or the `repair` thread to the peers.
 pub struct JoinClient {
     pub clock: Clock,
     pub peers: Arc<Peers>,
@@ -56,19 +74,35 @@ impl JoinClient {
     }
 }
 
+fn send_reply(peers: &Peers, peer: NodeId, reply: &JoinReply) {
+    peers.send_frame(peer, Channel::CatchUp, Frame::JoinReply(encode(reply).into()));
+}
+
 impl JoinService {
+    /// Also returns the clients of the `join` and the `repair` thread.
     pub fn start(
         clock: Clock,
         ledger: Arc<Ledger>,
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
-    ) -> (Arc<Self>, JoinClient) {
-        let (replies, receiver) = crossbeam_channel::unbounded();
-        let client = JoinClient { clock, peers: peers.clone(), replies: receiver };
-        let (provider, permits) = Default::default();
-        let service = Arc::new(Self { clock, ledger, peers, recorder, provider, permits, replies });
+    ) -> (Arc<Self>, [JoinClient; 2]) {
+        let [(join_replies, join_client), (repair_replies, repair_client)] = [(); 2].map(|()| {
+            let (sender, replies) = crossbeam_channel::unbounded();
+            let queue = ReplyQueue { permits: PeerPermits::default(), sender };
+            (queue, JoinClient { clock, peers: peers.clone(), replies })
+        });
+        let service = Arc::new(Self {
+            clock,
+            stored_blocks: StoredBlocks::new(ledger, peers.clone()),
+            peers,
+            recorder,
+            provider: Mutex::default(),
+            permits: PeerPermits::default(),
+            join_replies,
+            repair_replies,
+        });
         tokio::spawn(service.clone().remove_expired_snapshots());
-        (service, client)
+        (service, [join_client, repair_client])
     }
 
     async fn remove_expired_snapshots(self: Arc<Self>) {
@@ -79,61 +113,45 @@ impl JoinService {
             }
         }
     }
-
-    fn try_acquire_permit(&self, peer: NodeId) -> Option<OwnedSemaphorePermit> {
-        let create_semaphore = || Arc::new(Semaphore::new(MAX_MESSAGES_PER_PEER));
-        let semaphore = self.permits.lock().entry(peer).or_insert_with(create_semaphore).clone();
-        semaphore.try_acquire_owned().ok()
-    }
-
-    fn build_reply(&self, peer: NodeId, request: JoinRequest) -> JoinReply {
-        match request {
-            JoinRequest::Snapshot(request) => {
-                let (mut provider, now) = (self.provider.lock(), self.clock.read_time());
-                JoinReply::Snapshot(
-                    provider.handle_request(now, peer, request, || self.recorder.lock()),
-                )
-            }
-            JoinRequest::History { epoch, from_height } => {
-                JoinReply::History(self.read_history_page(epoch, from_height))
-            }
-        }
-    }
-
-    /// Storage logs the damage that it finds. After an empty page the peer asks another node.
-    fn read_history_page(&self, epoch: Epoch, from_height: Height) -> HistoryPage {
-        let BlockPage { blocks, certificate } =
-            self.ledger.read_blocks(epoch, from_height, MAX_HISTORY_PAGE_BYTES).unwrap_or_default();
-        // These give the peer's later receipts the time of their entries.
-        let read_logged = |stored: &StoredBlock| {
-            self.ledger
-                .get_reader()
-                .read_certificates_after(&stored.block.header)
-                .unwrap_or_default()
-        };
-        let certificates = blocks.iter().flat_map(read_logged).chain(certificate).collect();
-        let blocks = blocks.into_iter().map(|StoredBlock { block, batches }| {
-            (block, batches.into_iter().map(Vec::from).collect())
-        });
-        HistoryPage { epoch, from_height, blocks: blocks.collect(), certificates }
-    }
 }
 
 impl JoinHandler for Arc<JoinService> {
     fn serve_request(&self, peer: NodeId, request: JoinRequest) {
-        let Some(permit) = self.try_acquire_permit(peer) else { return };
-        let service = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let frame = Frame::JoinReply(encode(&service.build_reply(peer, request)).into());
-            service.peers.send_frame(peer, Channel::CatchUp, frame);
-            drop(permit);
-        });
+        match request {
+            JoinRequest::History { epoch, request } => {
+                let send = move |peers: &_, page| {
+                    send_reply(peers, peer, &JoinReply::History { epoch, page })
+                };
+                self.stored_blocks.spawn_read(peer, epoch, request, PageCertificates::Logged, send);
+            }
+            JoinRequest::Repair { epoch, request } => {
+                let send = move |peers: &_, page| {
+                    send_reply(peers, peer, &JoinReply::Repair { epoch, page })
+                };
+                self.stored_blocks.spawn_read(peer, epoch, request, PageCertificates::Last, send);
+            }
+            JoinRequest::Snapshot(request) => {
+                let Some(permit) = self.permits.try_acquire_permit(peer) else { return };
+                let service = self.clone();
+                tokio::task::spawn_blocking(move || {
+                    let (mut provider, now) = (service.provider.lock(), service.clock.read_time());
+                    let reply =
+                        provider.handle_request(now, peer, request, || service.recorder.lock());
+                    drop((provider, permit));
+                    send_reply(&service.peers, peer, &JoinReply::Snapshot(reply));
+                });
+            }
+        }
     }
 
     fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
-        if let Some(permit) = self.try_acquire_permit(sender) {
+        let queue = match reply {
+            JoinReply::Repair { .. } => &self.repair_replies,
+            JoinReply::Snapshot(_) | JoinReply::History { .. } => &self.join_replies,
+        };
+        if let Some(permit) = queue.permits.try_acquire_permit(sender) {
             // This fails once the node has nothing more to fetch.
-            self.replies.send((ReceivedReply { sender, host_key, reply }, permit)).ok();
+            queue.sender.send((ReceivedReply { sender, host_key, reply }, permit)).ok();
         }
     }
 }

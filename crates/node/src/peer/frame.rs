@@ -1,19 +1,17 @@
 //! The peer wire format: the length of what follows (`u32`, little-endian), a kind byte, the origin
 //! tags of that kind, a body.
 
-use std::sync::Arc;
-
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
-use nuvale_types::{Block, Epoch, Height, NodeId, VerifyError};
+use nuvale_types::{NodeId, VerifyError};
 use tokio_util::codec::LengthDelimitedCodec;
 
 use super::origin_tag::OriginTag;
 
-/// The longest frame is a repair reply.
+/// Above a batch, a page with its certificates, and the reports of the largest cluster.
 const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 const MAX_HEALTH_REPORT_BYTES: usize = 1024;
 const HEALTH_KIND: u8 = 8;
@@ -30,33 +28,13 @@ pub enum Frame {
     BatchToRelay(Vec<(NodeId, OriginTag)>, Bytes),
     /// Another node's batch.
     RelayedBatch(OriginTag, Bytes),
-    /// A `BatchProof` for the page of committed blocks that follows.
-    BatchProof(Bytes),
-    /// The epochs and heights of damaged blocks.
-    RepairRequest(Bytes),
-    /// A [`RepairBlock`].
-    RepairReply(Bytes),
     /// The sender's `HealthReport`.
     Health(Bytes),
     JoinRequest(Bytes),
     JoinReply(Bytes),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct RepairBlock {
-    pub block: Arc<Block>,
-    pub batches: Vec<Vec<u8>>,
-}
-
 impl Frame {
-    pub fn build_repair_request(blocks: &[(Epoch, Height)]) -> Self {
-        Self::RepairRequest(encode(&blocks).into())
-    }
-
-    pub fn build_repair_reply(block: &RepairBlock) -> Self {
-        Self::RepairReply(encode(block).into())
-    }
-
     /// Keeps a faulty peer's batches and repairs off the threads of more urgent channels.
     pub fn is_allowed_on(&self, channel: Channel) -> bool {
         match self {
@@ -64,11 +42,7 @@ impl Frame {
             Self::Batch(_) | Self::BatchToRelay(..) | Self::RelayedBatch(..) => {
                 channel != Channel::Control
             }
-            Self::BatchProof(_)
-            | Self::RepairRequest(_)
-            | Self::RepairReply(_)
-            | Self::JoinRequest(_)
-            | Self::JoinReply(_) => channel == Channel::CatchUp,
+            Self::JoinRequest(_) | Self::JoinReply(_) => channel == Channel::CatchUp,
         }
     }
 
@@ -82,11 +56,8 @@ impl Frame {
             Self::Message(body) => (1, body),
             Self::Batch(body) => (2, body),
             Self::BatchToRelay(_, body) => (3, body),
-            Self::RepairRequest(body) => (4, body),
-            Self::RepairReply(body) => (5, body),
             Self::JoinRequest(body) => (12, body),
             Self::JoinReply(body) => (13, body),
-            Self::BatchProof(body) => (14, body),
             Self::RelayedBatch(_, body) => (6, body),
             Self::Health(body) => (HEALTH_KIND, body),
         }
@@ -122,11 +93,8 @@ impl Frame {
             Some(1) => Ok(Self::Message(body)),
             Some(2) => Ok(Self::Batch(body)),
             Some(3) => split_tags(body).map(|(tags, batch)| Self::BatchToRelay(tags, batch)),
-            Some(4) => Ok(Self::RepairRequest(body)),
-            Some(5) => Ok(Self::RepairReply(body)),
             Some(12) => Ok(Self::JoinRequest(body)),
             Some(13) => Ok(Self::JoinReply(body)),
-            Some(14) => Ok(Self::BatchProof(body)),
             Some(6) => split_tags(body).map(|(tag, batch)| Self::RelayedBatch(tag, batch)),
             Some(HEALTH_KIND) => {
                 VerifyError::check_limit("the report's length", body.len(), MAX_HEALTH_REPORT_BYTES)

@@ -13,30 +13,19 @@ use nuvale_flow::limits::{
 };
 use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::decode;
-use nuvale_types::{
-    Batch, BatchProof, Committee, Epoch, Height, NodeId, PublicKey, VerifiedBatch, VerifyError,
-};
+use nuvale_types::{Batch, Committee, NodeId, PublicKey, VerifiedBatch, VerifyError};
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio_util::codec::FramedRead;
 
-use super::frame::{Frame, RepairBlock, build_codec};
+use super::frame::{Frame, build_codec};
 use super::link::{Link, SOCKET_BUFFER_BYTES};
 use super::topology::Peers;
 use crate::events::{Event, EventSender};
 use crate::membership::Membership;
 
-/// Answers and applies the frames that repair damaged blocks (R5).
-pub trait RepairHandler: Send + Sync {
-    /// Returns without waiting for the disk.
-    fn serve_repairs(&self, peer: NodeId, blocks: Vec<(Epoch, Height)>);
-
-    /// Blocks on the disk.
-    fn apply_repair(&self, block: RepairBlock) -> Result<(), VerifyError>;
-}
-
-/// Takes the frames of J1 to J4, and returns without waiting.
+/// Takes the frames of J1 to J4 and R5, and returns without waiting.
 pub trait JoinHandler: Send + Sync {
     fn serve_request(&self, peer: NodeId, request: JoinRequest);
 
@@ -47,7 +36,6 @@ pub trait JoinHandler: Send + Sync {
 pub struct Inbound {
     pub membership: Membership,
     pub peers: Arc<Peers>,
-    pub repairs: Box<dyn RepairHandler>,
     pub joins: Box<dyn JoinHandler>,
     pub events: EventSender,
     pub forwarded_frames: Counter,
@@ -72,7 +60,7 @@ pub async fn read_frames(
         if let Some(frame) = chunk.frames.iter().find(|frame| !frame.is_allowed_on(channel)) {
             bail!("a frame of kind {} is not allowed on channel {channel:?}", frame.get_kind());
         }
-        // One thread serves the catch-up of all peers, so it leaves verifying and repairing to others.
+        // One thread serves the catch-up of all peers, so it leaves decoding to others.
         let must_block = chunk.cost_bytes >= CHUNK_BYTES
             || channel == Channel::CatchUp
                 && chunk.frames.iter().any(|frame| !matches!(frame, Frame::Ping));
@@ -87,8 +75,9 @@ pub async fn read_frames(
         };
         anyhow::Ok((inputs?, chunk.cost_bytes))
     };
-    let mut processed =
-        std::pin::pin!(read_chunks(reader).map_ok(process).try_buffered(MAX_PARALLEL_CHUNKS));
+    let mut processed = std::pin::pin!(
+        read_chunks(reader, channel).map_ok(process).try_buffered(MAX_PARALLEL_CHUNKS)
+    );
     let queue_space = Arc::new(Semaphore::new(MAX_QUEUED_PEER_BYTES));
     while let Some((inputs, cost_bytes)) = processed.try_next().await? {
         if !inputs.is_empty() {
@@ -102,7 +91,10 @@ pub async fn read_frames(
     bail!("the peer closed the connection")
 }
 
-fn read_chunks(reader: impl AsyncRead + Unpin) -> impl Stream<Item = anyhow::Result<Chunk>> {
+fn read_chunks(
+    reader: impl AsyncRead + Unpin,
+    channel: Channel,
+) -> impl Stream<Item = anyhow::Result<Chunk>> {
     let mut frames = FramedRead::with_capacity(reader, build_codec(), SOCKET_BUFFER_BYTES);
     futures::stream::poll_fn(move |task| {
         let mut chunk = Chunk::default();
@@ -110,6 +102,13 @@ fn read_chunks(reader: impl AsyncRead + Unpin) -> impl Stream<Item = anyhow::Res
             match frames.poll_next_unpin(task) {
                 Poll::Ready(Some(content)) => {
                     let frame = Frame::decode(content?)?;
+                    if matches!(frame, Frame::Ping)
+                        && frames.read_buffer().is_empty()
+                        && channel == Channel::CatchUp
+                    {
+                        // Transfers are rare, and every peer would keep a buffer for its longest page.
+                        *frames.read_buffer_mut() = Default::default();
+                    }
                     chunk.cost_bytes += frame.get_encoded_bytes() + FRAME_COST_BYTES;
                     chunk.frames.push(frame);
                 }
@@ -160,25 +159,25 @@ fn process_frames(
         if batch.header().epoch == committee.epoch().next() {
             link.early_batches.lock().push(sender, batch.clone());
         }
-        (batch.header().epoch == committee.epoch()).then_some(())?;
-        let certified = (channel == Channel::CatchUp)
-            .then(|| link.certified_batches.lock().verify_batch(&batch));
-        Some(match certified.flatten() {
-            Some(batch) => {
-                inbound.certified_batches.inc();
-                Decoded::Input(Input::Batch { sender, batch })
-            }
-            None => Decoded::Batch { sender, batch },
-        })
+        (batch.header().epoch == committee.epoch()).then_some(Decoded::Batch { sender, batch })
     };
     for frame in frames {
         match frame {
             Frame::Ping => {}
             Frame::Health(body) => *link.health_report.lock() = Some((Instant::now(), body)),
             Frame::Message(body) => {
-                let envelope: Envelope = decode(&body)?;
-                if let Message::BatchReceived(acknowledgement) = envelope.message {
-                    inbound.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
+                let mut envelope: Envelope = decode(&body)?;
+                match &mut envelope.message {
+                    Message::BatchReceived(acknowledgement) => {
+                        inbound.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
+                    }
+                    Message::PauseLiveTraffic(is_paused) => {
+                        link.set_live_traffic_paused(*is_paused)
+                    }
+                    Message::CommittedPage(page) if channel == Channel::CatchUp => {
+                        inbound.certified_batches.inc_by(page.decode_batches()? as u64);
+                    }
+                    _ => {}
                 }
                 decoded.push(Decoded::Input(Input::Message { sender, envelope }))
             }
@@ -186,13 +185,6 @@ fn process_frames(
                 decoded.extend(decode_batch(encoded, None))
             }
             Frame::RelayedBatch(tag, encoded) => decoded.extend(decode_batch(encoded, Some(tag))),
-            Frame::BatchProof(body) => {
-                // The page's later chunks wait for this lock. An honest proof fails in another epoch.
-                let mut certified = link.certified_batches.lock();
-                *certified = decode::<BatchProof>(&body)?.verify(&committee).unwrap_or_default();
-            }
-            Frame::RepairRequest(body) => inbound.repairs.serve_repairs(sender, decode(&body)?),
-            Frame::RepairReply(body) => inbound.repairs.apply_repair(decode(&body)?)?,
             Frame::JoinRequest(body) => inbound.joins.serve_request(sender, decode(&body)?),
             Frame::JoinReply(body) => {
                 inbound.joins.queue_reply(sender, link.host_key, decode(&body)?)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nuvale_consensus::Input;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::{Channel, Urgency};
-use nuvale_types::{CertifiedBatches, NodeId, NodeIdentity, PublicKey};
+use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -40,13 +40,13 @@ pub struct Link {
     pub peer_id: NodeId,
     pub host_key: PublicKey,
     pub early_batches: Mutex<EarlyBatches>,
-    /// The batches of the page that the peer is sending.
-    pub certified_batches: Mutex<CertifiedBatches>,
     /// Of the latest connection for payloads.
     pub tag_keys: Mutex<Option<TagKeys>>,
     /// Held while the replica is told about the connection, so that no input follows that of `retire`.
     is_retired: Mutex<bool>,
     is_connected: AtomicBool,
+    /// See `Message::PauseLiveTraffic`.
+    is_live_traffic_paused: AtomicBool,
     pub handshake_log: HandshakeLog,
     /// The newest report on the current control connection, and when it arrived.
     pub health_report: Mutex<Option<(Instant, Bytes)>>,
@@ -79,10 +79,10 @@ impl Link {
             peer_id: identity.id,
             host_key: identity.host_key,
             early_batches: Mutex::default(),
-            certified_batches: Mutex::default(),
             tag_keys: Mutex::default(),
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),
+            is_live_traffic_paused: AtomicBool::new(false),
             handshake_log: HandshakeLog::default(),
             health_report: Mutex::default(),
             channels,
@@ -113,6 +113,18 @@ impl Link {
     /// Whether every channel has a connection.
     pub fn is_connected(&self) -> bool {
         self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn is_live_traffic_paused(&self) -> bool {
+        self.is_live_traffic_paused.load(Ordering::Relaxed)
+    }
+
+    /// A pause also drops the queued batches, which would occupy a slow link for minutes.
+    pub fn set_live_traffic_paused(&self, is_paused: bool) {
+        self.is_live_traffic_paused.store(is_paused, Ordering::Relaxed);
+        if is_paused {
+            self.get_outbox(Channel::Payload).clear_queue();
+        }
     }
 
     pub fn get_outbox(&self, channel: Channel) -> &Outbox {
@@ -147,6 +159,7 @@ impl Link {
         self.get_outbox(channel).reset_queue(is_open);
         if channel == Channel::Control {
             *self.health_report.lock() = None;
+            self.set_live_traffic_paused(false);
             *self.handshake_log.mismatch.lock() = None;
         }
         let is_connected = self.channels.iter().all(|state| state.outbox.is_open());

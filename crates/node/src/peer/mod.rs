@@ -22,9 +22,9 @@ use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 
 pub use self::connection::Connector;
-pub use self::frame::{Frame, RepairBlock};
+pub use self::frame::Frame;
 use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
-pub use self::inbound::{Inbound, JoinHandler, RepairHandler};
+pub use self::inbound::{Inbound, JoinHandler};
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::topology::Peers;
 use crate::listener::{accept_connections, accept_tls};

@@ -25,6 +25,12 @@ impl Outbox {
         *self.queue.lock() = is_open.then(peer::Outbox::default);
     }
 
+    pub fn clear_queue(&self) {
+        if let Some(queue) = &mut *self.queue.lock() {
+            *queue = peer::Outbox::default();
+        }
+    }
+
     pub fn is_open(&self) -> bool {
         self.queue.lock().is_some()
     }

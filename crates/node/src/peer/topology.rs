@@ -35,11 +35,14 @@ pub struct Peers {
 impl Peers {
     pub fn send_message(&self, recipients: Recipients, envelope: &Envelope) {
         let (channel, encoded) = (envelope.message.get_channel(), Bytes::from(encode(envelope)));
-        if let Recipients::One(node_id) = recipients {
-            return self.send_frame(node_id, channel, Frame::Message(encoded));
-        }
-        for link in self.topology.read().links.values() {
-            link.push_frame(channel, Frame::Message(encoded.clone()), Urgency::Immediate);
+        let node_ids = match recipients {
+            Recipients::One(node_id) => node_id..=node_id,
+            Recipients::All => NodeId(0)..=NodeId(u16::MAX),
+        };
+        for (_, link) in self.topology.read().links.range(node_ids) {
+            if !(link.is_live_traffic_paused() && envelope.message.is_live_traffic()) {
+                link.push_frame(channel, Frame::Message(encoded.clone()), Urgency::Immediate);
+            }
         }
     }
 
@@ -57,13 +60,15 @@ impl Peers {
             return self.send_frame(node_id, Channel::Payload, Frame::Batch(encoded.clone()));
         }
         let Topology { links, routes, .. } = &*self.topology.read();
-        let routes = routes
-            .lock()
-            .route_batch(digest, encoded.len(), |node_id| links[&node_id].is_connected());
+        let is_live = |node_id: &NodeId| !links[node_id].is_live_traffic_paused();
+        let may_relay = |node_id| links[&node_id].is_connected() && is_live(&node_id);
+        let mut routes = routes.lock().route_batch(digest, encoded.len(), may_relay);
+        routes.retain(|route| is_live(&route.node_id));
         let create_tag =
             |node_id| Some((node_id, links[&node_id].tag_keys.lock().as_mut()?.create_tag(digest)));
         for Route { node_id, forward_to } in routes {
-            let tags: Vec<_> = forward_to.into_iter().filter_map(create_tag).collect();
+            let tags: Vec<_> =
+                forward_to.into_iter().filter(is_live).filter_map(create_tag).collect();
             let frame = match tags.is_empty() {
                 true => Frame::Batch(encoded.clone()),
                 false => Frame::BatchToRelay(tags, encoded.clone()),

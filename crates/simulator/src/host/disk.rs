@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nuvale_consensus::{CommittedBlocks, HistoryFetcher, MAX_PAGE_BLOCKS, MemoryStore, Message};
+use nuvale_consensus::{CommittedBlocks, HistoryFetcher, MemoryStore};
 use nuvale_execution::{
     Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, Recovered, Replay,
 };
@@ -75,21 +75,21 @@ impl Index {
             .map(|block| block.block.header)
     }
 
-    /// Up to `block_count` committed blocks, and the `PageEnd` that follows them.
-    pub fn read_page(
+    /// Up to `block_count` committed blocks, and the epoch's last certificate if they reach its block.
+    pub fn read_blocks(
         &self,
         epoch: Epoch,
         from_height: Height,
         block_count: usize,
-    ) -> (Vec<Arc<FullBlock>>, Message) {
+    ) -> (Vec<Arc<FullBlock>>, Option<Arc<Certificate>>) {
         let Some(EpochBlocks { blocks, certificate }) = self.epochs.get(&epoch) else {
-            return (Vec::new(), Message::PageEnd { certificate: None });
+            return (Vec::new(), None);
         };
         let start = (from_height.0.saturating_sub(1) as usize).min(blocks.len());
         let stored = blocks[start..].iter().map_while(Clone::clone);
-        let page: Vec<_> = stored.take(block_count.min(MAX_PAGE_BLOCKS)).collect();
+        let page: Vec<_> = stored.take(block_count).collect();
         let certificate = certificate.clone().filter(|_| start + page.len() == blocks.len());
-        (page, Message::PageEnd { certificate })
+        (page, certificate)
     }
 }
 

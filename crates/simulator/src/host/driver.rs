@@ -8,9 +8,7 @@ use nuvale_consensus::{
 };
 use nuvale_enclave::{Request, Response};
 use nuvale_execution::{Commit, LogRecord};
-use nuvale_types::{
-    Batch, BatchHeader, ConfigurationRecord, ControlRecord, Epoch, Height, NodeId, VerifiedBatch,
-};
+use nuvale_types::{Batch, BatchHeader, ConfigurationRecord, ControlRecord, NodeId, VerifiedBatch};
 
 use super::{Environment, Event, Host, Process};
 use crate::{Defect, Packet, Violation};
@@ -221,8 +219,11 @@ impl Host {
                 self.store_epochs(*epochs);
                 self.count_write(environment);
             }
-            Output::ServePage { recipient, epoch, from_height, block_count } => {
-                self.serve_page(recipient, epoch, from_height, block_count, environment);
+            Output::ServePage { recipient, epoch, request } => {
+                let message =
+                    Message::CommittedPage(self.read_page(epoch, request, &mut environment.random));
+                let packet = Packet::Message(Envelope { epoch, message });
+                environment.outbox.push((Recipients::One(recipient), packet));
             }
             Output::StoreStatements(request) => {
                 self.schedule_event(environment.draw_fsync_end(), Event::StoreStatements(request));
@@ -317,26 +318,6 @@ impl Host {
             self.disk.write_snapshot(&process.state, &process.index);
         }
         Ok(())
-    }
-
-    fn serve_page(
-        &mut self,
-        recipient: NodeId,
-        epoch: Epoch,
-        from_height: Height,
-        block_count: usize,
-        environment: &mut Environment,
-    ) {
-        // Large blocks make short pages.
-        let block_count = environment.random.choose_from([1, 8, block_count]).min(block_count);
-        let (page, page_end) = self.get_process().index.read_page(epoch, from_height, block_count);
-        let mut send = |packet| environment.outbox.push((Recipients::One(recipient), packet));
-        for full_block in page {
-            let message = Message::CommittedBlock(full_block.block.clone());
-            send(Packet::Message(Envelope { epoch, message }));
-            full_block.batches.iter().cloned().map(Packet::Batch).for_each(&mut send);
-        }
-        send(Packet::Message(Envelope { epoch, message: page_end }));
     }
 
     fn build_configuration_batch(

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use nuvale_consensus::{
-    HistoryFetcher, HistoryPage, Input, JoinReply, JoinRequest, Joiner, Message, Recipients,
-    SnapshotProvider, SnapshotRecorder, SnapshotReply, Timestamp, may_join,
+    BlockPage, HistoryFetcher, Input, JoinReply, JoinRequest, Joiner, PageBatch, PageContent,
+    PageRequest, Recipients, SnapshotProvider, SnapshotRecorder, SnapshotReply, Timestamp,
+    may_join,
 };
 use nuvale_enclave::Counter;
 use nuvale_execution::fixtures::{add_false_stream_head, has_false_stream_head};
@@ -12,6 +13,7 @@ use nuvale_execution::{Commit, JoinSnapshot, Recovered};
 use nuvale_types::{Epoch, Height, NodeId};
 
 use super::{Environment, Event, Host};
+use crate::random::Random;
 use crate::{Packet, Violation};
 
 /// Shorter than the node's, because a run has few blocks.
@@ -30,6 +32,23 @@ pub(super) struct JoinState {
 impl JoinState {
     pub fn apply_commit(&mut self, commit: &Commit) {
         self.attesters.iter_mut().for_each(|(recorder, _)| recorder.apply_commit(commit));
+    }
+}
+
+/// Changes one bit of a batch or a fragment.
+pub(crate) fn corrupt_page(page: &mut BlockPage, random: &mut Random) {
+    let mut flip_bit = |bytes: &[u8]| {
+        let mut bytes = bytes.to_vec();
+        random.choose_item(0..bytes.len()).into_iter().for_each(|index| bytes[index] ^= 1);
+        bytes
+    };
+    if let PageContent::Fragment { bytes, .. } = &mut page.page.content {
+        *bytes = flip_bit(bytes);
+    } else if let Some(batch) =
+        page.get_blocks_mut().iter_mut().flat_map(|it| &mut it.batches).last()
+        && let PageBatch::Decoded(decoded) = batch
+    {
+        *batch = PageBatch::Encoded(flip_bit(decoded.encoded()));
     }
 }
 
@@ -88,7 +107,9 @@ impl Host {
             requests.extend(polled.map(|(peer, request)| (peer, JoinRequest::Snapshot(request))));
         }
         let peers: Vec<_> = process.connections.keys().copied().collect();
-        requests.extend(join.fetcher.as_mut().and_then(|it| it.poll_request(clock, &peers)));
+        if let Some(fetcher) = &mut join.fetcher {
+            requests.extend(fetcher.poll_requests(clock, &peers, self.history_bytes_per_second));
+        }
         for (peer, request) in requests {
             environment.outbox.push((Recipients::One(peer), Packet::JoinRequest(request)));
         }
@@ -115,34 +136,36 @@ impl Host {
                     &mut self.get_join_state().attesters[usize::from(is_false)];
                 JoinReply::Snapshot(provider.handle_request(clock, sender, request, || recorder))
             }
-            JoinRequest::History { epoch, from_height } => {
-                let mut page =
-                    self.read_history_page(epoch, from_height, random.choose_from([1, 8, 96]));
-                let batches = page.blocks.iter_mut().flat_map(|(_, batches)| batches);
-                if let Some(batch) = batches.last().filter(|_| is_false) {
-                    let index = random.draw_index(0..batch.len());
-                    batch[index] ^= 1;
+            JoinRequest::History { epoch, request } => {
+                let mut page = self.read_page(epoch, request, random);
+                if is_false {
+                    corrupt_page(&mut page, random);
                 }
-                JoinReply::History(page)
+                JoinReply::History { epoch, page }
             }
+            JoinRequest::Repair { .. } => unreachable!("a simulated disk has no damage"),
         };
         environment.outbox.push((Recipients::One(sender), Packet::JoinReply(reply)));
     }
 
-    fn read_history_page(
+    pub(super) fn read_page(
         &mut self,
         epoch: Epoch,
-        from_height: Height,
-        block_count: usize,
-    ) -> HistoryPage {
-        let (blocks, page_end) =
-            self.get_process().index.read_page(epoch, from_height, block_count);
-        let Message::PageEnd { certificate } = page_end else { unreachable!("{page_end:?}") };
-        let blocks = blocks.iter().map(|it| {
-            (it.block.clone(), it.batches.iter().map(|batch| batch.encoded().to_vec()).collect())
-        });
-        let (blocks, certificates) = (blocks.collect(), Vec::from_iter(certificate));
-        HistoryPage { epoch, from_height, blocks, certificates }
+        request: PageRequest,
+        random: &mut Random,
+    ) -> BlockPage {
+        let height = Height(request.first_index);
+        if Some((epoch, height)) <= self.last_unreachable_block {
+            return BlockPage::from_blocks(request, &[], None);
+        }
+        // A page may end early, as it does before a damaged block.
+        let max_count = if random.draw_bool(0.1) { random.choose_from([1, 8]) } else { usize::MAX };
+        let (blocks, certificate) = self.get_process().index.read_blocks(
+            epoch,
+            height,
+            request.get_item_count().min(max_count),
+        );
+        BlockPage::from_blocks(request, &blocks, certificate)
     }
 
     pub(super) fn handle_join_reply(
@@ -153,7 +176,10 @@ impl Host {
     ) -> Result<(), Violation> {
         match reply {
             JoinReply::Snapshot(reply) => self.handle_snapshot_reply(sender, reply, environment)?,
-            JoinReply::History(page) => self.handle_history_page(sender, page, environment)?,
+            JoinReply::History { epoch, page } => {
+                self.handle_history_page(sender, epoch, page, environment)?
+            }
+            JoinReply::Repair { .. } => unreachable!("a simulated disk has no damage"),
         }
         self.send_join_requests(environment);
         Ok(())
@@ -165,8 +191,10 @@ impl Host {
         reply: SnapshotReply,
         environment: &mut Environment,
     ) -> Result<(), Violation> {
+        let clock = self.read_clock(environment);
         let Some(joiner) = &mut self.get_join_state().joiner else { return Ok(()) };
-        let (result, committee) = (joiner.handle_reply(sender, reply), joiner.committee().clone());
+        let (result, committee) =
+            (joiner.handle_reply(clock, sender, reply), joiner.committee().clone());
         if committee.epoch() > self.saved_committee.epoch() {
             (self.saved_committee, environment.has_topology_changed) = (committee, true);
         }
@@ -203,13 +231,14 @@ impl Host {
     fn handle_history_page(
         &mut self,
         sender: NodeId,
-        page: HistoryPage,
+        epoch: Epoch,
+        page: BlockPage,
         environment: &mut Environment,
     ) -> Result<(), Violation> {
         let (clock, node_id) = (self.read_clock(environment), self.identity.node_id());
         let Some(fetcher) = &mut self.get_join_state().fetcher else { return Ok(()) };
-        let commits = fetcher.handle_page(clock, sender, page);
-        for commit in commits.map_err(|_| Violation::FalseSnapshot(node_id))?.unwrap_or_default() {
+        let commits = fetcher.handle_page(clock, sender, epoch, page);
+        for commit in commits.map_err(|_| Violation::FalseSnapshot(node_id))? {
             environment.checker.check_commit(&commit)?;
             let Some(process) = &mut self.process else { break };
             self.disk.append_history(&commit, &mut process.index);

@@ -19,7 +19,9 @@ use nuvale_consensus::{
 };
 use nuvale_enclave::{Counter, Request, Response};
 use nuvale_execution::CommittedState;
-use nuvale_types::{Committee, ConfigurationRecord, Digest, Header, NodeId, VerifiedBatch};
+use nuvale_types::{
+    Committee, ConfigurationRecord, Digest, Epoch, Header, Height, NodeId, VerifiedBatch,
+};
 
 pub(crate) use self::disk::Disk;
 use self::disk::Index;
@@ -27,6 +29,7 @@ use self::enclave::{Enclave, WriteIndex};
 use self::ingress::Server;
 pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
 use self::join::JoinState;
+pub(crate) use self::join::corrupt_page;
 use self::machine::Machine;
 pub(crate) use self::plans::InstalledPlans;
 use crate::checker::{Checker, Observation, Observations};
@@ -124,6 +127,11 @@ pub(crate) struct Host {
     /// Added to each response on the enclave's counter channel, so that proposals overtake it.
     pub counter_channel_delay: Duration,
     pub start_count: u64,
+    pub is_live_traffic_paused: bool,
+    /// The host cannot read this block or an earlier one.
+    pub last_unreachable_block: Option<(Epoch, Height)>,
+    pub catch_up_bytes_per_second: Option<u64>,
+    pub history_bytes_per_second: Option<u64>,
     /// The newest committee when the host was set up, which `nuvale configuration fetch` saves.
     saved_committee: Arc<Committee>,
     plans: Option<InstalledPlans>,
@@ -150,6 +158,10 @@ impl Host {
             writes_until_power_loss: None,
             counter_channel_delay: Duration::ZERO,
             start_count: 0,
+            is_live_traffic_paused: false,
+            last_unreachable_block: None,
+            catch_up_bytes_per_second: None,
+            history_bytes_per_second: None,
             saved_committee: environment.checker.get_newest_committee().clone(),
             plans: None,
             clock_error_ms: environment.random.draw_index(0..200) as i64,
@@ -226,6 +238,7 @@ impl Host {
             nonce_seed: Digest(environment.random.draw_bytes()),
             overrides: SettingsOverrides {
                 vote_routing: Some(environment.scenario.vote_routing),
+                catch_up_bytes_per_second: self.catch_up_bytes_per_second,
                 ..SettingsOverrides::default()
             },
         };
@@ -264,6 +277,7 @@ impl Host {
         }
         self.start_at = None;
         self.start_count += 1;
+        self.is_live_traffic_paused = false;
         environment.has_topology_changed = true;
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use nuvale_consensus::{JoinReply, Message, NodeState};
+use nuvale_consensus::{JoinReply, Message, NodeState, PageContent};
 use nuvale_simulator::{Change, Packet, Scenario, Simulation, StatePart, Violation};
 
 const NEW_HOST: usize = 7;
@@ -26,9 +26,9 @@ fn count_blocks_before_vote(block_count: usize) -> Result<usize, Violation> {
     let received_count = Rc::new(Cell::new(0));
     let counter = received_count.clone();
     simulation.set_packet_filter(move |_, _, packet| {
-        let is_block = matches!(packet.find_message(), Some(Message::CommittedBlock(_)));
+        let is_block = matches!(packet.find_message(), Some(Message::CommittedPage(it)) if it.page.content != PageContent::Unavailable);
         counter.set(counter.get() + usize::from(is_block));
-        !matches!(packet, Packet::JoinReply(JoinReply::History(_)))
+        !matches!(packet, Packet::JoinReply(JoinReply::History { .. }))
     });
     simulation.wipe_host(6, StatePart::Both);
     simulation.run_for(Duration::from_secs(5))?;
@@ -49,7 +49,7 @@ fn two_byzantine_attesters_neither_forge_nor_block_a_join() -> Result<(), Violat
         let mut simulation = start_filled_cluster(seed, 30)?;
         (0..2).try_for_each(|index| simulation.corrupt_host(index))?;
         simulation.set_packet_filter(|_, _, packet| {
-            !matches!(packet, Packet::JoinReply(JoinReply::History(_)))
+            !matches!(packet, Packet::JoinReply(JoinReply::History { .. }))
         });
         simulation.submit_change(Change::AddStandby, 0);
         simulation.run_for(Duration::from_secs(9))?;

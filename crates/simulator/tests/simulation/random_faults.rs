@@ -28,6 +28,7 @@ fn four_nodes_keep_every_invariant() {
         "evidence: ConflictingViewStarts",
         "evidence: ConflictingVotes",
         "evidence: HiddenVote",
+        "lagging quorum: committed",
         "read: answered",
         "rejoin: lost state detected",
         "sent: FetchBatches",

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use nuvale_types::encoding::decode_prefix;
-use nuvale_types::{BatchProof, Certificate, Epoch, Header, Height};
+use nuvale_types::{Certificate, Epoch, Header, Height};
 
 use super::Ledger;
 use super::entries::count_within;
@@ -19,8 +19,6 @@ pub const MAX_READ_BLOCKS: u64 = 1024;
 /// Reading over the rest of a shorter block costs less than a separate read of the next header.
 const MIN_SKIPPED_BLOCK_BYTES: u32 = 32 << 10;
 const MAX_HEADER_READ_BYTES: usize = 1 << 20;
-/// Holds a header, a justification of 100 nodes and 300 batch digests.
-const BLOCK_PREFIX_BYTES: usize = 16 << 10;
 
 /// Consecutive committed blocks of one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -101,18 +99,6 @@ impl Ledger {
             Some(history) => history.read_header(epoch, height),
             None => self.read_block_prefix(epoch, height, size_of::<Header>()),
         }
-    }
-
-    /// Returns `None` near the tip, and for history that precedes this node's snapshot. The result
-    /// may be damaged, as that of [`Ledger::read_header`] may.
-    pub fn prove_batches(&self, page: &BlockPage) -> Option<BatchProof> {
-        let Header { epoch, height, .. } = page.blocks.last()?.block.header;
-        let descendants = (height.0 + 1..).map(Height).map_while(|height| {
-            self.find_history_of(epoch, height).is_none().then_some(())?;
-            self.read_block_prefix(epoch, height, BLOCK_PREFIX_BYTES).ok()?
-        });
-        let blocks = page.blocks.iter().map(|stored| stored.block.clone());
-        BatchProof::build(page.blocks.len(), blocks.chain(descendants))
     }
 
     /// Returns `None` unless the record's body starts with a value of at most `max_bytes`.

@@ -20,10 +20,11 @@ impl MessageSigner {
     /// Makes every signature of this node in `message` valid.
     pub fn sign_message(&self, message: &mut Message) {
         match message {
-            Message::Proposal { block, .. } | Message::CommittedBlock(block) => {
-                self.sign_block(block)
-            }
+            Message::Proposal { block, .. } => self.sign_block(block),
             Message::Blocks(blocks) => blocks.iter_mut().for_each(|block| self.sign_block(block)),
+            Message::CommittedPage(page) => {
+                page.get_blocks_mut().iter_mut().for_each(|it| self.sign_block(&mut it.block));
+            }
             Message::Votes(votes) => {
                 for vote in votes {
                     vote.signature = self.compute_signature(Statement::Vote(vote.block));
@@ -34,8 +35,7 @@ impl MessageSigner {
                 }
             }
             Message::Certificate(certificate)
-            | Message::Heartbeat { certificate: Some(certificate), .. }
-            | Message::PageEnd { certificate: Some(certificate) } => {
+            | Message::Heartbeat { certificate: Some(certificate), .. } => {
                 let Certificate { header, votes } = Arc::make_mut(certificate);
                 self.sign_share(votes, Statement::Vote(header.compute_id()));
             }

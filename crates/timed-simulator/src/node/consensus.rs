@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use nuvale_consensus::{
-    Envelope, Input, MAX_PAGE_BYTES, Message, Output, Recipients, StateMachine,
+    BlockPage, Envelope, Input, Message, Output, PageRequest, Recipients, StateMachine,
 };
 use nuvale_execution::LogRecord;
 use nuvale_flow::limits::MAX_EVENTS_PER_STEP;
-use nuvale_flow::peer::{Channel, InputQueue};
+use nuvale_flow::peer::InputQueue;
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::meter::measure_work;
 use nuvale_types::{Epoch, Height, NodeId};
@@ -96,9 +96,7 @@ impl Driver {
     async fn perform_output(&mut self, output: Output) {
         match output {
             Output::Send(recipients, envelope) => self.peers.send_message(recipients, envelope),
-            Output::SendBatch(recipients, batch) => {
-                self.peers.send_batch(recipients, Channel::Payload, &batch)
-            }
+            Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
             Output::Append(record) => {
                 if let LogRecord::Block(block) = &record {
                     self.resources.record_own_batches(Milestone::Validated, block);
@@ -115,8 +113,8 @@ impl Driver {
             Output::StoreEvidence(evidence) => {
                 self.resources.host.disk.borrow_mut().evidence.push(evidence);
             }
-            Output::ServePage { recipient, epoch, from_height, block_count } => {
-                self.serve_page(recipient, epoch, from_height, block_count);
+            Output::ServePage { recipient, epoch, request } => {
+                self.serve_page(recipient, epoch, request);
             }
             Output::StoreStatements(request) => {
                 spawn_task(answer_request(self.resources.clone(), self.ledger.clone(), request))
@@ -127,23 +125,16 @@ impl Driver {
         }
     }
 
-    fn serve_page(&self, peer: NodeId, epoch: Epoch, from_height: Height, block_count: usize) {
+    fn serve_page(&self, peer: NodeId, epoch: Epoch, request: PageRequest) {
         let Some(permit) = self.peers.try_start_read(peer) else { return };
         let (peers, ledger) = (self.peers.clone(), self.ledger.clone());
         let task = spawn_task(async move {
+            let (height, count) = (Height(request.first_index), request.get_item_count());
             let (blocks, certificate) =
-                ledger.read_blocks(from_height, block_count, MAX_PAGE_BYTES).await;
-            let recipient = Recipients::One(peer);
-            for block in blocks {
-                let message = Message::CommittedBlock(block.block.clone());
-                peers.send_message(recipient, Envelope { epoch, message });
-                block
-                    .batches
-                    .iter()
-                    .for_each(|batch| peers.send_batch(recipient, Channel::CatchUp, batch));
-            }
-            let message = Message::PageEnd { certificate };
-            peers.send_message(recipient, Envelope { epoch, message });
+                ledger.read_blocks(height, count, request.get_max_bytes()).await;
+            let message =
+                Message::CommittedPage(BlockPage::from_blocks(request, &blocks, certificate));
+            peers.send_message(Recipients::One(peer), Envelope { epoch, message });
             drop(permit);
         });
         task.detach();

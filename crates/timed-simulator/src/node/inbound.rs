@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use nuvale_consensus::{Envelope, Input};
+use nuvale_consensus::{Envelope, Input, Message};
 use nuvale_flow::limits::{
     CHUNK_BYTES, FRAME_COST_BYTES, MAX_PARALLEL_CHUNKS, MAX_QUEUED_PEER_BYTES,
 };
@@ -51,6 +51,10 @@ impl Chunk {
             if let Frame::Batch { batch, .. } = frame {
                 work += batch.verification;
                 decoding_ns += batch.decoding_ns;
+            } else if let Frame::Message { envelope, encoded_bytes } = frame
+                && matches!(envelope.message, Message::CommittedPage(_))
+            {
+                decoding_ns += costs.hash_byte_ns * *encoded_bytes as f64;
             }
         }
         work.verification_count = work.verification_count.min(1);

@@ -31,6 +31,8 @@ pub struct Peers {
     links: Vec<[Link; Channel::ALL.len()]>,
     read_permits: Vec<Arc<Semaphore>>,
     routes: RefCell<Routes>,
+    /// By node ID. See `Message::PauseLiveTraffic`.
+    is_paused: Vec<Cell<bool>>,
     /// See `StateMachine::get_relay_delay`.
     pub relay_delay: Cell<Duration>,
 }
@@ -45,6 +47,7 @@ impl Peers {
                 .map(|_| Arc::new(Semaphore::new(MAX_READS_PER_PEER)))
                 .collect(),
             routes: Routes::new(&node_ids, resources.host.node_id, None).into(),
+            is_paused: vec![Cell::new(false); node_ids.len()],
             relay_delay: Cell::default(),
             resources,
         }
@@ -58,6 +61,10 @@ impl Peers {
         self.links[usize::from(peer.0)].iter().all(|link| link.outbox.borrow().is_some())
     }
 
+    fn is_live(&self, peer: &NodeId) -> bool {
+        !self.is_paused[usize::from(peer.0)].get()
+    }
+
     pub fn try_start_read(&self, peer: NodeId) -> Option<OwnedSemaphorePermit> {
         self.read_permits[usize::from(peer.0)].clone().try_acquire_owned().ok()
     }
@@ -69,36 +76,40 @@ impl Peers {
     pub fn send_message(&self, recipients: Recipients, envelope: Envelope) {
         let (channel, encoded_bytes) =
             (envelope.message.get_channel(), get_encoded_length(&envelope));
+        let is_live_traffic = envelope.message.is_live_traffic();
         let frame = Frame::Message { envelope: Rc::new(envelope), encoded_bytes };
         let node_ids = match recipients {
             Recipients::One(NodeId(id)) => id..id + 1,
             Recipients::All => 0..self.links.len() as u16,
         };
-        for node_id in node_ids.map(NodeId) {
+        for node_id in node_ids.map(NodeId).filter(|it| !is_live_traffic || self.is_live(it)) {
             self.push_frame(node_id, channel, frame.clone(), Urgency::Immediate);
         }
     }
 
-    pub fn send_batch(&self, recipients: Recipients, channel: Channel, batch: &Arc<Batch>) {
+    pub fn send_batch(&self, recipients: Recipients, batch: &Arc<Batch>) {
         let mut routes = self.routes.borrow_mut();
         let routes = match recipients {
             Recipients::One(node_id) => {
-                if channel == Channel::Payload {
-                    routes.record_fetch(node_id, batch.digest());
-                }
+                routes.record_fetch(node_id, batch.digest());
                 vec![Route { node_id, forward_to: Vec::new() }]
             }
             Recipients::All => {
-                routes.route_batch(batch.digest(), batch.encoded().len(), |node_id| {
-                    self.is_connected(&node_id)
-                })
+                let may_relay = |node_id| self.is_connected(&node_id) && self.is_live(&node_id);
+                let mut routes =
+                    routes.route_batch(batch.digest(), batch.encoded().len(), may_relay);
+                routes.retain_mut(|route| {
+                    route.forward_to.retain(|node_id| self.is_live(node_id));
+                    self.is_live(&route.node_id)
+                });
+                routes
             }
         };
         let (cluster, costs) = (&self.resources.cluster, self.resources.get_costs());
         let batch = cluster.history.borrow_mut().check_batch(batch, &cluster.committee, costs);
         for Route { node_id, forward_to } in routes {
             let frame = Frame::Batch { hop: Hop::First { forward_to }, batch: batch.clone() };
-            self.push_frame(node_id, channel, frame, Urgency::Immediate);
+            self.push_frame(node_id, Channel::Payload, frame, Urgency::Immediate);
         }
     }
 
@@ -110,10 +121,16 @@ impl Peers {
 
     /// Shows a frame of `sender` to the routes, and passes it on if it asks for that.
     pub fn handle_frame(self: &Rc<Self>, sender: NodeId, frame: &Frame) {
-        if let Frame::Message { envelope, .. } = frame
-            && let Message::BatchReceived(acknowledgement) = envelope.message
-        {
-            self.routes.borrow_mut().record_vote_latency(sender, acknowledgement.vote_latency_us);
+        if let Frame::Message { envelope, .. } = frame {
+            match envelope.message {
+                Message::BatchReceived(received) => {
+                    self.routes.borrow_mut().record_vote_latency(sender, received.vote_latency_us);
+                }
+                Message::PauseLiveTraffic(is_paused) => {
+                    self.is_paused[usize::from(sender.0)].set(is_paused)
+                }
+                _ => {}
+            }
         }
         let Frame::Batch { hop: Hop::First { forward_to }, batch } = frame else { return };
         let urgency = self.routes.borrow().get_forward_urgency();

@@ -1,6 +1,5 @@
 //! Tests of the public API, in one binary to keep link time low.
 
-mod batch_proofs;
 mod certificates;
 mod decoders;
 mod epochs;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use memchr::memmem;
 use nuvale_api::files::read_key_file;
 use nuvale_api::tls::{build_client_config, build_server_config, get_server_name};
-use nuvale_consensus::{Envelope, Message};
+use nuvale_consensus::{Envelope, Message, PageRequest};
 use nuvale_flow::peer::Channel;
 use nuvale_testkit::faults::MessageSigner;
 use nuvale_types::encoding::{decode_prefix, encode};
-use nuvale_types::{Committee, Digest, Epoch, Height, NodeId, NodeIdentity};
+use nuvale_types::{Committee, Digest, Epoch, NodeId, NodeIdentity};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -171,8 +171,8 @@ async fn messages_and_pages_pass_payloads_that_the_peer_does_not_read() {
         open_channel(node, &signer, Channel::CatchUp).await,
         open_channel(node, &signer, Channel::Control).await,
     );
-    let (nonce, fetch) =
-        (Digest([7; 32]), Message::FetchCommitted { from_height: Height(1), block_count: 96 });
+    let request = PageRequest { first_index: 1, item_count: 96, offset: 0, max_bytes: u32::MAX };
+    let (nonce, fetch) = (Digest([7; 32]), Message::FetchCommitted(request));
     control
         .write_all(&[fetch, Message::Poll { nonce }].map(encode_message).concat())
         .await
