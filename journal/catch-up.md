@@ -96,9 +96,13 @@ Real processes on a machine that other work loaded heavily, so only the counts m
 
 | Case | 0.2.0 | Now |
 |---|---|---|
-| A link of 15 MB/s for 10 s, while the ledger grows by 20 MB/s | Committed nothing | Committed 141 MB |
-| 6 MB behind, at 1 MB/s and 60 ms | | Stored 95% of the carried bytes |
-| The same for a snapshot and its history | | 96% |
+| A link of 15 MB/s for 10 s, while the ledger grows by 20 MB/s | Committed nothing | Committed 140 MB |
+| Seven nodes, 60 ms. 20 MB behind at 1 MB/s | | Stored 94% of the carried bytes |
+| 150 MB behind at 15 MB/s, and 250 MB at 250 MB/s | | 99% |
+| Four nodes. A snapshot and 6 MB of history at 1 MB/s | | 96% to 98% |
+
+The last three come from `cargo test --workspace --test processes -- transfers --include-ignored --nocapture`. The mechanism has fewer timers
+than those that it replaced, and about 900 more lines.
 
 ### What the first version got wrong
 

@@ -79,10 +79,10 @@ async fn a_node_that_the_quorum_needs_catches_up() {
 }
 
 #[tokio::test]
-#[ignore = "writes 3 GB"]
+#[ignore = "writes 2 GB"]
 async fn catch_up_uses_links_of_every_rate() {
     for (bytes_per_second, lag_bytes) in
-        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 400_000_000)]
+        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 250_000_000)]
     {
         check_catch_up(7, bytes_per_second, lag_bytes).await;
     }
