@@ -138,8 +138,7 @@ impl Request {
             self.actions.push_back(RequestAction::Start(node_id));
         }
         let node_count = self.rotation.router.health.get_committee().quorums().node_count;
-        let timeout =
-            draw_probe_timeout(node_count, Duration::ZERO, self.probe_count, &mut self.random);
+        let timeout = draw_probe_timeout(node_count, self.probe_count, &mut self.random);
         self.next_attempt_time = now + self.wait + timeout;
     }
 

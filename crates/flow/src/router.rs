@@ -102,6 +102,16 @@ impl Rotation {
         })
     }
 
+    /// A client follows no suggestion against its options, or to a far or faulty node.
+    pub fn accepts_suggested_node(&self, node_id: NodeId, now: Timestamp) -> bool {
+        let (committee, health) =
+            (self.router.health.get_committee(), self.router.health.lock_nodes());
+        self.find_configured_node(&committee).is_none()
+            && committee.get_voter(node_id).is_ok()
+            && !health.proximity.is_far(node_id)
+            && health.get_fault(node_id, now).is_none()
+    }
+
     /// Returns the node whose round trip the caller should measure now.
     pub fn poll_round_trip_sample(&self, now: Timestamp) -> Option<NodeId> {
         let committee = self.router.health.get_committee();

@@ -10,17 +10,14 @@ use rand::RngExt;
 use crate::{Backoff, Random};
 
 /// Longer than a leader change, so that one causes no probes.
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+pub const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Leader changes take longer in a large cluster.
 const PROBE_TIMEOUT_PER_NODE: Duration = Duration::from_millis(4);
 /// A cluster of `n` nodes doubles the timeout every `n` / this many probes. More of its nodes may be
 /// silent, and more share the probes.
 const NODES_PER_PROBE: usize = 7;
-const PROBE_TIMEOUT_LATENCY_FACTOR: u32 = 4;
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// About the time in which a cluster commits one second of every writer's backlog.
-const MAX_RECOVERY_LATENCY: Duration = Duration::from_millis(400);
-/// How many probes of one writer or request run at once. A further one replaces the oldest.
+/// How many probes of one request run at once. A further one replaces the oldest.
 pub const MAX_PROBES: usize = 2;
 /// A node that answers within this latency is never slow.
 pub const SLOW_LATENCY: Duration = Duration::from_millis(25);
@@ -30,25 +27,12 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration:
 /// Doubles with each return to the preferred node.
 pub const RETURN_BACKOFF: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(60));
 
-/// How long to wait before the next probe. `latency` is the usual one, or zero if it is unknown.
-pub fn draw_probe_timeout(
-    node_count: usize,
-    latency: Duration,
-    probe_count: u32,
-    random: &mut Random,
-) -> Duration {
-    let first = MIN_PROBE_TIMEOUT
-        .max(PROBE_TIMEOUT_PER_NODE * node_count as u32)
-        .max(PROBE_TIMEOUT_LATENCY_FACTOR * latency);
+/// How long to wait before the next probe.
+pub fn draw_probe_timeout(node_count: usize, probe_count: u32, random: &mut Random) -> Duration {
+    let first = MIN_PROBE_TIMEOUT.max(PROBE_TIMEOUT_PER_NODE * node_count as u32);
     let level = probe_count / (node_count / NODES_PER_PROBE).max(1) as u32;
     let timeout = Backoff::new(first, MAX_PROBE_TIMEOUT).get_delay(level);
     timeout.mul_f64(random.random_range(1.0..1.25))
-}
-
-/// The least latency to expect while the backlog of an outage drains for `remaining` more. It lengthens
-/// no probe timeout beyond that time.
-pub fn get_recovery_latency(remaining: Duration) -> Duration {
-    MAX_RECOVERY_LATENCY.min(remaining / PROBE_TIMEOUT_LATENCY_FACTOR)
 }
 
 /// How long a node may take before one that has answered in `latency` counts as doing better.

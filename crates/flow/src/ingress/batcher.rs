@@ -11,13 +11,12 @@ use nuvale_types::{Batch, Submission, VerifyError};
 use super::Ingress;
 use super::pending::Admission;
 use crate::peer::SendInterval;
-use crate::{LatencyEstimator, Refusal, RefusalReason, Timestamp};
+use crate::{MovingAverage, Refusal, RefusalReason, Timestamp};
 
 /// Leaves room for the batch's header.
 const MAX_SUBMISSION_BYTES_PER_BATCH: usize = MAX_BATCH_BYTES - 1024;
-/// The batch interval stretches to half of the queueing delay, up to this. Fewer, larger batches
-/// relieve the processors, the network and the disks: see `journal/latency.md`.
-const MAX_STRETCHED_INTERVAL: Duration = Duration::from_millis(4);
+/// The latency of a batch that an outage has held counts only this much.
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(120);
 /// A batch counts as lost once other batches have kept committing for this long. Consensus reports
 /// the end of every batch, and this keeps one missed report from holding credit forever.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +41,8 @@ struct Unbatched {
 #[derive(Clone)]
 struct UncommittedBatch {
     admissions: Vec<Admission>,
+    /// `GroupInterval::get_committed_count` when it was formed.
+    start_count: u64,
     /// In `Batcher::commit_duration`.
     loss_deadline: Duration,
 }
@@ -50,7 +51,7 @@ struct UncommittedBatch {
 pub struct Batcher {
     pub min_interval: Duration,
     /// From forming a batch to its commit.
-    pub latency: LatencyEstimator,
+    latency: MovingAverage<8>,
     /// In the order of their admission.
     queued: VecDeque<Unbatched>,
     /// The submissions that the driver is verifying.
@@ -105,23 +106,21 @@ impl Ingress {
         let Unbatched { arrived_at, previous_nonce, .. } = *batcher.queued.front()?;
         batcher.unverified_previous_nonce = previous_nonce;
         let (mut submissions, mut bytes) = (Vec::with_capacity(batcher.queued.len()), 0);
-        while let Some(Unbatched { submission, admission, arrived_at: queued_at, .. }) =
+        while let Some(Unbatched { submission, admission, .. }) =
             (batcher.queued).pop_front_if(|next| {
                 next.previous_nonce == previous_nonce
                     && bytes + next.submission.encoded().len() <= MAX_SUBMISSION_BYTES_PER_BATCH
             })
         {
             bytes += submission.encoded().len();
-            self.grouping.record_batch_wait(now.saturating_sub(queued_at));
             batcher.unverified.push(admission);
             submissions.push(submission);
         }
         // Waiting would not make a large batch any cheaper.
         if bytes < MAX_SUBMISSION_BYTES_PER_BATCH / 4 && previous_nonce.is_none() {
-            let stretched = (batcher.latency.get_queueing_delay() / 2).min(MAX_STRETCHED_INTERVAL);
             let scaled = SendInterval::Batch
-                .get_duration(self.credit.node_count, batcher.latency.get_average());
-            batcher.next_batch_time = now + batcher.min_interval.max(stretched).max(scaled);
+                .get_duration(self.credit.node_count, batcher.latency.get_duration());
+            batcher.next_batch_time = now + batcher.min_interval.max(scaled);
         }
         Some((submissions, arrived_at))
     }
@@ -136,7 +135,11 @@ impl Ingress {
         let unverified = std::mem::take(&mut self.batcher.unverified);
         assert_eq!(results.len(), unverified.len(), "each submission needs one result");
         let loss_deadline = self.batcher.commit_duration + LOSS_TIMEOUT;
-        let mut batch = UncommittedBatch { admissions: Vec::new(), loss_deadline };
+        let mut batch = UncommittedBatch {
+            admissions: Vec::new(),
+            start_count: self.grouping.get_committed_count(),
+            loss_deadline,
+        };
         let mut submissions = Vec::with_capacity(results.len());
         for (admission, result) in unverified.into_iter().zip(results) {
             match result {
@@ -181,7 +184,8 @@ impl Ingress {
             let Some(own) = self.take_own_batch(batch) else { continue };
             self.return_credit(&own.admissions);
             let latency = now.saturating_sub(Timestamp::from_micros(batch.header().nonce));
-            self.batcher.latency.record_sample(latency, now);
+            self.batcher.latency.record_duration(latency.min(MAX_LATENCY_SAMPLE));
+            self.grouping.record_own_batch(own.start_count);
             for (index, (submission, admission)) in
                 batch.submissions().iter().zip(own.admissions).enumerate()
             {

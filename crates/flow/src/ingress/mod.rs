@@ -7,6 +7,7 @@ mod batcher;
 mod credit;
 mod grouping;
 mod pending;
+mod placement;
 mod queue;
 mod skips;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use self::credit::{Credit, get_cost};
 use self::grouping::GroupInterval;
 pub(crate) use self::grouping::MAX_SUGGESTED_INTERVAL;
 use self::pending::{PendingSubmissions, Waiter};
+use self::placement::Placement;
 use self::queue::{FairQueue, QueueKey, Queued};
 use self::skips::SkipBalances;
 use crate::{CallId, Refusal, RefusalReason, Timestamp};
@@ -60,6 +62,8 @@ pub struct Answers {
     pub may_read: bool,
     /// For how long a busy writer should collect entries for one submission.
     pub group_interval: Duration,
+    /// A node that is less busy than this one.
+    pub suggested_node: Option<NodeId>,
 }
 
 #[derive(Clone)]
@@ -70,6 +74,9 @@ struct Call {
     queue_keys: VecDeque<QueueKey>,
     queued_bytes: usize,
     is_blocked: bool,
+    /// What it has sent in the current period of [`Placement`].
+    period_bytes: usize,
+    suggested_node: Option<NodeId>,
 }
 
 /// After each input and at [`Ingress::get_wake_time`], call [`Ingress::advance`],
@@ -84,6 +91,7 @@ pub struct Ingress {
     expiry_time: Option<Timestamp>,
     credit: Credit,
     grouping: GroupInterval,
+    placement: Placement,
     skips: SkipBalances,
     pending: PendingSubmissions,
     batcher: Batcher,
@@ -103,6 +111,7 @@ impl Ingress {
             queue: FairQueue::default(),
             expiry_time: None,
             grouping: GroupInterval::default(),
+            placement: Placement::default(),
             skips: SkipBalances::default(),
             pending: PendingSubmissions::new(committed),
             batcher: Batcher::default(),
@@ -130,6 +139,8 @@ impl Ingress {
             queue_keys: VecDeque::new(),
             queued_bytes: 0,
             is_blocked: false,
+            period_bytes: 0,
+            suggested_node: None,
         };
         self.calls.insert(CallId(self.call_count), call);
         CallId(self.call_count)
@@ -211,6 +222,7 @@ impl Ingress {
         let call = self.calls.get_mut(&waiter.call_id).expect("a closed call has nothing queued");
         call.queue_keys.pop_front();
         call.queued_bytes -= get_cost(submission);
+        call.period_bytes += get_cost(submission);
         if call.is_blocked && call.queued_bytes < MAX_QUEUED_BYTES_PER_CALL {
             call.is_blocked = false;
             self.answers.entry(waiter.call_id).or_default().may_read = true;
@@ -233,17 +245,22 @@ impl Ingress {
         self.certificate = Some(commit.certificate.clone());
         let bytes = commit.blocks.iter().map(|block| block.full_block.get_batch_bytes()).sum();
         self.credit.record_commit_rate(bytes, now);
+        self.grouping.start_commit();
         for block in &commit.blocks {
             self.pending.apply_block(block);
-            self.commit_batches(block, now);
             for batch in &block.full_block.batches {
+                self.placement.record_batch(
+                    batch.header().origin,
+                    batch.submissions().iter().map(get_cost).sum(),
+                );
                 let is_own = batch.header().origin == self.node_id;
                 for submission in batch.submissions() {
                     let member_id = submission.stream().member_id;
-                    self.grouping.record_submission(member_id, is_own);
+                    self.grouping.record_submission(member_id);
                     self.credit.record_commit(member_id, get_cost(submission), is_own);
                 }
             }
+            self.commit_batches(block, now);
             for (_, submission) in block.iter_appended() {
                 self.skips.record_appended(
                     submission.stream().member_id,
@@ -256,9 +273,25 @@ impl Ingress {
             self.pending.refuse_all();
         }
         self.discard_batches(commit.ends_epoch(), now);
-        let queueing_delay = self.batcher.latency.get_queueing_delay();
-        self.grouping.update_interval(queueing_delay, self.credit.node_count, now);
+        self.shed_writers(commit, now);
         self.admit_submissions(now);
+    }
+
+    fn shed_writers(&mut self, commit: &Commit, now: Timestamp) {
+        let leader_id = self.committee.get_leader(commit.certificate.header.view);
+        self.placement.record_certificate(&commit.certificate, leader_id);
+        if !self.placement.is_period_over(now) {
+            return;
+        }
+        // A call that was asked to move and has stayed is not asked again.
+        let movable = (self.calls.iter_mut())
+            .filter(|(_, call)| call.period_bytes > 0 && call.suggested_node.is_none());
+        let calls =
+            movable.map(|(call_id, call)| (std::mem::take(&mut call.period_bytes), *call_id));
+        for (call_id, node_id) in self.placement.end_period(self.node_id, calls.collect(), now) {
+            let call = self.calls.get_mut(&call_id).expect("the call is open");
+            call.suggested_node = Some(node_id);
+        }
     }
 
     /// Runs the timers that have expired.
@@ -277,8 +310,9 @@ impl Ingress {
 
     pub fn poll_answers(&mut self) -> Option<(CallId, Answers)> {
         let (call_id, answers) = self.answers.pop_first()?;
-        let group_interval = self.grouping.get_interval(self.calls[&call_id].member_id);
-        Some((call_id, Answers { group_interval, ..answers }))
+        let (group_interval, suggested_node) =
+            (self.grouping.get_duration(), self.calls[&call_id].suggested_node);
+        Some((call_id, Answers { group_interval, suggested_node, ..answers }))
     }
 
     fn collect_answers(&mut self) {

@@ -9,6 +9,8 @@ use crate::limits::PING_INTERVAL;
 /// From this size on, packets cost more than an extra hop or wait does.
 const MIN_LARGE_CLUSTER_NODES: usize = 20;
 const MAX_INTERVAL: Duration = Duration::from_millis(20);
+const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 8;
+const MAX_SMALL_CLUSTER_INTERVAL: Duration = Duration::from_millis(4);
 /// Each channel but [`Channel::Control`] pings at most this many peers per `PING_INTERVAL`.
 const MAX_PINGS_PER_INTERVAL: usize = 25;
 
@@ -28,10 +30,15 @@ pub enum SendInterval {
 }
 
 impl SendInterval {
-    /// Zero in a small cluster.
     pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
+        if !is_large_cluster(node_count) {
+            return match self {
+                Self::Batch => (commit_latency / SMALL_CLUSTER_SENDS_PER_LATENCY)
+                    .min(MAX_SMALL_CLUSTER_INTERVAL),
+                Self::Forward | Self::Block => Duration::ZERO,
+            };
+        }
         let sends_per_latency = match self {
-            _ if !is_large_cluster(node_count) => return Duration::ZERO,
             Self::Batch => 6,
             Self::Forward => 8,
             Self::Block => 5,

@@ -33,7 +33,6 @@ const MAX_QUERY_ENTRIES: u64 = 16_384;
 struct InFlight<Proof> {
     submission: Arc<Submission>,
     last_transmission_id: u64,
-    sent_at: Timestamp,
     /// The first position. It is kept until every earlier entry has its outcome.
     inclusion: Option<(Position, Proof)>,
 }
@@ -53,8 +52,6 @@ pub(super) struct Machine<Recipient, Proof> {
     /// How many of the first `in_flight` the current node is presumed to hold.
     sent_count: usize,
     transmission_count: u64,
-    /// The time of the last [`Machine::handle_timeout`].
-    now: Timestamp,
     /// Committed entries from `head` on that are not yet compared with `entries`.
     unmatched: VecDeque<ProvedEntry<Proof>>,
     /// What must be read before anything more is sent.
@@ -85,7 +82,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             in_flight: VecDeque::new(),
             sent_count: 0,
             transmission_count: 0,
-            now: Timestamp::ZERO,
             unmatched: VecDeque::new(),
             lookup: has_fixed_sequences.then_some(Lookup::EntriesFromHead),
             rejection: None,
@@ -181,11 +177,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     /// Ends the entries whose deadline has passed.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.now = now;
-        self.expire_entries(now);
-    }
-
-    fn expire_entries(&mut self, now: Timestamp) {
         while self.get_deadline().is_some_and(|deadline| deadline <= now) {
             if self.expired_count < self.get_signed_count() {
                 let recipient = self.entries[self.expired_count].recipient.take();
@@ -202,7 +193,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     /// Ends every entry, present and future.
     pub fn handle_permanent_error(&mut self) {
         if let Some(last) = self.entries.back() {
-            self.expire_entries(last.deadline);
+            self.handle_timeout(last.deadline);
         }
         self.rejection = Some(EntryError::NotSent);
     }
@@ -224,6 +215,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     pub fn get_oldest_transmission(&self, now: Timestamp) -> Option<Transmission> {
         let submission = self.in_flight.front()?.submission.clone();
         Some(Transmission { submission, is_resend: true, in_flight_bytes: 0, id: 0, sent_at: now })
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.head.next_sequence
     }
 
     pub fn has_submission_in_flight(&self) -> bool {
@@ -252,12 +247,12 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             self.sign_group(sealer);
             // If the group was full, the rest follows at once.
             if !self.has_unsigned_entries() {
-                self.pacing.record_group(now);
+                self.pacing.record_group(self.in_flight.len() - 1, now);
             }
         }
         self.transmission_count += 1;
         let own = &mut self.in_flight[self.sent_count];
-        (own.last_transmission_id, own.sent_at) = (self.transmission_count, now);
+        own.last_transmission_id = self.transmission_count;
         self.sent_count += 1;
         let submission = own.submission.clone();
         Some(Transmission {
@@ -299,10 +294,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         if is_blocked
             || self.is_signing_paused
             || !self.has_unsigned_entries()
-            || self
-                .in_flight
-                .front()
-                .is_some_and(|own| self.pacing.is_overdue(own.sent_at, self.now))
             || self.in_flight.len() == MAX_IN_FLIGHT_SUBMISSIONS
             || self.has_submission_in_flight() && self.is_group_limited_by_span()
         {
@@ -311,7 +302,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         Some(resume_time.max(self.pacing.next_group_time()))
     }
 
-    fn get_sent_bytes(&self) -> usize {
+    pub fn get_sent_bytes(&self) -> usize {
         self.in_flight.range(..self.sent_count).map(|own| own.submission.encoded().len()).sum()
     }
 
@@ -351,11 +342,6 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         let group = self.iter_group().take_while(|entry| self.is_within_span(entry));
         let payloads: Vec<_> = group.map(|entry| &entry.payload).collect();
         let submission = Arc::new(sealer.seal_submission(self.get_signed_head(), &payloads));
-        self.in_flight.push_back(InFlight {
-            submission,
-            last_transmission_id: 0,
-            sent_at: self.now,
-            inclusion: None,
-        });
+        self.in_flight.push_back(InFlight { submission, last_transmission_id: 0, inclusion: None });
     }
 }

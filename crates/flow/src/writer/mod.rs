@@ -4,11 +4,11 @@
 //! which node gets the submissions, and [`overload`] when to reject entries early.
 
 mod entry;
+mod hedge_delay;
 mod machine;
 mod overload;
 mod pacing;
 mod routing;
-mod stall;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +25,7 @@ pub use self::entry::{
     Backlog, EntryError, ProvedEntry, QueueLimit, QueuedEntry, SaltSource, StreamQuery,
     get_queue_cost,
 };
+pub(crate) use self::hedge_delay::HedgeDelay;
 use self::machine::Machine;
 use self::overload::OverloadDetector;
 use self::pacing::Pacing;
@@ -68,11 +69,12 @@ pub struct Response<Proof> {
     pub refused: Vec<(Transmission, Refusal)>,
     /// What the node suggests. See [`crate::Answers::group_interval`].
     pub group_interval: Duration,
+    pub suggested_node: Option<NodeId>,
 }
 
 impl<Proof> Response<Proof> {
     pub fn new(group_interval: Duration) -> Self {
-        Self { appended: Vec::new(), refused: Vec::new(), group_interval }
+        Self { appended: Vec::new(), refused: Vec::new(), group_interval, suggested_node: None }
     }
 }
 
@@ -166,26 +168,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         if !is_current && self.routing.find_standby_call(call_id).is_none() {
             return;
         }
-        let Response { appended, refused, group_interval } = response;
-        if is_current {
-            self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
-        }
-        let has_receipt = !appended.is_empty();
-        // The longest wait among the submissions that no other call has carried.
-        let own_transmission =
-            appended.iter().map(|(transmission, ..)| transmission).find(|sent| {
-                !sent.is_resend
-                    && sent.submission.first_sequence() >= self.routing.first_unprobed_sequence
-            });
-        let own_transmission = own_transmission.filter(|_| is_current).cloned();
-        self.resolve_entries(now, |machine| {
+        let Response { appended, refused, group_interval, suggested_node } = response;
+        let oldest = appended.first().map(|(transmission, ..)| transmission.clone());
+        let has_progress = self.resolve_entries(now, |machine| {
             for (transmission, position, proof) in appended {
                 machine.handle_appended(&transmission.submission, position, proof);
             }
         });
-        if has_receipt && !is_current {
-            self.record_probe_success(call_id, now);
-        }
         for (transmission, Refusal { reason, retry_after, .. }) in refused {
             match (is_current, reason) {
                 _ if reason.is_permanent() => {
@@ -196,8 +185,15 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
                 (false, _) => {}
             }
         }
-        if let Some(transmission) = own_transmission {
-            self.record_receipt(&transmission, now);
+        if is_current {
+            self.machine.pacing.suggested_interval = group_interval.min(MAX_SUGGESTED_INTERVAL);
+            suggested_node.into_iter().for_each(|node_id| self.handle_suggested_node(node_id, now));
+            if let Some(transmission) = oldest.filter(|_| has_progress) {
+                self.end_stall();
+                self.record_receipt(&transmission, now);
+            }
+        } else if has_progress {
+            self.record_standby_win(now);
         }
     }
 
@@ -209,17 +205,21 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         page: Vec<ProvedEntry<Proof>>,
         now: Timestamp,
     ) {
+        let apply_page = |page| move |machine: &mut Machine<_, _>| machine.handle_page(query, page);
         if let Some(call) = self.routing.find_current_call(call_id) {
             call.has_query = false;
+            if self.resolve_entries(now, apply_page(page)) {
+                self.end_stall();
+            }
         } else if let Some(call) = self.routing.find_standby_call(call_id) {
             call.has_query = false;
-            if !page.is_empty() || self.machine.has_lookup() {
-                self.record_probe_success(call_id, now);
+            let (has_lookup, sequence) =
+                (self.machine.has_lookup(), self.machine.get_next_sequence());
+            self.resolve_entries(now, apply_page(page));
+            if has_lookup || self.machine.get_next_sequence() > sequence {
+                self.record_standby_win(now);
             }
-        } else {
-            return;
         }
-        self.resolve_entries(now, |machine| machine.handle_page(query, page));
     }
 
     /// Ends every entry, present and future.
@@ -227,21 +227,18 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.handle_permanent_error();
     }
 
-    /// Runs `apply_proofs`, and records the commits that result.
+    /// Runs `apply_proofs`, and returns whether entries have committed.
     fn resolve_entries(
         &mut self,
         now: Timestamp,
         apply_proofs: impl FnOnce(&mut Machine<Recipient, Proof>),
-    ) {
-        let queued_bytes = self.machine.queued_bytes();
-        let Some(deadline) = self.machine.get_deadline() else {
-            return apply_proofs(&mut self.machine);
-        };
+    ) -> bool {
+        let (queued_bytes, deadline) = (self.machine.queued_bytes(), self.machine.get_deadline());
         apply_proofs(&mut self.machine);
-        if self.machine.queued_bytes() < queued_bytes {
-            self.overload.record_commit(queued_bytes - self.machine.queued_bytes(), deadline, now);
-            self.record_commit(now);
-        }
+        let committed_bytes = queued_bytes - self.machine.queued_bytes();
+        let Some(deadline) = deadline.filter(|_| committed_bytes > 0) else { return false };
+        self.overload.record_commit(committed_bytes, deadline, now);
+        true
     }
 
     /// Runs the timers that have expired.
@@ -258,6 +255,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         now: Timestamp,
         sealer: &mut impl Sealer,
     ) -> Option<WriterAction> {
+        self.send_hedge(now);
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }

@@ -2,25 +2,17 @@
 
 use std::time::Duration;
 
-use crate::{Backoff, LatencyEstimator, Timestamp};
+use crate::{Backoff, Timestamp};
 
-/// A busy writer's group interval is this share of the queueing delay. Nodes that are short of CPU
-/// thereby get fewer signatures: see `journal/latency.md`.
-const GROUP_INTERVAL_PERCENT: u32 = 75;
-/// The interval is limited to a third of the latency, and that limit lies between these two.
-const MIN_INTERVAL_LIMIT: Duration = Duration::from_millis(10);
-const MAX_INTERVAL_LIMIT: Duration = Duration::from_millis(25);
-/// Spreads the submissions that a writer may have in flight over the latency.
-const MAX_GROUPS_PER_LATENCY: u32 = 48;
+/// The least interval grows with the submissions in flight, which spreads the writer's window over a
+/// long latency.
+const WINDOW_INTERVAL_STEP: Duration = Duration::from_millis(1);
+const SUBMISSIONS_PER_INTERVAL_STEP: usize = 8;
 /// The least interval holds on average over this many groups. Entries that arrive at random, at a
 /// lower rate, then rarely wait for a timer.
 const MAX_BURST_COUNT: u32 = 8;
 /// A writer counts as busy for this long after an entry arrived while another was in flight.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
-/// How late a timer may expire.
-const TIMER_TICK: Duration = Duration::from_millis(1);
-/// A submission is overdue after twice the usual latency and this margin.
-const OVERDUE_MARGIN: Duration = Duration::from_millis(10);
 /// Also the limit for a node's `retry_after_ms`.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 const REFUSAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), MAX_REFUSAL_DELAY);
@@ -29,8 +21,6 @@ pub(super) struct Pacing {
     min_group_interval: Duration,
     /// From the last response of the writer's node.
     pub suggested_interval: Duration,
-    /// From sending a submission to its receipt.
-    latency: LatencyEstimator,
     next_group_time: Timestamp,
     /// When the writer may sign `MAX_BURST_COUNT` groups at once again.
     refill_time: Timestamp,
@@ -46,7 +36,6 @@ impl Pacing {
         Self {
             min_group_interval,
             suggested_interval: Duration::ZERO,
-            latency: LatencyEstimator::default(),
             next_group_time: now,
             refill_time: now,
             busy_end: now,
@@ -55,27 +44,12 @@ impl Pacing {
         }
     }
 
-    pub fn get_latency(&self) -> Duration {
-        self.latency.get_average()
-    }
-
     pub fn next_group_time(&self) -> Timestamp {
         self.next_group_time
     }
 
     pub fn resume_time(&self) -> Timestamp {
         self.resume_time
-    }
-
-    /// Nothing is signed behind an overdue submission. The entries of an outage thereby stay in the
-    /// client, and later share few signatures.
-    pub fn is_overdue(&self, sent_at: Timestamp, now: Timestamp) -> bool {
-        now > sent_at + 2 * self.get_latency() + OVERDUE_MARGIN
-    }
-
-    fn get_group_interval(&self) -> Duration {
-        let interval = self.latency.get_queueing_delay() * GROUP_INTERVAL_PERCENT / 100;
-        interval.min((self.get_latency() / 3).clamp(MIN_INTERVAL_LIMIT, MAX_INTERVAL_LIMIT))
     }
 
     /// Counts the interval from a group's first entry: the longest wait stays, and groups grow. A
@@ -87,20 +61,16 @@ impl Pacing {
             self.next_group_time = now;
         }
         if now < self.busy_end {
-            let wait =
-                self.get_group_interval().max(self.suggested_interval).saturating_sub(TIMER_TICK);
-            self.next_group_time = self.next_group_time.max(now + wait);
+            self.next_group_time = self.next_group_time.max(now + self.suggested_interval);
         }
     }
 
-    pub fn record_group(&mut self, now: Timestamp) {
-        let interval = self.min_group_interval.max(self.get_latency() / MAX_GROUPS_PER_LATENCY);
+    pub fn record_group(&mut self, in_flight_count: usize, now: Timestamp) {
+        let interval = self.min_group_interval
+            + WINDOW_INTERVAL_STEP * (in_flight_count / SUBMISSIONS_PER_INTERVAL_STEP) as u32;
         self.refill_time = self.refill_time.max(now) + interval;
-        self.next_group_time = self.refill_time.saturating_sub((MAX_BURST_COUNT - 1) * interval);
-    }
-
-    pub fn record_latency(&mut self, sample: Duration, now: Timestamp) {
-        self.latency.record_sample(sample, now);
+        self.next_group_time =
+            self.refill_time.saturating_sub((MAX_BURST_COUNT - 1) * self.min_group_interval);
     }
 
     pub fn record_commit(&mut self) {
@@ -136,7 +106,7 @@ mod tests {
                 pacing.record_first_entry(true, now);
                 now = now.max(pacing.next_group_time());
                 assert_eq!(now, start + group_count.saturating_sub(MAX_BURST_COUNT) * interval);
-                pacing.record_group(now);
+                pacing.record_group(1, now);
             }
         }
     }

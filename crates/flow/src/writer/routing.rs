@@ -1,63 +1,74 @@
 //! Decides which node gets a writer's submissions.
 //!
-//! A writer without a commit for the probe timeout keeps its call, and sends its oldest submission
-//! alone on a standby call to another node. If that node proves it committed, the current node is
-//! on trial: the writer moves unless it soon commits a submission that only it has. A return to the
-//! preferred node is a trial too, with the previous call as the standby.
+//! A writer *hedges* an overdue submission: it keeps its call, and sends a copy on a standby call to
+//! another node. It leaves its node once the standby has answered twice in that node's stead, or when
+//! [`super::HedgeDelay`] blames the node for a late receipt. The standby call also prepares a planned move:
+//! to the node that the current one suggests, or back to the preferred one.
 
 use std::time::Duration;
 
 use nuvale_types::NodeId;
 
-use super::stall::Stall;
 use super::{Transmission, Writer, WriterAction};
 use crate::health::Fault;
-use crate::timeouts::{
-    MAX_PROBES, RETURN_BACKOFF, draw_probe_timeout, get_recovery_latency, get_trial_timeout,
-};
+use crate::timeouts::{MIN_PROBE_TIMEOUT, RETURN_BACKOFF, draw_probe_timeout};
 use crate::{CallId, ClusterHealth, Failure, Timestamp};
 
 /// How often a busy writer looks at what other clients have learned about the nodes.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// What a healthy node may take for each byte of a writer's backlog: 100 MB/s.
 const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
+/// A single one may be the standby's luck when an outage ends.
+const WINS_PER_MOVE: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
     pub id: CallId,
     pub node_id: NodeId,
-    started_at: Timestamp,
     pub is_open: bool,
     pub has_query: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Standby {
+    call: Call,
+    is_planned_move: bool,
+    /// The first sequence number of the last hedge.
+    hedged_sequence: Option<u64>,
+    /// The hedges that it has proved since the current node's last receipt.
+    win_count: u32,
+}
+
+/// A time in which entries have waited on the current call, and it has proved none.
+#[derive(Clone, Copy)]
+struct Stall {
+    started_at: Timestamp,
+    /// When the standby is replaced, or the next one tried.
+    retry_at: Timestamp,
 }
 
 #[derive(Default)]
 pub(super) struct Routing {
     /// Carries the submissions.
     pub call: Option<Call>,
-    /// The probes, oldest first. During a trial, the one call to which the writer would move.
-    standby_calls: Vec<Call>,
-    /// A call to the preferred node that is opening, or waits for the submissions in flight.
-    returning_call: Option<Call>,
+    standby: Option<Standby>,
     call_count: u64,
-    /// Replaces the probe timeout while the current node is on trial.
-    trial_timeout: Option<Duration>,
-    /// Only the receipts from this sequence number on are the current node's own work.
-    pub first_unprobed_sequence: u64,
-    /// When the probe or trial timeout expires. `None` while no entry waits.
-    stall_deadline: Option<Timestamp>,
-    /// Since when entries have waited on this call without a commit.
-    stalled_at: Option<Timestamp>,
-    stall: Stall,
-    /// Until then the writer judges no node by its latency, and does not return to the preferred one.
-    recovery_end: Timestamp,
-    /// Never reset, because a faulty node can pass each trial and then be slow.
-    return_count: u32,
-    return_time: Timestamp,
-    /// As of the last health check.
-    preferred_node: Option<NodeId>,
+    stall: Option<Stall>,
+    /// The standby calls since the last commit.
+    standby_count: u32,
+    /// Once between two commits, or a faulty node could hold a writer by breaking other connections.
+    has_reconnected: bool,
     reconnect_time: Timestamp,
     health_check_time: Timestamp,
+    /// As of the last health check.
+    hedge_delay: Duration,
+    /// Replaces the preferred node.
+    suggested_node: Option<NodeId>,
+    /// The suggested or preferred node, as of the last health check.
+    home_node: Option<NodeId>,
+    /// Never reset, because a faulty node can be fast after each return.
+    return_count: u32,
+    return_time: Timestamp,
 }
 
 impl Routing {
@@ -66,16 +77,7 @@ impl Routing {
     }
 
     pub fn find_standby_call(&mut self, call_id: CallId) -> Option<&mut Call> {
-        self.standby_calls.iter_mut().find(|call| call.id == call_id)
-    }
-
-    fn end_stall(&mut self) {
-        (self.stalled_at, self.stall_deadline, self.stall) = Default::default();
-    }
-
-    fn take_other_call(&mut self, call_id: CallId) -> Option<Call> {
-        let standby = self.standby_calls.extract_if(.., |call| call.id == call_id).next();
-        standby.or_else(|| self.returning_call.take_if(|call| call.id == call_id))
+        self.standby.as_mut().map(|standby| &mut standby.call).filter(|call| call.id == call_id)
     }
 }
 
@@ -84,52 +86,62 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         &self.rotation.router.health
     }
 
-    fn start_call(&mut self, node_id: NodeId, now: Timestamp) -> Call {
+    fn start_call(&mut self, node_id: NodeId) -> Call {
         self.routing.call_count += 1;
         let call_id = CallId(self.routing.call_count);
         self.actions.push_back(WriterAction::Open { call_id, node_id });
-        Call { id: call_id, node_id, started_at: now, is_open: false, has_query: false }
+        Call { id: call_id, node_id, is_open: false, has_query: false }
     }
 
-    fn close_calls(&mut self, calls: impl IntoIterator<Item = Call>) {
-        self.actions.extend(calls.into_iter().map(|call| WriterAction::Close { call_id: call.id }));
+    fn close_call(&mut self, call: Option<Call>) {
+        self.actions.extend(call.map(|call| WriterAction::Close { call_id: call.id }));
     }
 
-    fn close_standby_calls(&mut self) {
-        let calls = std::mem::take(&mut self.routing.standby_calls);
-        self.close_calls(calls);
+    fn close_standby(&mut self) {
+        let standby = self.routing.standby.take();
+        self.close_call(standby.map(|standby| standby.call));
+    }
+
+    fn start_standby(&mut self, node_id: NodeId, is_planned_move: bool) {
+        self.close_standby();
+        let call = self.start_call(node_id);
+        self.routing.standby =
+            Some(Standby { call, is_planned_move, hedged_sequence: None, win_count: 0 });
     }
 
     /// Makes `call` carry the submissions, and returns the one that did.
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
-        (routing.trial_timeout, routing.stall_deadline, routing.first_unprobed_sequence) =
-            (None, None, 0);
-        routing.stalled_at = None;
+        routing.stall = None;
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
         self.machine.handle_new_call(now);
-        std::mem::replace(&mut routing.call, call.map(|call| Call { started_at: now, ..call }))
+        std::mem::replace(&mut routing.call, call)
     }
 
-    /// Continues on an open standby call, or else on a new one.
+    /// Continues on the standby call if it is open, or else on a new one.
     fn leave_node(&mut self, now: Timestamp) {
         self.routing.reconnect_time =
             now + self.rotation.record_failure(self.node_id, now, &mut self.random);
-        let next = self.routing.standby_calls.extract_if(.., |call| call.is_open).next();
+        let next = self.routing.standby.take_if(|standby| standby.call.is_open);
         // One that is still opening may wait seconds for the retransmission of its first packet.
-        self.close_standby_calls();
-        let previous = self.switch_call(next, now);
-        self.close_calls(previous);
+        self.close_standby();
+        let previous = self.switch_call(next.map(|standby| standby.call), now);
+        self.close_call(previous);
+    }
+
+    fn leave_slow_node(&mut self, now: Timestamp) {
+        self.get_health().lock_nodes().record_fault(self.node_id, Fault::Unresponsive, now);
+        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
+        self.leave_node(now);
     }
 
     pub(super) fn open_call(&mut self, now: Timestamp) {
         match self.rotation.try_choose_node(now, &mut self.random) {
             Ok(node_id) => {
-                let call = self.start_call(node_id, now);
+                let call = self.start_call(node_id);
                 self.switch_call(Some(call), now);
-                self.extend_recovery(now);
             }
             Err(delay) => self.routing.reconnect_time = now + delay,
         }
@@ -140,160 +152,104 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.is_waiting() && self.routing.call.is_none()
     }
 
-    /// Resent copies would share a batch with new submissions, which then wait for its discard. So a
-    /// return first lets the current node answer what it has.
-    fn advance_return(&mut self, now: Timestamp) {
-        let is_drained = !self.machine.has_submission_in_flight();
-        if let Some(call) = self.routing.returning_call.take_if(|call| call.is_open && is_drained) {
-            self.adopt_call(call, now);
-        }
-        self.machine.is_signing_paused =
-            self.routing.returning_call.is_some_and(|call| call.is_open);
-    }
-
     pub(super) fn advance_routing(&mut self, now: Timestamp) {
-        self.advance_return(now);
-        if !self.is_waiting() {
-            self.routing.end_stall();
-            return;
-        }
-        self.routing.stall.record_wait(now);
-        if now >= self.routing.health_check_time {
+        if self.is_waiting() && now >= self.routing.health_check_time {
             self.check_health(now);
         }
-        if self.routing.stall_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            self.routing.stall.timeout_count += 1;
-            match self.routing.trial_timeout {
-                Some(timeout) => self.fail_trial(timeout, now),
-                None if self.is_connection_lost() => self.close_all_calls(now),
-                None => self.start_probe(now),
-            }
-        }
+        self.finish_planned_move(now);
         if self.needs_call() && now >= self.routing.reconnect_time {
             self.open_call(now);
         }
-        if self.routing.call.is_some() && self.routing.stall_deadline.is_none() {
-            self.routing.stalled_at.get_or_insert(now);
-            let (latency, probe_count) =
-                (self.get_expected_latency(now), self.routing.stall.probe_count);
-            let timeout = match self.routing.trial_timeout {
-                Some(timeout) => timeout,
-                None => draw_probe_timeout(self.node_count, latency, probe_count, &mut self.random),
-            };
-            self.routing.stall_deadline =
-                Some(now + self.machine.pacing.suggested_interval + timeout);
+        if self.is_waiting() && self.routing.call.is_some() {
+            // A handshake takes longer than a commit, most of all while every client makes one.
+            let is_open = self.routing.call.is_some_and(|call| call.is_open);
+            let retry_at = if is_open { now } else { now + MIN_PROBE_TIMEOUT };
+            self.routing.stall.get_or_insert(Stall { started_at: now, retry_at });
+        } else {
+            self.routing.stall = None;
         }
-    }
-
-    fn extend_recovery(&mut self, now: Timestamp) {
-        let duration = self.routing.stall.get_recovery_duration(self.rotation.failure_count, now);
-        self.routing.recovery_end = self.routing.recovery_end.max(now + duration);
-    }
-
-    fn get_expected_latency(&self, now: Timestamp) -> Duration {
-        let remaining = self.routing.recovery_end.saturating_sub(now);
-        self.machine.pacing.get_latency().max(get_recovery_latency(remaining))
+        let is_overdue = self.is_overdue(now);
+        self.send_hedge(now);
+        if is_overdue && self.routing.stall.is_some_and(|stall| stall.retry_at <= now) {
+            self.replace_standby(now);
+        }
+        // The entries of an outage stay in the client, and later share few signatures.
+        self.machine.is_signing_paused = self.machine.has_submission_in_flight()
+            && (is_overdue || self.routing.standby.is_some_and(|it| it.is_ready_for_move()));
     }
 
     pub(super) fn get_routing_time(&self) -> Option<Timestamp> {
-        self.needs_call().then_some(self.routing.reconnect_time).or(self.routing.stall_deadline)
+        if self.needs_call() {
+            return Some(self.routing.reconnect_time);
+        }
+        Some(self.find_overdue_time()?.max(self.routing.stall?.retry_at))
     }
 
-    /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
-    /// would answer. So it presumes its connection lost once another one to that node has broken.
-    fn is_connection_lost(&self) -> bool {
-        let Routing { stall, stalled_at, .. } = &self.routing;
-        stalled_at.filter(|_| stall.timeout_count > 0 && !stall.has_reconnected).is_some_and(
-            |time| self.get_health().lock_nodes().has_disconnected_after(self.node_id, time),
-        )
+    fn find_overdue_time(&self) -> Option<Timestamp> {
+        let stalled_at = self.routing.stall?.started_at + self.machine.pacing.suggested_interval;
+        let backlog_time = TIME_PER_IN_FLIGHT_BYTE * self.machine.get_sent_bytes() as u32;
+        Some(stalled_at + backlog_time + self.routing.hedge_delay)
     }
 
-    /// The next call starts a new rotation.
-    fn close_all_calls(&mut self, now: Timestamp) {
-        self.close_standby_calls();
-        let previous = self.switch_call(None, now);
-        self.close_calls(previous);
-        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
-        self.routing.stall.has_reconnected = true;
-        self.rotation.record_success();
+    fn is_overdue(&self, now: Timestamp) -> bool {
+        self.find_overdue_time().is_some_and(|time| time <= now)
     }
 
-    fn start_probe(&mut self, now: Timestamp) {
+    /// Asks an open standby for what the writer is waiting for, once.
+    pub(super) fn send_hedge(&mut self, now: Timestamp) {
+        let sequence = Some(self.machine.get_next_sequence());
+        let is_unused =
+            |standby: &Standby| standby.call.is_open && standby.hedged_sequence != sequence;
+        let Some(standby) = self.routing.standby.filter(|it| is_unused(it) && self.is_overdue(now))
+        else {
+            return;
+        };
+        let call_id = standby.call.id;
+        match self.machine.get_oldest_transmission(now) {
+            Some(transmission) => {
+                self.actions.push_back(WriterAction::Send { call_id, transmission })
+            }
+            None if self.machine.has_lookup() => self.send_standby_query(call_id),
+            None => return,
+        }
+        self.routing.standby = Some(Standby { hedged_sequence: sequence, ..standby });
+        self.restart_standby_timeout(now);
+    }
+
+    fn restart_standby_timeout(&mut self, now: Timestamp) {
+        let level = self.routing.standby_count.saturating_sub(1);
+        let timeout = draw_probe_timeout(self.node_count, level, &mut self.random);
+        self.set_retry_time(now + timeout.max(self.routing.hedge_delay));
+    }
+
+    fn set_retry_time(&mut self, time: Timestamp) {
+        self.routing.stall.as_mut().expect("a submission is overdue").retry_at = time;
+    }
+
+    /// Tries the next node, within the retry budget.
+    fn replace_standby(&mut self, now: Timestamp) {
         self.rotation.record_attempt(self.node_id);
         let node_id = self.rotation.choose_node(now);
-        if !self.get_health().lock_nodes().try_take_retry(node_id, now) {
-            return;
+        if !self.get_health().try_take_retry(node_id, now) {
+            return self.set_retry_time(now + self.routing.hedge_delay);
         }
         self.rotation.record_attempt(node_id);
-        self.routing.stall.probe_count += 1;
-        if self.routing.standby_calls.len() == MAX_PROBES {
-            let oldest = self.routing.standby_calls.remove(0);
-            self.close_calls([oldest]);
-        }
-        let call = self.start_call(node_id, now);
-        self.routing.standby_calls.push(call);
+        self.routing.standby_count += 1;
+        self.start_standby(node_id, false);
+        self.restart_standby_timeout(now);
     }
 
     pub fn handle_opened(&mut self, call_id: CallId, now: Timestamp) {
-        let has_open_call = self.routing.call.is_some_and(|call| call.is_open);
-        let node_id = if let Some(call) = self.routing.find_current_call(call_id) {
-            call.is_open = true;
-            call.node_id
-        } else if let Some(call) = self.routing.find_standby_call(call_id).filter(|_| has_open_call)
-        {
-            call.is_open = true;
-            let call = *call;
-            self.send_probe(call, now);
-            call.node_id
-        } else if let Some(call) =
-            self.routing.returning_call.as_mut().filter(|call| call.id == call_id)
-        {
-            call.is_open = true;
-            call.node_id
-        } else if let Some(call) = self.routing.take_other_call(call_id) {
-            self.adopt_call(Call { is_open: true, ..call }, now);
-            call.node_id
-        } else {
-            return;
-        };
-        self.get_health().lock_nodes().record_response(node_id, now);
-    }
-
-    /// `call` is a return, or it has opened before the current one, which carries nothing yet.
-    fn adopt_call(&mut self, call: Call, now: Timestamp) {
-        self.close_standby_calls();
-        match self.switch_call(Some(call), now) {
-            Some(previous) if previous.is_open => {
-                self.routing.return_count += 1;
-                self.routing.standby_calls.push(previous);
-                self.routing.trial_timeout =
-                    Some(get_trial_timeout(self.machine.pacing.get_latency()));
-                self.get_health().lock_nodes().reset_latency(call.node_id);
-            }
-            Some(previous) => {
-                if now
-                    >= previous.started_at + get_trial_timeout(now.saturating_sub(call.started_at))
-                {
-                    self.get_health().lock_nodes().record_fault(
-                        previous.node_id,
-                        Fault::Unresponsive,
-                        now,
-                    );
-                }
-                self.close_calls([previous]);
-            }
-            None => {}
-        }
-    }
-
-    fn send_probe(&mut self, call: Call, now: Timestamp) {
-        match self.machine.get_oldest_transmission(now) {
-            Some(transmission) => {
-                self.routing.first_unprobed_sequence =
-                    transmission.submission.get_next_head().next_sequence;
-                self.actions.push_back(WriterAction::Send { call_id: call.id, transmission });
-            }
-            None => self.send_standby_query(call.id),
+        let Routing { call, standby, .. } = &mut self.routing;
+        let mut calls = call.iter_mut().chain(standby.iter_mut().map(|standby| &mut standby.call));
+        let Some(opened) = calls.find(|call| call.id == call_id) else { return };
+        opened.is_open = true;
+        self.rotation.router.health.lock_nodes().record_response(opened.node_id, now);
+        // The standby has opened before the current call, which carries nothing yet.
+        if self.routing.call.is_none_or(|call| !call.is_open) {
+            self.leave_slow_node(now);
+        } else if self.routing.find_current_call(call_id).is_some() {
+            self.routing.stall = None;
         }
     }
 
@@ -306,49 +262,37 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
-    /// The standby call's node has proved what the writer was waiting for.
-    pub(super) fn record_probe_success(&mut self, call_id: CallId, now: Timestamp) {
-        if self.routing.trial_timeout.is_none()
-            && let Some(call) = self.routing.take_other_call(call_id)
-        {
-            self.close_standby_calls();
-            self.routing.standby_calls.push(call);
-            self.extend_recovery(now);
-            let latency = now.saturating_sub(call.started_at).max(self.get_expected_latency(now));
-            self.routing.trial_timeout = Some(get_trial_timeout(latency));
-            self.routing.stall_deadline = None;
+    /// The standby has proved what the writer was waiting for.
+    pub(super) fn record_standby_win(&mut self, now: Timestamp) {
+        let Some(standby) = &mut self.routing.standby else { return };
+        standby.win_count += 1;
+        match standby.win_count < WINS_PER_MOVE {
+            // The budget limits the hedges that are in vain.
+            true => self.rotation.router.health.lock_nodes().refund_retry(standby.call.node_id),
+            false => self.leave_slow_node(now),
         }
     }
 
-    fn fail_trial(&mut self, timeout: Duration, now: Timestamp) {
-        self.get_health().record_failed_trial(self.node_id, timeout, now);
-        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
-        self.leave_node(now);
-    }
-
-    pub(super) fn record_commit(&mut self, now: Timestamp) {
-        self.extend_recovery(now);
-        self.routing.end_stall();
+    /// The current node has proved that entries are committed.
+    pub(super) fn end_stall(&mut self) {
+        let routing = &mut self.routing;
+        (routing.stall, routing.standby_count, routing.has_reconnected) = (None, 0, false);
         self.rotation.record_success();
     }
 
-    /// The current node has committed `transmission`, which no other call has carried.
+    /// The current node has proved that `transmission` is committed.
     pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
-        let latency = now.saturating_sub(transmission.sent_at);
-        self.machine.pacing.record_latency(latency, now);
-        self.routing.trial_timeout = None;
-        self.close_standby_calls();
-        if now < self.routing.recovery_end {
-            return self.get_health().lock_nodes().record_service(self.node_id, now);
-        }
-        // A writer's own backlog says nothing about its node.
-        let sample =
-            latency.saturating_sub(TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32);
-        // The wait that the node asks for does, or a faulty one could delay its writers unnoticed.
-        let sample = sample + self.machine.pacing.suggested_interval;
-        if self.get_health().record_receipt(self.node_id, sample, now) && !self.rotation.is_pinned()
+        // The wait that the node asks for counts, or a faulty one could delay its writers unnoticed.
+        let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
+        let latency = (now + self.machine.pacing.suggested_interval)
+            .saturating_sub(transmission.sent_at + backlog_time);
+        if latency > self.routing.hedge_delay / 2
+            && !self.rotation.is_pinned()
+            && self.get_health().record_receipt(self.node_id, latency, now)
         {
-            self.leave_node(now);
+            self.leave_slow_node(now);
+        } else if self.routing.standby.is_some_and(|standby| !standby.is_planned_move) {
+            self.close_standby();
         }
     }
 
@@ -362,10 +306,11 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             }
             self.leave_node(now);
             node_id
-        } else if let Some(call) = self.routing.take_other_call(call_id) {
-            self.close_calls([call]);
-            self.routing.trial_timeout.take_if(|_| self.routing.standby_calls.is_empty());
-            call.node_id
+        } else if let Some(&mut Call { node_id, .. }) = self.routing.find_standby_call(call_id) {
+            self.close_standby();
+            let retry_at = now + self.routing.hedge_delay;
+            self.routing.stall.iter_mut().for_each(|it| it.retry_at = it.retry_at.min(retry_at));
+            node_id
         } else {
             return;
         };
@@ -378,32 +323,88 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
-    /// Leaves a node that another client has found faulty, and returns to the preferred node.
+    /// The current node is busier than `node_id`.
+    pub(super) fn handle_suggested_node(&mut self, node_id: NodeId, now: Timestamp) {
+        if self.rotation.accepts_suggested_node(node_id, now) {
+            self.routing.suggested_node = Some(node_id);
+        }
+    }
+
     fn check_health(&mut self, now: Timestamp) {
         self.routing.health_check_time = now + HEALTH_CHECK_INTERVAL;
-        let Some(call) = self.routing.call.filter(|_| !self.rotation.is_pinned()) else { return };
-        if self.get_health().has_new_fault(call.node_id, call.started_at, now) {
-            return self.leave_node(now);
+        self.routing.hedge_delay = match self.rotation.is_pinned() {
+            true => draw_probe_timeout(self.node_count, 0, &mut self.random),
+            false => self.get_health().get_hedge_delay(now),
+        };
+        if self.routing.call.is_none() || self.rotation.is_pinned() {
+            return;
         }
-        if self.is_connection_lost() {
-            return self.close_all_calls(now);
+        if self.is_connection_lost(now) {
+            return self.reconnect_call(now);
         }
         let sampled_node = self.rotation.poll_round_trip_sample(now);
         self.actions.extend(sampled_node.map(|node_id| WriterAction::MeasureRoundTrip { node_id }));
-        let preferred = self.rotation.get_preferred_node();
-        if self.routing.preferred_node.replace(preferred).is_some_and(|last| last != preferred) {
-            self.routing.return_time = now;
+        self.plan_move(now);
+    }
+
+    /// A node that loses power closes no connection, and a stalled writer sends nothing that a reset
+    /// would answer. So it presumes its connection lost once another one to that node has broken.
+    fn is_connection_lost(&self, now: Timestamp) -> bool {
+        let has_disconnected = |stall: Stall| {
+            self.get_health().lock_nodes().has_disconnected_after(self.node_id, stall.started_at)
+        };
+        !self.routing.has_reconnected
+            && self.is_overdue(now)
+            && self.routing.stall.is_some_and(has_disconnected)
+    }
+
+    fn reconnect_call(&mut self, now: Timestamp) {
+        self.close_standby();
+        self.actions.push_back(WriterAction::DropConnection { node_id: self.node_id });
+        let call = self.start_call(self.node_id);
+        let previous = self.switch_call(Some(call), now);
+        self.close_call(previous);
+        (self.routing.has_reconnected, self.routing.standby_count) = (true, 0);
+        self.rotation.record_success();
+    }
+
+    /// Moves to a new home node at once, and back to the same one after a delay.
+    fn plan_move(&mut self, now: Timestamp) {
+        let routing = &mut self.routing;
+        let home = routing.suggested_node.unwrap_or_else(|| self.rotation.get_preferred_node());
+        if routing.home_node.replace(home).is_some_and(|previous| previous != home) {
+            routing.return_time = now;
         }
-        if now >= self.routing.return_time.max(self.routing.recovery_end)
-            && self.routing.standby_calls.is_empty()
-            && preferred != call.node_id
-            && self.get_health().lock_nodes().try_take_return(preferred, now)
+        if home != self.node_id
+            && now >= routing.return_time
+            && routing.standby.is_none_or(|standby| standby.is_planned_move)
+            && self.rotation.router.health.lock_nodes().try_take_return(home, now)
         {
-            let returning = self.start_call(preferred, now);
-            let unopened = self.routing.returning_call.replace(returning);
-            self.close_calls(unopened);
-            self.routing.return_time =
-                now + RETURN_BACKOFF.draw_delay(self.routing.return_count, &mut self.random);
+            routing.return_time = now + RETURN_BACKOFF.draw_delay(0, &mut self.random);
+            self.start_standby(home, true);
         }
+    }
+
+    /// Resent copies would share a batch with new submissions, which then wait for its discard. So a
+    /// planned move first lets the current node answer what it has.
+    fn finish_planned_move(&mut self, now: Timestamp) {
+        let is_drained = !self.machine.has_submission_in_flight();
+        if let Some(next) = self.routing.standby.take_if(|it| is_drained && it.is_ready_for_move())
+        {
+            self.routing.return_count += 1;
+            // Until the new node's first receipt, one win takes the writer back.
+            self.routing.standby = self.switch_call(Some(next.call), now).map(|call| Standby {
+                call,
+                is_planned_move: false,
+                hedged_sequence: None,
+                win_count: WINS_PER_MOVE - 1,
+            });
+        }
+    }
+}
+
+impl Standby {
+    fn is_ready_for_move(&self) -> bool {
+        self.is_planned_move && self.call.is_open
     }
 }

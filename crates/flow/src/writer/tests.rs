@@ -249,13 +249,16 @@ fn writer_keeps_its_node_and_its_backlog_while_all_nodes_are_paused() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
     world.run_load(5000, 5, 1);
-    assert_eq!(world.open_count, 4, "probes after 0.25, 0.75, 1.75 and 3.75 s, with jitter");
-    assert_eq!(world.send_count, 3);
+    assert_eq!(
+        world.open_count, 5,
+        "hedges after 25 ms, and 0.25, 0.75, 1.75 and 3.75 s later, with jitter"
+    );
+    assert_eq!(world.send_count, 6, "the entries of the hedge delay");
 
     world.behaviors = [Behavior::Honest; 7];
     world.run_load(20, 5, 1);
     assert!(world.wait_for_receipts() <= 2 * STEP);
-    assert_eq!(world.send_count, 11, "the backlog takes one submission per second of the pause");
+    assert_eq!(world.send_count, 14, "the backlog takes one submission per second of the pause");
     assert_eq!((world.count_writers_on(0), world.clients[0].calls.len()), (1, 1));
 }
 
@@ -456,21 +459,17 @@ fn backlog_commits_in_submissions_of_one_second_each() {
 }
 
 #[test]
-fn writers_judge_no_node_until_the_backlog_of_an_outage_has_had_time_to_drain() {
+fn writers_stay_spread_while_the_backlog_of_an_outage_drains() {
     for outage in [Behavior::Paused, Behavior::Down] {
         let mut world = World::new(70);
         world.behaviors = [outage; 7];
         world.run_load(4000, 50, 1);
-        world.behaviors = [Behavior::Honest; 7];
-        world.behaviors[0] = Behavior::Throttled(Duration::from_millis(600));
-        world.run_load(1100, 50, 1);
-        let (open_count, writer_count) = (world.open_count, world.count_writers_on(0));
-        assert!(writer_count >= 8, "{writer_count} writers");
+        world.behaviors = [Behavior::Throttled(Duration::from_millis(300)); 7];
+        world.run_load(4000, 50, 1);
+        let resend_count = world.resend_count;
         world.run_load(6000, 50, 1);
-        assert_eq!((world.open_count, world.count_writers_on(0)), (open_count, writer_count));
-
-        world.run_load(3000, 50, 1);
-        assert_eq!((world.count_writers_on(0), world.failed_count), (0, 0));
+        assert_eq!((world.resend_count, world.failed_count), (resend_count, 0));
+        assert!((0..7).all(|node_id| world.count_writers_on(node_id) >= 5));
     }
 }
 

@@ -83,6 +83,7 @@ impl Server {
         let call = self.calls.get_mut(&call_id).expect("the call is open");
         call.may_read |= answers.may_read;
         let mut response = Response::new(answers.group_interval);
+        response.suggested_node = answers.suggested_node;
         for (index, outcome) in answers.by_submission {
             let transmission = call.received[index as usize].clone();
             match outcome {

@@ -106,6 +106,7 @@ impl AppendCall {
 
     fn match_answers(&self, answers: Answers) -> Response<Proof> {
         let mut response = Response::new(answers.group_interval);
+        response.suggested_node = answers.suggested_node;
         for (index, outcome) in answers.by_submission {
             let sent = self.unanswered.borrow_mut().remove(&index).expect("each is answered once");
             match outcome {

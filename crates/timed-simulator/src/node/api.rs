@@ -244,6 +244,7 @@ fn merge_answers(call: &IngressCall) -> Answers {
         merged.certificate = answers.certificate.or(merged.certificate);
         merged.by_submission.extend(answers.by_submission);
         merged.group_interval = answers.group_interval;
+        merged.suggested_node = answers.suggested_node.or(merged.suggested_node);
         merged.may_read |= answers.may_read;
     }
     merged

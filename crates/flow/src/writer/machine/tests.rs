@@ -294,19 +294,10 @@ fn short_burst_is_sent_at_once_and_followers_are_grouped() {
 }
 
 /// Gives the first writer a minimum and an average latency.
-fn record_latencies(world: &mut World, minimum_ms: u64, average_ms: u64) {
-    for latency_ms in [minimum_ms].into_iter().chain([average_ms; 200]) {
-        world.writers[0]
-            .machine
-            .pacing
-            .record_latency(Duration::from_millis(latency_ms), world.now);
-    }
-}
-
 #[test]
 fn caller_that_awaits_each_receipt_never_waits() {
     let mut world = World::new(false);
-    record_latencies(&mut world, 4, 12);
+    world.writers[0].machine.pacing.suggested_interval = Duration::from_millis(4);
     for _ in 0..3 {
         world.append_entries(0, 1);
         let [sent] = world.poll_transmissions(0).try_into().expect("the entry is sent at once");
@@ -316,18 +307,14 @@ fn caller_that_awaits_each_receipt_never_waits() {
 }
 
 #[test]
-fn group_interval_rises_with_queueing_and_not_with_distance() {
-    for (minimum_ms, average_ms, expected_ms) in
-        [(4, 12, 4), (32, 40, 4), (40, 40, 0), (4, 24, 9), (4, 60, 19)]
-    {
-        let mut world = World::new(false);
-        record_latencies(&mut world, minimum_ms, average_ms);
-        world.append_entries(0, 1);
-        world.poll_transmissions(0);
-        world.append_entries(0, 1);
-        let wait = world.writers[0].machine.get_wake_time().unwrap() - world.now;
-        assert_eq!((wait.as_secs_f64() * 1e3).round(), f64::from(expected_ms));
-    }
+fn busy_writer_counts_the_suggested_interval_from_the_first_entry_of_a_group() {
+    let (mut world, interval) = (World::new(false), Duration::from_millis(4));
+    world.writers[0].machine.pacing.suggested_interval = interval;
+    world.append_entries(0, 1);
+    world.poll_transmissions(0);
+    world.now += 10 * interval;
+    world.append_entries(0, 1);
+    assert_eq!(world.writers[0].machine.get_wake_time(), Some(world.now + interval));
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! Sheds writers when this node originates more than its share of the load.
+//!
+//! A certificate holds the votes that arrived first. So a node's share is proportional to the number of
+//! certificates with its vote: a node that is slow, far or down has little or none.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nuvale_types::{Certificate, NodeId};
+
+use crate::{CallId, Timestamp};
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A node sheds once its load exceeds its share by this part of the share plus `MIN_EXCESS_BYTES`.
+const TOLERANCE_DIVISOR: usize = 4;
+const MIN_EXCESS_BYTES: usize = 512 << 10;
+/// Each move costs a handshake, and holds the writer's entries for one commit.
+const MAX_MOVES_PER_PERIOD: usize = 16;
+/// Every commit waits for the leader, so each other node's votes count this many times as much.
+const FOLLOWER_WEIGHT: usize = 2;
+
+#[derive(Clone, Copy, Default)]
+struct NodeLoad {
+    cost_bytes: usize,
+    weight: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Placement {
+    period_start: Timestamp,
+    nodes: BTreeMap<NodeId, NodeLoad>,
+}
+
+impl Placement {
+    pub fn record_certificate(&mut self, certificate: &Certificate, leader_id: NodeId) {
+        for vote in &certificate.votes {
+            let weight = if vote.node_id == leader_id { 1 } else { FOLLOWER_WEIGHT };
+            self.nodes.entry(vote.node_id).or_default().weight += weight;
+        }
+    }
+
+    pub fn record_batch(&mut self, origin: NodeId, cost_bytes: usize) {
+        self.nodes.entry(origin).or_default().cost_bytes += cost_bytes;
+    }
+
+    pub fn is_period_over(&self, now: Timestamp) -> bool {
+        now >= self.period_start + PERIOD
+    }
+
+    /// `calls` are those that may move, each with its cost in the period. Returns where some should go.
+    pub fn end_period(
+        &mut self,
+        own_id: NodeId,
+        mut calls: Vec<(usize, CallId)>,
+        now: Timestamp,
+    ) -> Vec<(CallId, NodeId)> {
+        let Self { nodes, period_start } =
+            std::mem::replace(self, Self { period_start: now, ..Self::default() });
+        let total_bytes: usize = nodes.values().map(|node| node.cost_bytes).sum();
+        let total_weight: usize = nodes.values().map(|node| node.weight).sum();
+        let get_share = |node: &NodeLoad| total_bytes * node.weight / total_weight.max(1);
+        let own = nodes.get(&own_id).copied().unwrap_or_default();
+        let excess_bytes = own.cost_bytes.saturating_sub(get_share(&own));
+        // A period that an outage has interrupted has too few certificates.
+        if now > period_start + 2 * PERIOD
+            || excess_bytes < get_share(&own) / TOLERANCE_DIVISOR + MIN_EXCESS_BYTES
+        {
+            return Vec::new();
+        }
+        // Other nodes shed at the same time, so each corrects half of what it sees.
+        let mut remaining_bytes = excess_bytes / 2;
+        let get_room =
+            |(id, node): (&NodeId, _)| (get_share(node).saturating_sub(node.cost_bytes) / 2, *id);
+        let mut rooms: Vec<_> = nodes.iter().map(get_room).collect();
+        calls.sort_unstable_by_key(|call| Reverse(*call));
+        let choose_node = |(cost_bytes, call_id)| {
+            let (room_bytes, node_id) = rooms.iter_mut().max()?;
+            (cost_bytes <= remaining_bytes.min(*room_bytes)).then(|| {
+                remaining_bytes -= cost_bytes;
+                *room_bytes -= cost_bytes;
+                (call_id, *node_id)
+            })
+        };
+        calls.into_iter().filter_map(choose_node).take(MAX_MOVES_PER_PERIOD).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSIEST_WRITER_PERCENT: usize = 15;
+
+    /// The load of each node after 5 s, as a percentage. 400 writers have Zipf rates, and start on two nodes.
+    fn settle_loads(weights: [usize; 4]) -> [usize; 4] {
+        let mut node_ids = Vec::from_iter((0..400).map(|index| NodeId(index % 2)));
+        let list_calls = |node_ids: &[NodeId], own_index: usize| -> Vec<_> {
+            let own = (0..400).filter(|index| usize::from(node_ids[*index].0) == own_index);
+            own.map(|index| (6_000_000 / (index + 1), CallId(index as u64))).collect()
+        };
+        let sum_costs =
+            |calls: &Vec<(usize, CallId)>| calls.iter().map(|(bytes, _)| bytes).sum::<usize>();
+        for _ in 0..20 {
+            let calls = [0, 1, 2, 3].map(|index| list_calls(&node_ids, index));
+            let get_load = |index: usize| NodeLoad {
+                cost_bytes: sum_costs(&calls[index]),
+                weight: weights[index],
+            };
+            let nodes =
+                BTreeMap::from_iter((0..4).map(|index| (NodeId(index), get_load(index.into()))));
+            for (own_id, calls) in nodes.keys().zip(calls) {
+                let mut placement =
+                    Placement { period_start: Timestamp::ZERO, nodes: nodes.clone() };
+                for (call_id, node_id) in placement.end_period(*own_id, calls, PERIOD) {
+                    node_ids[call_id.0 as usize] = node_id;
+                }
+            }
+        }
+        let loads = [0, 1, 2, 3].map(|index| sum_costs(&list_calls(&node_ids, index)));
+        loads.map(|load| 100 * load / loads.iter().sum::<usize>())
+    }
+
+    #[test]
+    fn writers_spread_in_proportion_to_the_votes_in_certificates() {
+        for weights in [[25, 25, 25, 25], [10, 30, 30, 30], [33, 33, 34, 0]] {
+            let loads = settle_loads(weights);
+            let is_tolerated = |(load, weight): (&usize, usize)| {
+                *load <= (weight * 5 / 4 + 2).max(BUSIEST_WRITER_PERCENT) * weight.min(1)
+            };
+            assert!(loads.iter().zip(weights).all(is_tolerated), "{loads:?}, expected {weights:?}");
+        }
+    }
+}
