@@ -2,6 +2,7 @@
 //! files.
 
 mod convert;
+pub mod event_loop;
 pub mod framing;
 pub mod link_proxy;
 pub mod resolver;

@@ -1,14 +1,55 @@
 //! A timer that is finer than Tokio's ticks of 1 ms.
 
 use std::io;
-use std::time::Instant;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
 
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
+
+fn create_descriptor() -> io::Result<OwnedFd> {
+    Ok(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?)
+}
+
+/// `delay` must not be zero, which would disarm the timer.
+fn arm_descriptor(descriptor: impl AsFd, delay: Duration) {
+    let it_value = delay.try_into().expect("an Instant fits in a Timespec");
+    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+    timerfd_settime(descriptor, TimerfdTimerFlags::empty(), &setting)
+        .expect("the descriptor and the setting are valid");
+}
+
+/// A `timerfd` in an event loop's poll. Each expiration is an edge, so it is never read.
+pub(crate) struct TimerDescriptor {
+    descriptor: OwnedFd,
+    armed_deadline: Instant,
+}
+
+impl TimerDescriptor {
+    pub fn register(registry: &Registry, token: Token) -> io::Result<Self> {
+        let descriptor = create_descriptor()?;
+        registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { descriptor, armed_deadline: Instant::now() })
+    }
+
+    /// Makes no system call if the timer is armed for an earlier time.
+    pub fn expire_by(&mut self, deadline: Instant) {
+        let now = Instant::now();
+        if self.armed_deadline <= now || deadline < self.armed_deadline {
+            arm_descriptor(
+                &self.descriptor,
+                deadline.saturating_duration_since(now).max(Duration::from_nanos(1)),
+            );
+            self.armed_deadline = deadline;
+        }
+    }
+}
 
 /// A `timerfd` in the runtime's epoll set, so one system call waits for it and for the sockets.
 pub struct PreciseTimer {
@@ -20,9 +61,7 @@ pub struct PreciseTimer {
 
 impl PreciseTimer {
     pub fn new() -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        let expirations = pipe::Receiver::from_owned_fd_unchecked(descriptor)?;
+        let expirations = pipe::Receiver::from_owned_fd_unchecked(create_descriptor()?)?;
         Ok(Self { expirations, armed_deadline: None })
     }
 
@@ -35,12 +74,7 @@ impl PreciseTimer {
         }
         while !remaining.is_zero() {
             if self.armed_deadline.is_none_or(|armed| deadline < armed) {
-                let setting = Itimerspec {
-                    it_interval: Timespec::default(),
-                    it_value: remaining.try_into().expect("an Instant fits in a Timespec"),
-                };
-                timerfd_settime(&self.expirations, TimerfdTimerFlags::empty(), &setting)
-                    .expect("the descriptor and the setting are valid");
+                arm_descriptor(&self.expirations, remaining);
                 self.armed_deadline = Some(deadline);
             }
             // The count has 8 bytes. After a short read, Tokio waits without trying another read.

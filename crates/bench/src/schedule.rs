@@ -14,15 +14,12 @@ pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 /// The generator's CPU time for an entry, a submission, a read and each further leaf of a read.
 /// They only size and balance the threads.
 const ENTRY_COST_S: f64 = 5e-6;
-const SUBMISSION_COST_S: f64 = 50e-6;
 const READ_COST_S: f64 = 50e-6;
 const LEAF_COST_S: f64 = 0.4e-6;
 /// Each goes alone on a connection that has been idle, and the first ones need a TLS handshake.
 const RANDOM_REQUEST_COST_S: f64 = 200e-6;
 /// A random read finds other members' entries, which the SDK has two more of seven nodes confirm.
 const REQUESTS_PER_RANDOM_READ: f64 = 3.0;
-/// The SDK groups the entries of a stream into about this many submissions per second at most.
-const MAX_SUBMISSION_RATE: f64 = 300.0;
 /// The queue limits of all connections add up to about this, in proportion to their rates.
 const TOTAL_QUEUE_BYTES: f64 = (2u64 << 30) as f64;
 /// Each queue also has room for this many bursts of the longest entry.
@@ -68,16 +65,14 @@ pub fn find_peak_rate(workload: &Workload, connection: &ConnectionPlan) -> f64 {
     rates.fold(share, f64::max)
 }
 
-/// The cores that the generator needs for the connection at its highest rate.
+/// The cores that the generator needs for the connection at its highest rate, without the SDK's writers.
 pub fn estimate_cost(workload: &Workload, connection: &ConnectionPlan) -> f64 {
     let (rate, reads) = (find_peak_rate(workload, connection), workload.reads);
-    let submission_rate = 1.0 / (1.0 / rate + 1.0 / MAX_SUBMISSION_RATE);
     let own_read_rate =
         rate * reads.read_after_append_fraction + connection.share * reads.own_entry_read_rate;
     let random_request_rate = REQUESTS_PER_RANDOM_READ * reads.random_read_rate
         / f64::from(workload.get_connection_count());
     rate * ENTRY_COST_S
-        + submission_rate * SUBMISSION_COST_S
         + own_read_rate * READ_COST_S
         + random_request_rate * (RANDOM_REQUEST_COST_S + reads.range_length as f64 * LEAF_COST_S)
 }

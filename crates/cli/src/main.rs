@@ -5,7 +5,6 @@
 mod checkpoint_file;
 mod commands;
 mod exit;
-mod heap;
 mod input_file;
 mod logging;
 mod options;

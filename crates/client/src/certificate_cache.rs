@@ -7,7 +7,6 @@ use foldhash::HashMap;
 use nuvale_types::encoding::decode;
 use nuvale_types::{Certificate, EpochChain, Header, VerifiedCertificate, VerifyError};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 /// Above the encoded length of a certificate with `MAX_NODES` votes.
 const MAX_CERTIFICATE_BYTES: usize = 20 << 10;
@@ -43,7 +42,7 @@ impl<Key: Hash + Eq, Value: Clone> BoundedMap<Key, Value> {
     }
 }
 
-type Slot = Arc<OnceCell<VerifiedCertificate>>;
+type Slot = Arc<Mutex<Option<VerifiedCertificate>>>;
 
 /// An epoch chain and the certificates verified against it. A new epoch gets a new cache, because
 /// it bounds the sizes that the previous epoch may certify (C4).
@@ -64,10 +63,13 @@ impl CertificateCache {
     }
 
     /// Concurrent callers with the same bytes wait for the first.
-    pub async fn verify(&self, encoded: &[u8]) -> Result<VerifiedCertificate, VerifyError> {
+    pub fn verify(&self, encoded: &[u8]) -> Result<VerifiedCertificate, VerifyError> {
         VerifyError::check_limit("a certificate's length", encoded.len(), MAX_CERTIFICATE_BYTES)?;
         let slot = self.get_slot(encoded);
-        slot.get_or_try_init(|| async { self.verify_new_votes(decode(encoded)?) }).await.cloned()
+        match &mut *slot.lock() {
+            Some(verified) => Ok(verified.clone()),
+            empty => Ok(empty.insert(self.verify_new_votes(decode(encoded)?)?).clone()),
+        }
     }
 
     fn get_slot(&self, encoded: &[u8]) -> Slot {
@@ -103,20 +105,20 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn known_header_does_not_excuse_a_forged_vote() {
+    #[test]
+    fn known_header_does_not_excuse_a_forged_vote() {
         let committee = build_committee(7, 1);
         let first = ChainBuilder::new(committee.clone()).commit_batches(Vec::new()).certificate;
         let mut second = build_certificate(&committee, first.header, 7);
         second.votes.remove(0);
         let cache = CertificateCache::new(EpochChain::from_committee(committee));
 
-        let verified = cache.verify(&encode(&*first)).await.unwrap();
-        let cached = cache.verify(&encode(&*first)).await.unwrap();
+        let verified = cache.verify(&encode(&*first)).unwrap();
+        let cached = cache.verify(&encode(&*first)).unwrap();
         assert!(Arc::ptr_eq(verified.as_shared(), cached.as_shared()));
-        assert_eq!(*cache.verify(&encode(&second)).await.unwrap(), second);
+        assert_eq!(*cache.verify(&encode(&second)).unwrap(), second);
 
         second.votes[5].signature = second.votes[4].signature;
-        assert_eq!(cache.verify(&encode(&second)).await, Err(VerifyError::InvalidSignature));
+        assert_eq!(cache.verify(&encode(&second)), Err(VerifyError::InvalidSignature));
     }
 }

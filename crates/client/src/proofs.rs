@@ -141,10 +141,10 @@ impl Node {
         encoded: &[u8],
     ) -> Result<VerifiedCertificate, NodeError> {
         let cluster = self.client.cluster();
-        match cluster.get_certificate_cache().verify(encoded).await {
+        match cluster.get_certificate_cache().verify(encoded) {
             Err(VerifyError::UnknownEpoch(_)) => {
                 Box::pin(self.clone().fetch_epochs()).await?;
-                Ok(cluster.get_certificate_cache().verify(encoded).await?)
+                Ok(cluster.get_certificate_cache().verify(encoded)?)
             }
             result => Ok(result?),
         }
@@ -159,7 +159,7 @@ impl Node {
             let proofs = self.rpc.get_epoch_proofs(request).await?.into_inner().proofs;
             for proof in cluster.resolve_epoch_proofs(known_epoch, &proofs).await? {
                 let certificate =
-                    cluster.get_certificate_cache().verify(&encode(&proof.certificate)).await?;
+                    cluster.get_certificate_cache().verify(&encode(&proof.certificate))?;
                 self.client.record_extension(Checkpoint::empty(), &certificate)?;
             }
             if cluster.get_committee().epoch() == known_epoch {

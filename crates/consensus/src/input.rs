@@ -18,6 +18,8 @@ pub enum Input {
         sender: NodeId,
         batch: VerifiedBatch,
     },
+    /// A batch of this node's own, which the driver sends to all nodes itself.
+    SentBatch(VerifiedBatch),
     Connection {
         peer: NodeId,
         is_connected: bool,

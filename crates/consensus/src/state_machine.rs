@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuvale_types::Signature;
+use nuvale_types::{NodeId, Signature};
 
 use crate::{Input, Output, Replica, Status, Timestamp};
 
@@ -17,10 +17,16 @@ pub trait StateMachine: Send {
     fn poll_output(&mut self) -> Option<Output>;
     fn get_deadline(&self) -> Timestamp;
     fn get_status(&self) -> Status;
+    fn is_peer_paused(&self, peer: NodeId) -> bool;
 
     /// Selects a behavior by name. An honest replica has none.
     fn set_behavior(&mut self, _name: &str) -> Result<(), String> {
         Err("faults can be set only on a test ledger".into())
+    }
+
+    /// If so, the driver must leave the sending of own batches to the replica.
+    fn has_behaviors(&self) -> bool {
+        false
     }
 
     /// How long the behaviors make the transport hold each batch that it relays. It drops them at
@@ -49,5 +55,9 @@ impl StateMachine for Replica {
 
     fn get_status(&self) -> Status {
         self.get_status()
+    }
+
+    fn is_peer_paused(&self, peer: NodeId) -> bool {
+        self.is_peer_paused(peer)
     }
 }

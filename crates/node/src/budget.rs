@@ -108,7 +108,8 @@ impl Account {
         granted.await.expect("a reservation leaves the queue only with its charge")
     }
 
-    fn try_reserve(self: &Arc<Self>, amount: usize) -> Option<Charge> {
+    /// Like [`Account::wait_for_charge`], for a caller that tries again by itself.
+    pub fn try_reserve(self: &Arc<Self>, amount: usize) -> Option<Charge> {
         self.check_share(amount, 2).ok()?;
         let mut charge = self.create_empty_charge();
         charge.set_amount(amount);

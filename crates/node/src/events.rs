@@ -1,16 +1,16 @@
-//! The queue of the consensus thread.
+//! What the rest of the node tells the consensus thread.
+
+use std::sync::Arc;
 
 use nuvale_consensus::Input;
-use nuvale_flow::peer::ConnectionId;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::oneshot;
 
-use crate::enclave::EnclaveEvent;
+use crate::enclave::OpenedSession;
 
 pub enum Event {
     Input(Input),
-    /// The permit bounds what one peer has queued.
-    PeerInputs(ConnectionId, Vec<Input>, OwnedSemaphorePermit),
-    Enclave(EnclaveEvent),
+    /// The outcome of `EnclaveClient::replace_session`.
+    EnclaveOpened(anyhow::Result<Box<OpenedSession>>),
     SetBehavior(String, oneshot::Sender<Result<(), String>>),
     /// R5: a failed write stops the node.
     Failure(anyhow::Error),
@@ -18,18 +18,15 @@ pub enum Event {
 
 /// Events are dropped once the consensus thread has stopped.
 #[derive(Clone)]
-pub struct EventSender(mpsc::UnboundedSender<Event>);
-
-pub type EventReceiver = mpsc::UnboundedReceiver<Event>;
-
-pub fn create_event_queue() -> (EventSender, EventReceiver) {
-    let (sender, receiver) = mpsc::unbounded_channel();
-    (EventSender(sender), receiver)
-}
+pub struct EventSender(Arc<dyn Fn(Event) + Send + Sync>);
 
 impl EventSender {
+    pub fn new(send_event: impl Fn(Event) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(send_event))
+    }
+
     pub fn send_event(&self, event: Event) {
-        let _ = self.0.send(event);
+        self.0(event);
     }
 
     pub fn send_input(&self, input: Input) {

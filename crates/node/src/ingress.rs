@@ -1,181 +1,135 @@
-//! Drives `nuvale_flow::Ingress` from the `Append` calls, the committer and the batcher thread.
+//! Shares the append stage between the thread that feeds it requests and the one that feeds it commits.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use bytes::Bytes;
 use foldhash::HashMap;
-use nuvale_consensus::{Input, Timestamp};
-use nuvale_execution::{Commit, CommittedState};
-use nuvale_flow::{Answers, CallId, find_batch_time};
-use nuvale_types::{Batch, Committee, MemberId, NodeId, Submission, VerifiedBatch, VerifyError};
-use parking_lot::{Condvar, Mutex, MutexGuard};
-use tokio::sync::mpsc;
+use nuvale_consensus::Timestamp;
+use nuvale_flow::{CallId, RefusalReason};
+use nuvale_stages::{AppendStage, Reply};
+use nuvale_types::{MemberId, Submission, VerifiedBatch};
+use parking_lot::Mutex;
 
 use crate::clock::Clock;
-use crate::events::EventSender;
-use crate::membership::Membership;
 use crate::metrics::{Metrics, Stage};
-use crate::settings::NodeSettings;
 
-struct State {
-    flow: nuvale_flow::Ingress,
-    senders: HashMap<CallId, mpsc::UnboundedSender<Answers>>,
-    /// Until when the batcher thread sleeps, or zero while it runs.
-    batcher_wake_time: Timestamp,
+/// Where the replies of one call go. It must not block.
+pub trait ReplySink: Send + Sync {
+    fn deliver_reply(&self, call_id: CallId, reply: Reply);
 }
 
-impl State {
-    fn get_wake_time(&self) -> Timestamp {
-        self.flow.get_wake_time().unwrap_or(Timestamp::MAX)
-    }
+struct State {
+    stage: AppendStage,
+    sinks: HashMap<CallId, Arc<dyn ReplySink>>,
+    /// Until when the append thread may block, or zero while it runs.
+    wake_time: Timestamp,
 }
 
 pub struct Ingress {
-    node_id: NodeId,
     clock: Clock,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
-    batcher_signal: Condvar,
+    wake_append_thread: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Dropping it closes the call.
+pub struct OpenCall {
+    ingress: Arc<Ingress>,
+    pub id: CallId,
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        let mut state = self.ingress.state.lock();
+        state.stage.close_call(self.id);
+        let sink = state.sinks.remove(&self.id);
+        drop((state, sink));
+    }
 }
 
 impl Ingress {
     pub fn new(
-        node_id: NodeId,
-        committed: &CommittedState,
+        stage: AppendStage,
         clock: Clock,
         metrics: Arc<Metrics>,
+        wake_append_thread: impl Fn() + Send + Sync + 'static,
     ) -> Self {
-        let (committee, streams) = (committed.committee().clone(), committed.streams().clone());
-        let state = State {
-            flow: nuvale_flow::Ingress::new(node_id, committee, streams),
-            senders: HashMap::default(),
-            batcher_wake_time: Timestamp::ZERO,
-        };
-        Self { node_id, clock, metrics, state: Mutex::new(state), batcher_signal: Condvar::new() }
-    }
-
-    /// The caller must later call [`Ingress::close_call`].
-    pub fn open_call(&self, member_id: MemberId) -> (CallId, mpsc::UnboundedReceiver<Answers>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let mut state = self.state.lock();
-        let call_id = state.flow.open_call(member_id);
-        state.senders.insert(call_id, sender);
-        (call_id, receiver)
-    }
-
-    pub fn close_call(&self, call_id: CallId) {
-        let mut state = self.state.lock();
-        state.flow.close_call(call_id);
-        state.senders.remove(&call_id);
-    }
-
-    /// See [`nuvale_flow::Ingress::handle_request`].
-    pub fn handle_request(
-        &self,
-        call_id: CallId,
-        submissions: Vec<Result<Submission, VerifyError>>,
-    ) -> bool {
-        let now = self.clock.read_time();
-        let mut state = self.state.lock();
-        let may_read = state.flow.handle_request(call_id, submissions, now);
-        self.flush_outputs(state);
-        may_read
-    }
-
-    pub fn count_overload_refusal(&self) {
-        self.metrics.overload_refusals.inc();
-    }
-
-    /// `committee` is the one in force after `commit`.
-    pub fn resolve_submissions(&self, commit: &Commit, committee: &Arc<Committee>) {
-        let now = self.clock.read_time();
-        let batches = commit.blocks.iter().flat_map(|block| &block.full_block.batches);
-        let own = batches.filter(|batch| batch.header().origin == self.node_id);
-        for sent_at in own.filter_map(|batch| find_batch_time(batch)) {
-            self.metrics.record_stage(Stage::Commit, now.saturating_sub(sent_at));
+        let state = State { stage, sinks: HashMap::default(), wake_time: Timestamp::ZERO };
+        Self {
+            clock,
+            metrics,
+            state: state.into(),
+            wake_append_thread: Box::new(wake_append_thread),
         }
-        let mut state = self.state.lock();
-        if commit.ends_epoch() {
-            state.flow.set_committee(committee.clone());
-        }
-        state.flow.handle_commit(commit, now);
-        self.flush_outputs(state);
     }
 
-    pub fn discard_batch(&self, batch: &Batch) {
-        let now = self.clock.read_time();
+    pub fn open_call(
+        self: &Arc<Self>,
+        member_id: MemberId,
+        proven_size: u64,
+        sink: Arc<dyn ReplySink>,
+    ) -> OpenCall {
         let mut state = self.state.lock();
-        state.flow.handle_discard(batch, now);
-        self.flush_outputs(state);
+        let id = state.stage.open_call(member_id, proven_size);
+        state.sinks.insert(id, sink);
+        OpenCall { ingress: self.clone(), id }
     }
 
-    /// Releases the lock, and then wakes the batcher and the calls that have something to do.
-    fn flush_outputs(&self, mut state: MutexGuard<'_, State>) {
+    /// Hashes `submissions` on the calling thread. See [`AppendStage::handle_request`].
+    pub fn handle_request(&self, call_id: CallId, submissions: Vec<Bytes>) -> bool {
+        let submissions = submissions.into_iter().map(Submission::decode).collect();
+        self.update_stage(|stage, now| stage.handle_request(call_id, submissions, now))
+    }
+
+    /// Runs `update` under the lock, and then delivers the replies. Only commits yield positions, and one
+    /// thread passes them, so a call's proofs keep their order.
+    pub fn update_stage<T>(&self, update: impl FnOnce(&mut AppendStage, Timestamp) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state.stage, self.clock.read_time());
         let mut deliveries = Vec::new();
-        while let Some((call_id, answers)) = state.flow.poll_answers() {
-            deliveries.push((state.senders[&call_id].clone(), answers));
+        while let Some((call_id, reply)) = state.stage.poll_reply() {
+            deliveries.push((state.sinks[&call_id].clone(), call_id, reply));
         }
-        let must_wake = state.get_wake_time() < state.batcher_wake_time;
+        let must_wake = state.stage.get_wake_time().is_some_and(|time| time < state.wake_time);
         if must_wake {
-            state.batcher_wake_time = Timestamp::ZERO;
+            state.wake_time = Timestamp::ZERO;
         }
         drop(state);
         if must_wake {
-            self.batcher_signal.notify_one();
+            (self.wake_append_thread)();
         }
-        for (sender, answers) in deliveries {
-            // The call may have ended.
-            let _ = sender.send(answers);
+        for (sink, call_id, reply) in deliveries {
+            let overloads = reply
+                .refusals
+                .iter()
+                .filter(|(_, refusal)| refusal.reason == RefusalReason::Overloaded);
+            overloads.for_each(|_| _ = self.metrics.overload_refusals.inc());
+            sink.deliver_reply(call_id, reply);
         }
+        result
     }
 
-    /// Returns at the wake time, or when an input has made it earlier.
-    fn wait_for_wake_time(&self) -> MutexGuard<'_, State> {
-        let mut state = self.state.lock();
-        let (wake_time, now) = (state.get_wake_time(), self.clock.read_time());
-        if wake_time > now {
-            state.batcher_wake_time = wake_time;
-            self.batcher_signal.wait_for(&mut state, wake_time - now);
-            state.batcher_wake_time = Timestamp::ZERO;
-        }
-        state
+    /// Returns the next batch if it is due. Its signatures are verified outside the lock.
+    pub fn poll_batch(&self) -> Option<VerifiedBatch> {
+        let unverified = self.update_stage(AppendStage::start_batch)?;
+        let (started_at, verified) = (unverified.started_at, unverified.verify_submissions());
+        let batch = self.update_stage(|stage, now| stage.finish_batch(verified, now))?;
+        self.metrics.record_stage(Stage::Batch, self.clock.read_time().saturating_sub(started_at));
+        Some(batch)
     }
-}
 
-pub struct Batcher {
-    pub ingress: Arc<Ingress>,
-    pub membership: Membership,
-    pub settings: Arc<NodeSettings>,
-    pub events: EventSender,
-}
-
-/// The batcher thread: runs the timers, verifies admitted submissions and hands them to consensus.
-pub fn run_batcher(batcher: &Batcher) -> ! {
-    let ingress = &batcher.ingress;
-    loop {
-        let mut state = ingress.wait_for_wake_time();
-        let now = ingress.clock.read_time();
-        state.flow.advance(now);
-        let batch = state.flow.poll_batch(now);
-        ingress.flush_outputs(state);
-        if let Some((submissions, oldest_at)) = batch {
-            send_batch(batcher, submissions);
-            let duration = ingress.clock.read_time().saturating_sub(oldest_at);
-            ingress.metrics.record_stage(Stage::Batch, duration);
-        }
+    /// The append thread is about to block. Returns when the next batch can start, and the thread's deadline.
+    pub fn end_turn(&self) -> (Instant, Option<Instant>) {
+        let (mut state, now) = (self.state.lock(), self.clock.read_time());
+        let (batch_time, deadline) =
+            (state.stage.get_next_batch_time(), state.stage.get_wake_time());
+        state.wake_time = deadline.unwrap_or(Timestamp::MAX);
+        let to_instant = |time: Timestamp| self.clock.to_instant(time.max(now));
+        (to_instant(batch_time), deadline.map(to_instant))
     }
-}
 
-fn send_batch(batcher: &Batcher, submissions: Vec<Submission>) {
-    let (ingress, committee) = (&batcher.ingress, batcher.membership.get_committee());
-    let results = Submission::verify_each(submissions, &committee);
-    let interval = batcher.settings.derive_consensus_settings(&committee).batch_interval;
-
-    let mut state = ingress.state.lock();
-    state.flow.set_batch_interval(interval);
-    let content = state.flow.handle_verified(results, ingress.clock.read_time());
-    ingress.flush_outputs(state);
-    if let Some((nonce, verified)) = content {
-        let batch = VerifiedBatch::from_submissions(&committee, ingress.node_id, nonce, verified);
-        batcher.events.send_input(Input::Batch { sender: ingress.node_id, batch });
+    pub fn start_turn(&self) {
+        self.state.lock().wake_time = Timestamp::ZERO;
     }
 }

@@ -2,12 +2,11 @@
 //!
 //! | Thread | Job | Module |
 //! |---|---|---|
-//! | `control` | The peer connections for proposals, votes and heartbeats | `peer` |
-//! | `network` | TLS, hashing and verifying peers' batches, appends, gRPC | `peer`, `api` |
-//! | `catch-up` | The peer connections for committed blocks and repairs | `peer` |
+//! | `append` | Reads clients' submissions, verifies them, and forms and sends batches | `api::intake` |
+//! | `payload`, `catch-up` | Read, hash and verify peers' batches, and committed blocks | `payload` |
+//! | `network` | gRPC, and the start and end of every connection | `peer`, `api` |
 //! | `handshake`, `peer-handshake` | TLS handshakes of new connections | `listener` |
 //! | `read`, `read-network` | Clients' reads, at a lower priority | `api` |
-//! | `batcher` | Verifies clients' submissions and forms this node's batches | `ingress` |
 //! | `consensus` | Owns the replica and performs its outputs | `driver` |
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //! | `statements` | Compares and stores the statements of enclaves | `statements` |
@@ -34,6 +33,7 @@ mod membership;
 mod metrics;
 mod monitor;
 mod opening;
+mod payload;
 mod peer;
 mod progress;
 mod recovery_files;

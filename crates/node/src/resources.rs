@@ -97,7 +97,7 @@ impl Resources {
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
         }
         let events = events.clone();
-        let send_event = move |event| events.send_event(Event::Enclave(event));
+        let send_event = move |event| events.send_event(Event::EnclaveOpened(event));
         let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);
         enclave.attach_session(session);
         health.publish_start_step(StartStep::LoadState);

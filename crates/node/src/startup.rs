@@ -1,5 +1,6 @@
 //! Starts a node's threads and tasks, and gives each the handles that it uses.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
@@ -7,6 +8,7 @@ use anyhow::Context as _;
 use crossbeam_channel::Sender;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
+use nuvale_api::event_loop::{EventLoop, Mailbox};
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{
     Input, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
@@ -14,32 +16,33 @@ use nuvale_consensus::{
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
-use nuvale_flow::peer::count_control_threads;
+use nuvale_flow::peer::Channel;
+use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{EvidenceStore, Ledger, LedgerWriter, LogWriter, StatementFile, Storage};
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::api::{
-    Admin, BlockRequester, ClientPort, ConnectionTable, ReadPool, ServedLedger, Service,
-    serve_clients,
+    Admin, BlockRequester, ClientPort, ConnectionTable, Intake, IntakeMessage, ReadPool,
+    ServedLedger, Service, serve_clients,
 };
 use crate::clock::Clock;
 use crate::committer::{BatchOutcome, Committer};
 use crate::descriptors::SocketLimits;
-use crate::driver::Driver;
+use crate::driver::{BatchSender, Driver, DriverMessage, Host};
 use crate::enclave::EnclaveClient;
-use crate::events::{EventSender, create_event_queue};
+use crate::events::EventSender;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
-use crate::ingress::{Batcher, Ingress, run_batcher};
+use crate::ingress::Ingress;
 use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, JoinStep};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::opening::{open_resources, start_monitor};
-use crate::peer::{Connector, Inbound, Peers, run_peers};
+use crate::payload::run_payload_loop;
+use crate::peer::{Connector, Inbound, OpenConnection, PeerReaders, Peers, run_peers};
 use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::repair::Repairer;
@@ -47,7 +50,7 @@ use crate::resources::{NodeOptions, Resources};
 use crate::settings::NodeSettings;
 use crate::statements::StatementWriter;
 use crate::stored_blocks::StoredBlocks;
-use crate::threads::{ConnectionThreads, DedicatedRuntime, spawn_runtime_thread, spawn_thread};
+use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
 
 /// What the process should do after [`run_node`].
@@ -63,7 +66,9 @@ pub async fn run_node(
     options: NodeOptions,
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<NodeExit> {
-    let (events, event_receiver) = create_event_queue();
+    let (driver_loop, intake_loop) = (EventLoop::new()?, EventLoop::new()?);
+    let (driver, intake) = (driver_loop.get_mailbox(), intake_loop.get_mailbox());
+    let events = EventSender::new(move |event| driver.send_message(DriverMessage::Event(event)));
     let (clock, metrics, health) =
         (Clock::start(), Arc::new(Metrics::new()), SharedHealth::default());
     let mut monitor = start_monitor(&options, clock, &metrics, &health)?;
@@ -84,7 +89,11 @@ pub async fn run_node(
 
     metrics.enclave_key_exposed.set(options.check_enclave_key_exposure().into());
     let (committee, committees) = watch::channel(recovered.state.committee().clone());
-    let ingress = Arc::new(Ingress::new(node_id, &recovered.state, clock, metrics.clone()));
+    let stage =
+        AppendStage::new(node_id, &recovered.state, options.settings.get_consensus_overrides());
+    let ingress = Arc::new(Ingress::new(stage, clock, metrics.clone(), move || {
+        intake.send_message(IntakeMessage::Wake)
+    }));
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let join_step =
         JoinStep::select(&options, &epochs, &recovered, &counter, history, clock.read_time())?;
@@ -116,14 +125,18 @@ pub async fn run_node(
     let (store_requests, commits) =
         (wiring.start_statement_writer()?, wiring.start_committer(ledger_writer, committee));
     wiring.start_health(&monitor, &enclave)?;
-    let driver = wiring.build_driver(replica, log, evidence, enclave, commits, store_requests);
-    let (consensus_runtime, outcome) =
-        spawn_runtime_thread("consensus", driver.run(event_receiver))?;
-    wiring.outcomes.push(outcome.boxed());
-    wiring.start_batcher();
+    let (driver, intake) = (driver_loop.get_mailbox(), intake_loop.get_mailbox());
+    let driver_thread = Driver {
+        event_loop: driver_loop,
+        stage: ConsensusStage::new(replica),
+        readers: PeerReaders::default(),
+        batch_sender: wiring.start_intake(intake_loop),
+        host: wiring.build_host(log, evidence, enclave, commits, store_requests),
+    };
+    wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
     let joins = wiring.start_join(join_step);
-    wiring.start_peers(listeners.peers, listeners.limits, joins, consensus_runtime)?;
-    wiring.start_api(listeners.clients, listeners.limits)?;
+    wiring.start_peers(listeners.peers, listeners.limits, joins, driver)?;
+    wiring.start_api(listeners.clients, listeners.limits, intake)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     let outcome = select_all(wiring.outcomes).await.0;
     // The connections to the peers close next, which the monitor would report as their failure.
@@ -212,6 +225,7 @@ impl Wiring {
         committee: watch::Sender<Arc<Committee>>,
     ) -> SyncSender<BatchOutcome> {
         let committer = Committer {
+            node_id: self.options.node_id,
             ledger_writer,
             snapshot_recorder: self.snapshot_recorder.clone(),
             ledger: self.ledger.clone(),
@@ -225,18 +239,15 @@ impl Wiring {
         commits
     }
 
-    fn build_driver(
+    fn build_host(
         &self,
-        replica: Box<dyn StateMachine>,
         log: LogWriter,
         evidence_store: EvidenceStore,
         enclave: EnclaveClient,
         commits: SyncSender<BatchOutcome>,
         store_requests: Sender<StoreRequest>,
-    ) -> Driver {
-        Driver {
-            peer_inputs: Default::default(),
-            replica,
+    ) -> Host {
+        Host {
             clock: self.clock,
             log,
             enclave,
@@ -258,14 +269,31 @@ impl Wiring {
         }
     }
 
-    fn start_batcher(&mut self) {
-        let batcher = Batcher {
-            ingress: self.ingress.clone(),
-            membership: self.membership.clone(),
-            settings: self.settings.clone(),
+    fn start_intake(&mut self, event_loop: EventLoop<IntakeMessage>) -> BatchSender {
+        let batch_sender = BatchSender {
             events: self.events.clone(),
+            peers: self.peers.clone(),
+            is_intercepted: Arc::default(),
         };
-        self.start_worker("batcher", move || run_batcher(&batcher));
+        let (intake, sender) =
+            (Intake::new(event_loop, self.ingress.clone()), batch_sender.clone());
+        self.start_worker("append", move || intake.run(|batch| sender.send_batch(batch)));
+        batch_sender
+    }
+
+    fn start_payload_loops(
+        &mut self,
+        name: &'static str,
+        thread_count: usize,
+        driver: &Mailbox<DriverMessage>,
+    ) -> io::Result<Vec<Mailbox<OpenConnection>>> {
+        let start_loop = |_| {
+            let (event_loop, driver) = (EventLoop::new()?, driver.clone());
+            let mailbox = event_loop.get_mailbox();
+            self.start_worker(name, move || run_payload_loop(event_loop, &driver));
+            Ok(mailbox)
+        };
+        (0..thread_count).map(start_loop).collect()
     }
 
     fn start_join(&mut self, step: Option<JoinStep>) -> Arc<JoinService> {
@@ -308,11 +336,11 @@ impl Wiring {
     }
 
     fn start_peers(
-        &self,
+        &mut self,
         listener: TcpListener,
         limits: SocketLimits,
         joins: Arc<JoinService>,
-        consensus_runtime: Handle,
+        driver: Mailbox<DriverMessage>,
     ) -> anyhow::Result<()> {
         let inbound = Arc::new(Inbound {
             membership: self.membership.clone(),
@@ -323,19 +351,25 @@ impl Wiring {
             unauthenticated_batches: self.metrics.unauthenticated_batches.clone(),
             events: self.events.clone(),
         });
-        let node_count = self.membership.get_newest_committee().quorums().node_count;
         let worker_count = self.settings.get_worker_thread_count();
-        let control_thread_count = count_control_threads(node_count, worker_count);
+        let payload_loops = self.start_payload_loops("payload", worker_count, &driver)?;
+        let catch_up_loops =
+            self.start_payload_loops("catch-up", worker_count.div_ceil(2), &driver)?;
+        let start_reading = move |connection: OpenConnection| {
+            let loops = match connection.channel {
+                Channel::Control => {
+                    return driver.send_message(DriverMessage::ControlConnection(connection));
+                }
+                Channel::Payload => &payload_loops,
+                Channel::CatchUp => &catch_up_loops,
+            };
+            loops[usize::from(connection.link.peer_id.0) % loops.len()].send_message(connection);
+        };
         let connector = Connector {
             host_key: self.options.host_key.clone(),
             settings: self.settings.clone(),
             inbound,
-            consensus_runtime,
-            control_threads: (control_thread_count > 0)
-                .then(|| ConnectionThreads::start("control", control_thread_count))
-                .transpose()?,
-            payload_threads: ConnectionThreads::start("payload", worker_count)?,
-            catch_up_runtime: DedicatedRuntime::start("catch-up", 1)?,
+            start_reading: Box::new(start_reading),
             metrics: self.metrics.clone(),
         };
         let handshake_runtime = DedicatedRuntime::start("peer-handshake", 1)?;
@@ -367,7 +401,12 @@ impl Wiring {
         Ok(())
     }
 
-    fn start_api(&mut self, listener: TcpListener, limits: SocketLimits) -> anyhow::Result<()> {
+    fn start_api(
+        &mut self,
+        listener: TcpListener,
+        limits: SocketLimits,
+        intake: Mailbox<IntakeMessage>,
+    ) -> anyhow::Result<()> {
         let served = Arc::new(ServedLedger {
             ledger: self.ledger.clone(),
             membership: self.membership.clone(),
@@ -388,7 +427,7 @@ impl Wiring {
             host_key: self.options.host_key.clone(),
             max_handshakes: limits.client_handshakes,
             handshake_runtime: DedicatedRuntime::start("handshake", thread_count)?,
-            append_threads: ConnectionThreads::start("append", thread_count)?,
+            intake,
             table: ConnectionTable::new(limits.client_connections, &self.metrics),
         };
         let task = tokio::spawn(serve_clients(

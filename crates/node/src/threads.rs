@@ -4,7 +4,6 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::anyhow;
-use futures::FutureExt;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -40,8 +39,15 @@ pub struct ConnectionThreads {
 impl ConnectionThreads {
     pub fn start(name: &'static str, thread_count: usize) -> io::Result<Self> {
         let stop = CancellationToken::new();
-        let start_thread =
-            |_| Ok(spawn_runtime_thread(name, stop.clone().cancelled_owned().map(Ok))?.0);
+        let start_thread = |_| {
+            let runtime = Builder::new_current_thread().thread_name(name).enable_all().build()?;
+            let (handle, stop) = (runtime.handle().clone(), stop.clone());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                runtime.block_on(stop.cancelled());
+                runtime.shutdown_background();
+            })?;
+            Ok(handle)
+        };
         let handles = (0..thread_count).map(start_thread).collect::<io::Result<_>>()?;
         Ok(Self { handles, next_index: AtomicUsize::new(0), _stop: stop.drop_guard() })
     }
@@ -76,25 +82,4 @@ where
         spawned?;
         receiver.await.map_err(|_| anyhow!("the {name} thread panicked"))?
     }
-}
-
-/// Runs `task` on a new thread with a runtime of its own, which the returned handle adds tasks to.
-/// The future completes when `task` ends, and the other tasks end with it.
-pub fn spawn_runtime_thread<F>(
-    name: &'static str,
-    task: F,
-) -> io::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<F>)>
-where
-    F: Future<Output = anyhow::Result<()>> + Send + 'static,
-{
-    let runtime = Builder::new_current_thread().thread_name(name).enable_all().build()?;
-    // Waking the future of `block_on` takes a system call, and waking a task does not.
-    let (handle, outcome) = (runtime.handle().clone(), runtime.spawn(task));
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new().name(name.into()).spawn(move || {
-        let outcome = runtime.block_on(outcome);
-        runtime.shutdown_background();
-        sender.send(outcome).ok();
-    })?;
-    Ok((handle, async move { receiver.await?.map_err(|_| anyhow!("the {name} thread panicked"))? }))
 }

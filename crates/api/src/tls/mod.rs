@@ -8,6 +8,7 @@ mod certificates;
 mod provider;
 #[cfg(feature = "server")]
 mod server;
+mod socket;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use self::certificates::{convert_key, issue_certificate, parse_key};
 use self::provider::{HandshakeKey, build_client_provider};
 #[cfg(feature = "server")]
 pub use self::server::build_server_config;
+pub use self::socket::{FrameBuffer, MAX_READ_BYTES, TlsSocket};
 
 const SERVER_NAME: &str = "nuvale";
 

@@ -1,15 +1,15 @@
 //! One `Append` call: sends submissions and verifies what the node answers.
 
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{Refusal, RefusalReason, Response, Transmission};
 use nuvale_types::merkle::{Frontier, RangeProof};
-use nuvale_types::{Checkpoint, Position, StreamKey};
+use nuvale_types::{Checkpoint, NodeId, Position, StreamKey, VerifiedCertificate};
 
+use super::event_loop::TaskHandle;
 use super::transport::Transport;
 use crate::NodeError;
 use crate::client::Node;
@@ -22,7 +22,7 @@ const MAX_UNANSWERED_BYTES: usize = 64 << 20;
 pub(super) struct Call {
     pub node: Node,
     stream: StreamKey,
-    transport: Transport,
+    pub transport: Transport,
     /// Each response with a certificate extends it.
     frontier: Frontier,
     checkpoint: Checkpoint,
@@ -34,11 +34,15 @@ pub(super) struct Call {
 
 impl Call {
     /// Returns when the node has shown that it has the client's highest checkpoint.
-    pub async fn open(mut node: Node, stream: StreamKey) -> Result<Self, NodeError> {
+    pub async fn open(
+        mut node: Node,
+        stream: StreamKey,
+        writer: TaskHandle,
+    ) -> Result<Self, NodeError> {
         let known = node.client.get_trusted_checkpoint();
         let first_request = build_first_request(&node, known.checkpoint, known.can_link_later());
-        let mut transport = Transport::open_framed(&mut node, first_request).await?;
-        let hashes = decode_hashes(&transport.receive().await?.hashes)?;
+        let (transport, response) = Transport::open(&mut node, first_request, writer).await?;
+        let hashes = decode_hashes(&response.hashes)?;
         let is_unlinked = hashes.is_empty() && known.can_link_later();
         let checkpoint = if is_unlinked { Checkpoint::empty() } else { known.checkpoint };
         let frontier = Frontier::from_hashes(checkpoint.size, hashes)?;
@@ -67,31 +71,25 @@ impl Call {
         {
             return Err(NodeError::Unavailable("too many submissions are unanswered".into()));
         }
-        self.transport.send(proto::AppendRequest { start: None, submissions: vec![encoded] })
-    }
-
-    pub fn poll_response(
-        &mut self,
-        task: &mut Context<'_>,
-    ) -> Poll<Result<proto::AppendResponse, NodeError>> {
-        self.transport.poll_response(task)
+        self.transport.send_submission(encoded)
     }
 
     /// Verifies a response, and raises the client's highest checkpoint before any caller learns of
-    /// an entry (P3). After an error or a cancellation the call is unusable.
-    pub async fn verify(
+    /// an entry (P3). `certificate` is the response's, if it has one. After an error the call is unusable.
+    pub fn verify(
         &mut self,
         response: proto::AppendResponse,
+        certificate: Option<VerifiedCertificate>,
     ) -> Result<Response<Arc<StreamProof>>, NodeError> {
         let mut answers = Response::new(Duration::from_micros(response.group_interval_us.into()));
+        answers.suggested_node =
+            response.suggested_node_id.and_then(|id| Some(NodeId(id.try_into().ok()?)));
         for refusal in response.refusals {
             answers
                 .refused
                 .push((self.take_unanswered(refusal.submission_index)?, convert_refusal(refusal)));
         }
-        if response.certificate.is_empty() && response.appended.is_empty() {
-            return Ok(answers);
-        }
+        let Some(certificate) = certificate else { return Ok(answers) };
         let mut appended: Vec<(Transmission, Position)> = Vec::new();
         for proto::Appended { submission_index, first_position } in response.appended {
             let transmission = self.take_unanswered(submission_index)?;
@@ -104,7 +102,6 @@ impl Call {
                 appended.push((transmission, Position(first_position)));
             }
         }
-        let certificate = self.node.verify_certificate(&response.certificate).await?;
         let runs = (appended.iter())
             .map(|(transmission, position)| (position.0, transmission.submission.leaf_hashes()));
         let tree = RangeProof { hashes: decode_hashes(&response.hashes)? }.verify(

@@ -1,53 +1,100 @@
 //! The calls of one writer, from their first connection attempt on.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_api::proto::AppendResponse;
-use nuvale_flow::{CallId, ProvedEntry, StreamQuery};
-use nuvale_types::{NodeId, StreamKey};
+use nuvale_flow::limits::BACKGROUND_TIMEOUT;
+use nuvale_flow::{CallId, ProvedEntry, Response, StreamQuery};
+use nuvale_types::{NodeId, StreamKey, VerifiedCertificate, VerifyError};
+use tokio::time::timeout;
 
+use super::background::Operation;
 use super::call::Call;
+use super::event_loop::TaskHandle;
 use crate::committed::StreamProof;
 use crate::read_stream::CertificateChoice;
 use crate::{Client, NodeError};
 
 pub(super) enum CallEvent {
     Opened,
-    Response(AppendResponse),
+    Response(Response<Arc<StreamProof>>),
     Page(StreamQuery, Vec<ProvedEntry<Arc<StreamProof>>>),
 }
 
-enum State {
-    Opening(BoxFuture<'static, Result<Call, NodeError>>),
-    Open(Box<Call>, Option<BoxFuture<'static, Result<CallEvent, NodeError>>>),
+#[derive(Default)]
+struct State {
+    opening: Option<Operation<Result<Call, NodeError>>>,
+    call: Option<Call>,
+    query: Option<Operation<Result<CallEvent, NodeError>>>,
+    responses: VecDeque<AppendResponse>,
+    /// Fetches the epoch proofs that the first response needs.
+    verification: Option<Operation<Result<VerifiedCertificate, NodeError>>>,
+    /// Follows the responses.
+    read_error: Option<NodeError>,
 }
 
 impl State {
-    fn poll_event(&mut self, task: &mut Context<'_>) -> Poll<Result<CallEvent, NodeError>> {
-        match self {
-            Self::Opening(opening) => opening.poll_unpin(task).map_ok(|call| {
-                *self = Self::Open(Box::new(call), None);
-                CallEvent::Opened
-            }),
-            Self::Open(call, query) => {
-                if let Poll::Ready(response) = call.poll_response(task) {
-                    return Poll::Ready(response.map(CallEvent::Response));
-                }
-                let page = query.as_mut().map_or(Poll::Pending, |query| query.poll_unpin(task));
-                query.take_if(|_| page.is_ready());
-                page
-            }
+    fn can_read(&self) -> bool {
+        self.responses.is_empty() && self.read_error.is_none()
+    }
+
+    fn poll_event(
+        &mut self,
+        writer: &TaskHandle,
+        registry: &Registry,
+    ) -> Result<Option<CallEvent>, NodeError> {
+        if let Some(opened) = Operation::take_result(&mut self.opening) {
+            self.call.insert(opened?).transport.register(registry, writer.token)?;
+            return Ok(Some(CallEvent::Opened));
         }
+        let (Some(call), Some(response)) = (&mut self.call, self.responses.front()) else {
+            return self
+                .read_error
+                .take()
+                .map(Err)
+                .or_else(|| Operation::take_result(&mut self.query))
+                .transpose();
+        };
+        let certificate = if self.verification.is_some() {
+            let Some(result) = Operation::take_result(&mut self.verification) else {
+                return Ok(None);
+            };
+            // The transport was not read meanwhile.
+            writer.wake_task();
+            Some(result?)
+        } else if response.certificate.is_empty() && response.appended.is_empty() {
+            None
+        } else {
+            match call.node.client.cluster().get_certificate_cache().verify(&response.certificate) {
+                Err(VerifyError::UnknownEpoch(_)) => {
+                    let (node, encoded) = (call.node.clone(), response.certificate.clone());
+                    self.verification = Some(Operation::start(writer, async move {
+                        timeout(BACKGROUND_TIMEOUT, node.verify_certificate(&encoded))
+                            .await
+                            .unwrap_or(Err(NodeError::Timeout))
+                    }));
+                    return Ok(None);
+                }
+                result => Some(result?),
+            }
+        };
+        let response = self.responses.pop_front().expect("there is a first response");
+        Ok(Some(CallEvent::Response(call.verify(response, certificate)?)))
     }
 }
 
-#[derive(Default)]
-pub(super) struct Calls(Vec<(CallId, NodeId, State)>);
+pub(super) struct Calls {
+    writer: TaskHandle,
+    states: Vec<(CallId, NodeId, State)>,
+}
 
 impl Calls {
+    pub fn new(writer: TaskHandle) -> Self {
+        Self { writer, states: Vec::with_capacity(1) }
+    }
+
     pub fn open_call(
         &mut self,
         call_id: CallId,
@@ -55,24 +102,32 @@ impl Calls {
         client: &Client,
         stream: StreamKey,
     ) {
-        let node = client.get_node(node_id).map_err(|error| NodeError::Refused(error.to_string()));
-        let opening = Box::pin(async move { Call::open(node?, stream).await });
-        self.0.push((call_id, node_id, State::Opening(opening)));
+        let (client, writer) = (client.clone(), self.writer.clone());
+        let opening = Some(Operation::start(&self.writer, async move {
+            // An epoch may just have removed the node.
+            let node = client
+                .get_node(node_id)
+                .map_err(|error| NodeError::Unavailable(error.to_string()))?;
+            Call::open(node, stream, writer).await
+        }));
+        self.states.push((call_id, node_id, State { opening, ..State::default() }));
     }
 
     pub fn close_call(&mut self, call_id: CallId) {
-        self.0.retain(|(id, ..)| *id != call_id);
+        self.states.retain(|(id, ..)| *id != call_id);
     }
 
     fn get_state(&mut self, call_id: CallId) -> &mut State {
-        &mut self.0.iter_mut().find(|(id, ..)| *id == call_id).expect("the call is not closed").2
+        &mut self
+            .states
+            .iter_mut()
+            .find(|(id, ..)| *id == call_id)
+            .expect("the call is not closed")
+            .2
     }
 
     pub fn get_call(&mut self, call_id: CallId) -> &mut Call {
-        match self.get_state(call_id) {
-            State::Open(call, _) => call,
-            State::Opening(_) => panic!("call {call_id:?} is used before it is open"),
-        }
+        self.get_state(call_id).call.as_mut().expect("the call is open")
     }
 
     pub fn start_query(
@@ -82,24 +137,39 @@ impl Calls {
         query: StreamQuery,
         choice: CertificateChoice,
     ) {
-        if let State::Open(call, slot) = self.get_state(call_id) {
-            let request = call.node.clone().read_stream(stream, query, choice);
-            *slot = Some(Box::pin(async move {
-                Ok(CallEvent::Page(query, request.await?.into_iter().map(Into::into).collect()))
-            }));
+        let request = self.get_call(call_id).node.clone().read_stream(stream, query, choice);
+        self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
+            Ok(CallEvent::Page(query, request.await?.into_iter().map(Into::into).collect()))
+        }));
+    }
+
+    pub fn handle_readiness(&mut self, readiness: Readiness) {
+        let calls = self.states.iter_mut().filter_map(|(.., state)| state.call.as_mut());
+        calls.for_each(|call| call.transport.handle_readiness(readiness));
+    }
+
+    /// Reads each call once, so that no node can keep the thread from its other writers.
+    pub fn read_responses(&mut self) {
+        for (.., state) in self.states.iter_mut().filter(|(.., state)| state.can_read()) {
+            state.read_error = (state.call.as_mut())
+                .and_then(|call| call.transport.read_responses(&mut state.responses).err());
         }
+    }
+
+    pub fn has_unread_data(&self) -> bool {
+        let is_readable = |state: &State| {
+            state.can_read() && state.call.as_ref().is_some_and(|call| call.transport.is_readable())
+        };
+        self.states.iter().any(|(.., state)| is_readable(state))
     }
 
     /// A call that returns an error must be closed before the next poll.
     pub fn poll_event(
         &mut self,
-        task: &mut Context<'_>,
-    ) -> Poll<(CallId, NodeId, Result<CallEvent, NodeError>)> {
-        for (call_id, node_id, state) in &mut self.0 {
-            if let Poll::Ready(event) = state.poll_event(task) {
-                return Poll::Ready((*call_id, *node_id, event));
-            }
-        }
-        Poll::Pending
+        registry: &Registry,
+    ) -> Option<(CallId, NodeId, Result<CallEvent, NodeError>)> {
+        self.states.iter_mut().find_map(|(call_id, node_id, state)| {
+            Some((*call_id, *node_id, state.poll_event(&self.writer, registry).transpose()?))
+        })
     }
 }

@@ -1,19 +1,21 @@
 //! The task of one writer: connects a `nuvale_flow::Writer` to the callers, the network and the clock.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
     CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions,
 };
 use nuvale_types::{NodeId, Position, StreamHead, StreamKey};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::timeout;
 
 use super::calls::{CallEvent, Calls};
 use super::duplicates::DuplicateCall;
+use super::event_loop::{Task, TaskHandle, TaskState};
 use super::inbox::{Inbox, Recipient};
 use super::sealer::Signer;
 use crate::client::Node;
@@ -26,6 +28,9 @@ use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, Stream
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Driver {
+    task: TaskHandle,
+    /// Runs the background operations.
+    runtime: Handle,
     client: Client,
     stream: StreamKey,
     options: StreamOptions,
@@ -42,6 +47,43 @@ pub(super) struct Driver {
     completions: Vec<Completion>,
 }
 
+impl Task for Driver {
+    fn handle_readiness(&mut self, readiness: Readiness) {
+        self.calls.handle_readiness(readiness);
+        self.duplicate_call.iter_mut().for_each(|call| call.handle_readiness(readiness));
+    }
+
+    /// The task ends once the `StreamWriter` is dropped and every entry has its outcome.
+    fn run_turn(&mut self, registry: &Registry) -> TaskState {
+        let runtime = self.runtime.clone();
+        let _context = runtime.enter();
+        let is_closed = self.inbox.take_entries(&mut self.arrivals);
+        self.writer.handle_entries(self.arrivals.drain(..), read_time());
+        self.calls.read_responses();
+        while let Some((call_id, node_id, event)) = self.calls.poll_event(registry) {
+            match event {
+                Ok(event) => self.handle_event(call_id, node_id, event),
+                Err(error) => {
+                    self.handle_failure(call_id, node_id, error);
+                    self.advance(read_time());
+                }
+            }
+        }
+        let now = read_time();
+        self.advance(now);
+        self.duplicate_call
+            .iter_mut()
+            .for_each(|call| call.exchange_messages(registry, self.task.token));
+        if is_closed && !self.writer.is_waiting() {
+            return TaskState::Finished;
+        }
+        self.inbox.publish_backlog(self.writer.get_backlog(now), now);
+        let wake_time =
+            if self.calls.has_unread_data() { Some(now) } else { self.writer.get_wake_time() };
+        TaskState::Waiting(wake_time.map(|time| convert_to_instant(time).into_std()))
+    }
+}
+
 impl Driver {
     pub fn new(
         client: Client,
@@ -49,6 +91,7 @@ impl Driver {
         head: StreamHead,
         inbox: Arc<Inbox>,
         options: StreamOptions,
+        task: TaskHandle,
     ) -> Self {
         let writer_options = WriterOptions {
             has_fixed_sequences: options.first_sequence.is_some(),
@@ -63,44 +106,15 @@ impl Driver {
             stream,
             options,
             inbox,
-            calls: Calls::default(),
+            calls: Calls::new(task.clone()),
+            task,
+            runtime: Handle::current(),
             duplicate_call: None,
             refresh_time: Timestamp::ZERO,
             last_failure: None,
             background: JoinSet::new(),
             arrivals: Vec::new(),
             completions: Vec::new(),
-        }
-    }
-
-    /// Runs until the `StreamWriter` is dropped and every entry has its outcome.
-    pub async fn run(mut self) {
-        let mut timer = std::pin::pin!(sleep_until(convert_to_instant(Timestamp::ZERO)));
-        loop {
-            let is_closed = self.inbox.take_entries(&mut self.arrivals);
-            let now = read_time();
-            self.writer.handle_entries(self.arrivals.drain(..), now);
-            self.advance(now);
-            if is_closed && !self.writer.is_waiting() {
-                return;
-            }
-            self.inbox.publish_backlog(self.writer.get_backlog(now), now);
-            let wake_time = self.writer.get_wake_time().map(convert_to_instant);
-            // A timer that fires early costs one idle iteration, and each reset takes a lock.
-            if let Some(time) = wake_time
-                && (timer.is_elapsed() || time < timer.deadline())
-            {
-                timer.as_mut().reset(time);
-            }
-            let (call_id, node_id, event) = tokio::select! {
-                biased;
-                event = poll_fn(|task| self.calls.poll_event(task)) => event,
-                () = self.inbox.wait_for_input() => continue,
-                () = &mut timer, if wake_time.is_some() => continue,
-            };
-            if let Err(error) = self.handle_event(call_id, node_id, event).await {
-                self.handle_failure(call_id, node_id, error);
-            }
         }
     }
 
@@ -149,32 +163,26 @@ impl Driver {
             }
             WriterAction::Duplicate { node_id, transmission } => {
                 if !self.duplicate_call.as_ref().is_some_and(|call| call.is_usable_for(node_id)) {
-                    self.duplicate_call =
-                        self.client.get_node(node_id).ok().map(DuplicateCall::open);
+                    self.duplicate_call = self
+                        .client
+                        .get_node(node_id)
+                        .ok()
+                        .map(|node| DuplicateCall::open(node, &self.task));
                 }
-                if let Some(call) = &self.duplicate_call {
-                    call.send_submission(&transmission.submission);
+                if let Some(call) = &mut self.duplicate_call {
+                    call.queue_submission(&transmission.submission);
                 }
             }
         }
     }
 
-    async fn handle_event(
-        &mut self,
-        call_id: CallId,
-        node_id: NodeId,
-        event: Result<CallEvent, NodeError>,
-    ) -> Result<(), NodeError> {
-        match event? {
+    fn handle_event(&mut self, call_id: CallId, node_id: NodeId, event: CallEvent) {
+        match event {
             CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
             CallEvent::Page(query, page) => {
                 self.writer.handle_page(call_id, query, page, read_time())
             }
             CallEvent::Response(response) => {
-                // Verification waits for the node if it needs epoch proofs.
-                let verification = self.calls.get_call(call_id).verify(response);
-                let response = timeout(BACKGROUND_TIMEOUT, verification).await;
-                let response = response.map_err(|_| NodeError::Timeout)??;
                 let refusals = response.refused.iter().map(|(_, refusal)| refusal);
                 if let Some(refusal) = refusals.max_by_key(|refusal| refusal.reason.is_permanent())
                 {
@@ -183,7 +191,6 @@ impl Driver {
                 self.writer.handle_response(call_id, response, read_time());
             }
         }
-        Ok(())
     }
 
     fn handle_failure(&mut self, call_id: CallId, node_id: NodeId, error: NodeError) {

@@ -7,6 +7,7 @@ use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::event_loop::TaskHandle;
 use crate::clock::read_time;
 use crate::{AppendError, Client, Cluster, CommittedEntry, Rejection, StreamOptions};
 
@@ -54,7 +55,7 @@ impl State {
 
 pub(super) struct Inbox {
     state: Mutex<State>,
-    has_input: Notify,
+    writer: TaskHandle,
     has_space: Notify,
     cluster: Cluster,
     timeout: Duration,
@@ -67,7 +68,7 @@ fn get_max_entry_bytes(cluster: &Cluster) -> usize {
 }
 
 impl Inbox {
-    pub fn new(client: &Client, options: &StreamOptions) -> Self {
+    pub fn new(client: &Client, options: &StreamOptions, writer: TaskHandle) -> Self {
         let state = State {
             entries: Vec::new(),
             entry_bytes: 0,
@@ -78,7 +79,7 @@ impl Inbox {
         };
         Self {
             state: Mutex::new(state),
-            has_input: Notify::new(),
+            writer,
             has_space: Notify::new(),
             cluster: client.cluster().clone(),
             timeout: client.0.options.timeout,
@@ -107,7 +108,7 @@ impl Inbox {
         let must_wake = state.backlog.wake_time.take_if(|time| *time <= now).is_some();
         drop(state);
         if must_wake {
-            self.has_input.notify_one();
+            self.writer.wake_task();
         }
     }
 
@@ -153,7 +154,7 @@ impl Inbox {
 
     pub fn close(&self) {
         self.state.lock().is_closed = true;
-        self.has_input.notify_one();
+        self.writer.wake_task();
     }
 
     /// Applies the limit of the newest known epoch.
@@ -175,14 +176,10 @@ impl Inbox {
         let was_full = self.must_wait(&state);
         state.backlog = backlog;
         if !state.entries.is_empty() && backlog.wake_time.is_some_and(|time| time <= now) {
-            self.has_input.notify_one();
+            self.writer.wake_task();
         }
         if was_full {
             self.has_space.notify_waiters();
         }
-    }
-
-    pub async fn wait_for_input(&self) {
-        self.has_input.notified().await;
     }
 }

@@ -1,12 +1,14 @@
 //! Appends to one stream: exactly once, in order, and grouped into submissions as load rises.
 //!
-//! A [`StreamWriter`] puts entries into an [`inbox`]. A task, the [`driver`], moves them into a
-//! `nuvale_flow::Writer`, which makes every decision, and performs its actions on the [`calls`].
+//! A [`StreamWriter`] puts entries into an [`inbox`]. Its [`driver`], a task of the [`event_loop`], moves them
+//! into a `nuvale_flow::Writer`, which makes every decision, and performs its actions on the [`calls`].
 
+mod background;
 mod call;
 mod calls;
 mod driver;
 mod duplicates;
+mod event_loop;
 mod inbox;
 mod sealer;
 mod transport;
@@ -21,6 +23,7 @@ use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
 use self::driver::Driver;
+use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
 use crate::{AppendError, Client, CommittedEntry, Error};
 
@@ -31,8 +34,8 @@ pub struct Completion {
     pub result: Result<CommittedEntry, AppendError>,
 }
 
-/// Receives the outcomes of one response or timeout, in the order of their appends. It runs on the
-/// writer's task and must not block.
+/// Receives the outcomes of one response or timeout, in the order of their appends. It runs on a
+/// thread that writers share, in the context of the runtime that opened the stream, and must not block.
 pub type CompletionCallback = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 
 #[derive(Clone)]
@@ -75,8 +78,19 @@ impl Client {
         if head == StreamHead::EMPTY {
             self.check_stream_limit(stream).await?;
         }
-        let inbox = Arc::new(Inbox::new(self, &options));
-        tokio::spawn(Driver::new(self.clone(), stream, head, inbox.clone(), options).run());
+        let task = TaskHandle::allocate().map_err(|error| {
+            tracing::error!(%error, "cannot start a thread for writers");
+            Error::Shutdown
+        })?;
+        let inbox = Arc::new(Inbox::new(self, &options, task.clone()));
+        task.start_task(Driver::new(
+            self.clone(),
+            stream,
+            head,
+            inbox.clone(),
+            options,
+            task.clone(),
+        ));
         Ok(StreamWriter { stream, first_sequence: head.next_sequence, inbox })
     }
 

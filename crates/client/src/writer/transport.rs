@@ -1,97 +1,167 @@
 //! Carries the messages of one `Append` call: on a connection of its own, or as a gRPC stream.
 
-use std::task::{Context, Poll};
-
-use futures::future::poll_fn;
+use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt};
 use nuvale_api::MAX_MESSAGE_BYTES;
-use nuvale_api::framing::MessageCodec;
+use nuvale_api::event_loop::{Readiness, Registry, Token};
+use nuvale_api::framing::{MessageCodec, encode_frame};
 use nuvale_api::proto::{AppendRequest, AppendResponse, FramedAppendResponse};
+use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES, TlsSocket};
+use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tokio_util::codec::{Encoder, Framed};
-use tonic::Streaming;
+use tokio_util::codec::Framed;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::NodeError;
+use super::event_loop::TaskHandle;
 use crate::client::Node;
-use crate::connection::Connection;
+use crate::error::NodeError;
 
-type Codec = MessageCodec<FramedAppendResponse>;
+const KEPT_BUFFER_BYTES: usize = 8 << 10;
+const MAX_QUEUED_GRPC_RESPONSES: usize = 16;
 
-/// The caller bounds the requests that are queued.
+/// No method blocks. The caller bounds the requests that are queued.
 pub(super) enum Transport {
     Framed {
-        frames: Box<Framed<Connection, Codec>>,
+        socket: Box<TlsSocket>,
+        frames: FrameBuffer,
         _permit: OwnedSemaphorePermit,
-        needs_flush: bool,
     },
     Grpc {
         requests: mpsc::UnboundedSender<AppendRequest>,
-        responses: Box<Streaming<AppendResponse>>,
+        responses: mpsc::Receiver<Result<AppendResponse, NodeError>>,
+        _receiver: AbortOnDropHandle<()>,
     },
 }
 
 impl Transport {
-    /// Falls back to gRPC if the client is at its limit of connections, or the node lacks the protocol.
-    pub async fn open_framed(
+    /// Also returns the response to `first_request`. Falls back to gRPC if the client is at its limit of
+    /// connections, or the node lacks the protocol.
+    pub async fn open(
         node: &mut Node,
         first_request: AppendRequest,
-    ) -> Result<Self, NodeError> {
+        writer: TaskHandle,
+    ) -> Result<(Self, AppendResponse), NodeError> {
         let Some((connection, _permit)) = node.connect_for_append().await? else {
-            return Self::open_grpc(node, first_request).await;
+            return Self::open_grpc(node, first_request, writer).await;
         };
-        let frames = Box::new(Framed::new(connection, Codec::new(MAX_MESSAGE_BYTES)));
-        let mut transport = Self::Framed { frames, _permit, needs_flush: false };
-        transport.send(first_request)?;
-        // The first response is empty.
-        transport.receive().await?;
-        Ok(transport)
+        let mut framed =
+            Framed::new(connection, MessageCodec::<FramedAppendResponse>::new(MAX_MESSAGE_BYTES));
+        framed.send(first_request).await.map_err(convert_error)?;
+        let mut response = AppendResponse::default();
+        // An empty response comes first.
+        for _ in 0..2 {
+            response = framed
+                .next()
+                .await
+                .ok_or_else(build_end_error)?
+                .map_err(convert_error)?
+                .into_result()?;
+        }
+        let frames =
+            FrameBuffer::new(framed.read_buffer().to_vec(), KEPT_BUFFER_BYTES, u32::from_be_bytes);
+        let (socket, tls) = framed.into_inner().into_inner();
+        let socket = Box::new(TlsSocket::new(socket, tls).map_err(convert_error)?);
+        Ok((Self::Framed { socket, frames, _permit }, response))
     }
 
-    async fn open_grpc(node: &mut Node, first_request: AppendRequest) -> Result<Self, NodeError> {
-        let (requests, receiver) = mpsc::unbounded_channel();
+    async fn open_grpc(
+        node: &mut Node,
+        first_request: AppendRequest,
+        writer: TaskHandle,
+    ) -> Result<(Self, AppendResponse), NodeError> {
+        let (requests, queued_requests) = mpsc::unbounded_channel();
         requests.send(first_request).expect("the channel is open");
-        let responses = node.rpc.append(UnboundedReceiverStream::new(receiver)).await?;
-        Ok(Self::Grpc { requests, responses: Box::new(responses.into_inner()) })
+        let mut stream =
+            node.rpc.append(UnboundedReceiverStream::new(queued_requests)).await?.into_inner();
+        let first_response = stream.message().await?.ok_or_else(build_end_error)?;
+        let (sender, responses) = mpsc::channel(MAX_QUEUED_GRPC_RESPONSES);
+        let receiver = tokio::spawn(async move {
+            let end = futures::stream::iter([Err(build_end_error())]);
+            let mut results = stream.map(|result| Ok(result?)).chain(end);
+            while let Some(result) = results.next().await
+                && sender.send(result).await.is_ok()
+            {
+                writer.wake_task();
+            }
+        });
+        Ok((
+            Self::Grpc { requests, responses, _receiver: AbortOnDropHandle::new(receiver) },
+            first_response,
+        ))
     }
 
-    /// The request may stay queued until the next call of [`Transport::receive`].
-    pub fn send(&mut self, request: AppendRequest) -> Result<(), NodeError> {
+    pub fn register(&mut self, registry: &Registry, token: Token) -> Result<(), NodeError> {
         match self {
-            Self::Framed { frames, needs_flush, .. } => {
-                *needs_flush = true;
-                Codec::new(0).encode(request, frames.write_buffer_mut()).map_err(convert_error)
+            Self::Framed { socket, .. } => socket.register(registry, token).map_err(convert_error),
+            Self::Grpc { .. } => Ok(()),
+        }
+    }
+
+    pub fn handle_readiness(&mut self, readiness: Readiness) {
+        if let Self::Framed { frames, .. } = self {
+            frames.handle_readiness(readiness);
+        }
+    }
+
+    /// Whether the last [`Transport::read_responses`] has left data in the socket.
+    pub fn is_readable(&self) -> bool {
+        matches!(self, Self::Framed { frames, .. } if frames.is_readable())
+    }
+
+    pub fn send_submission(&mut self, encoded: Bytes) -> Result<(), NodeError> {
+        let request = AppendRequest { start: None, submissions: vec![encoded] };
+        match self {
+            Self::Framed { socket, .. } => {
+                let mut frame = BytesMut::new();
+                encode_frame(&request, &mut frame).map_err(convert_error)?;
+                socket.queue_bytes([&frame]);
+                socket.flush_bytes().map_err(convert_error)
             }
             Self::Grpc { requests, .. } => requests.send(request).map_err(convert_error),
         }
     }
 
-    /// Cancel safe.
-    pub async fn receive(&mut self) -> Result<AppendResponse, NodeError> {
-        poll_fn(|task| self.poll_response(task)).await
-    }
-
-    pub fn poll_response(
+    /// Continues an incomplete write, and reads once. Responses that precede an error are still added.
+    pub fn read_responses(
         &mut self,
-        task: &mut Context<'_>,
-    ) -> Poll<Result<AppendResponse, NodeError>> {
-        let result = match self {
-            Self::Framed { frames, needs_flush, .. } => {
-                if *needs_flush {
-                    let flushed = SinkExt::<AppendRequest>::poll_flush_unpin(frames, task);
-                    *needs_flush = flushed.map_err(convert_error)?.is_pending();
+        received: &mut impl Extend<AppendResponse>,
+    ) -> Result<(), NodeError> {
+        match self {
+            Self::Framed { socket, frames, .. } => {
+                if frames.is_readable() {
+                    socket.read_into(frames, MAX_READ_BYTES).map_err(convert_error)?;
                 }
-                let frame = frames.poll_next_unpin(task).map_err(convert_error)?;
-                frame.map(|frame| frame.map(FramedAppendResponse::into_result))
+                while let Some(frame) = frames.take_frame() {
+                    let response = FramedAppendResponse::decode(Bytes::copy_from_slice(frame))
+                        .map_err(convert_error)?;
+                    received.extend([response.into_result()?]);
+                }
+                if frames.peek_length().is_some_and(|length| length as usize > MAX_MESSAGE_BYTES) {
+                    return Err(convert_error(format!(
+                        "a response exceeds {MAX_MESSAGE_BYTES} bytes"
+                    )));
+                }
+                if frames.is_ended() {
+                    Err(build_end_error())
+                } else {
+                    socket.flush_bytes().map_err(convert_error)
+                }
             }
-            Self::Grpc { responses, .. } => responses.poll_next_unpin(task),
-        };
-        result.map(|result| {
-            result
-                .transpose()?
-                .ok_or_else(|| NodeError::Unavailable("the node ended the call".into()))
-        })
+            Self::Grpc { responses, .. } => {
+                for result in
+                    std::iter::from_fn(|| responses.try_recv().ok()).take(MAX_QUEUED_GRPC_RESPONSES)
+                {
+                    received.extend([result?]);
+                }
+                Ok(())
+            }
+        }
     }
+}
+
+fn build_end_error() -> NodeError {
+    NodeError::Unavailable("the node ended the call".into())
 }
 
 fn convert_error(error: impl ToString) -> NodeError {

@@ -26,7 +26,7 @@ use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::timers::Timer;
-use crate::{Message, Output, Recipients, Timestamp, VoteRouting};
+use crate::{Message, Output, Timestamp, VoteRouting};
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -73,18 +73,16 @@ impl Availability {
         self.stale_batches = StaleBatches::new(self.config.committee.get_leader(view), now);
     }
 
-    /// Admits a batch to the pool, and sends it to all nodes if it is this node's own.
+    /// Admits a batch to the pool.
     pub fn handle_batch(
         &mut self,
         sender: NodeId,
         batch: &Arc<Batch>,
         environment: &mut Environment,
     ) {
-        if sender == self.config.node_id {
-            environment.outbox.push(Output::SendBatch(Recipients::All, batch.clone()));
-            if self.config.settings.vote_routing == VoteRouting::Leader {
-                self.unproposed_batches.insert_batch(batch.digest(), environment.now());
-            }
+        if sender == self.config.node_id && self.config.settings.vote_routing == VoteRouting::Leader
+        {
+            self.unproposed_batches.insert_batch(batch.digest(), environment.now());
         }
         self.insert_batch(sender, batch.clone(), environment);
     }

@@ -5,7 +5,7 @@ use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 use super::Replica;
 use crate::availability::{answer_batch_query, serve_batches, serve_blocks, serve_certificate};
 use crate::core::EnclaveEvent;
-use crate::{Envelope, Input, Message, Output, Timestamp};
+use crate::{Envelope, Input, Message, Output, Recipients, Timestamp};
 
 impl Replica {
     pub fn handle_input(&mut self, now: Timestamp, input: Input) {
@@ -17,6 +17,7 @@ impl Replica {
                 }
             }
             Input::Batch { sender, batch } => self.handle_batch(sender, batch),
+            Input::SentBatch(batch) => self.admit_batch(self.config.node_id, &batch),
             Input::Connection { peer, is_connected } => {
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
@@ -162,11 +163,20 @@ impl Replica {
     }
 
     pub(super) fn handle_batch(&mut self, sender: NodeId, batch: VerifiedBatch) {
+        if sender == self.config.node_id && batch.header().epoch == self.config.epoch() {
+            self.environment
+                .outbox
+                .push(Output::SendBatch(Recipients::All, batch.as_shared().clone()));
+        }
+        self.admit_batch(sender, &batch);
+    }
+
+    fn admit_batch(&mut self, sender: NodeId, batch: &VerifiedBatch) {
         if batch.header().epoch == self.config.epoch() {
             self.availability.handle_batch(sender, batch.as_shared(), &mut self.environment);
-            self.pacemaker.record_batch(sender, &batch, &mut self.environment);
+            self.pacemaker.record_batch(sender, batch, &mut self.environment);
             if let Some(proposer) = &mut self.proposer {
-                proposer.enqueue_batch(sender, &batch, self.environment.now());
+                proposer.enqueue_batch(sender, batch, self.environment.now());
             }
         }
     }

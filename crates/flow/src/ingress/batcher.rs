@@ -57,7 +57,7 @@ pub struct Batcher {
     /// The submissions that the driver is verifying.
     unverified: Vec<Admission>,
     unverified_previous_nonce: Option<u64>,
-    next_batch_time: Timestamp,
+    pub next_batch_time: Timestamp,
     last_nonce: u64,
     /// By nonce.
     uncommitted: BTreeMap<u64, UncommittedBatch>,

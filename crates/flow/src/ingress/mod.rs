@@ -308,6 +308,10 @@ impl Ingress {
         self.expiry_time.into_iter().chain(self.batcher.get_wake_time()).min()
     }
 
+    pub fn get_next_batch_time(&self) -> Timestamp {
+        self.batcher.next_batch_time
+    }
+
     pub fn poll_answers(&mut self) -> Option<(CallId, Answers)> {
         let (call_id, answers) = self.answers.pop_first()?;
         let (group_interval, suggested_node) =

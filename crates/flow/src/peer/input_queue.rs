@@ -68,21 +68,35 @@ impl<Input, Permit> InputQueue<Input, Permit> {
         connection.chunks.push_back((inputs.into_iter(), permit));
     }
 
-    /// Between steps: whether no input waits.
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    /// Between steps: whether an input of a peer that is not paused waits.
+    pub fn has_input(&self, is_paused: impl Fn(NodeId) -> bool) -> bool {
+        self.find_next_turn(is_paused).is_some()
+    }
+
+    fn find_next_turn(
+        &self,
+        is_paused: impl Fn(NodeId) -> bool,
+    ) -> Option<(Duration, ConnectionId)> {
+        self.waiting.iter().copied().find(|&(_, (peer, _))| !is_paused(peer))
     }
 
     /// A step calls this until it returns `None`. The time between two calls is charged to the input
     /// that the first one returned.
-    pub fn pop_input(&mut self, now: Timestamp) -> Option<Input> {
+    pub fn pop_input(
+        &mut self,
+        now: Timestamp,
+        is_paused: impl Fn(NodeId) -> bool,
+    ) -> Option<Input> {
         let started_at = self.step.map_or(now, |step| step.started_at);
         self.charge_last_input(now);
         if now >= started_at + MAX_STEP_DURATION {
             return None;
         }
-        let (used_time, connection_id) = self.waiting.pop_first()?;
-        self.current_used_time = used_time;
+        let (used_time, connection_id) = self.find_next_turn(is_paused)?;
+        self.waiting.remove(&(used_time, connection_id));
+        // A paused connection saves up no time.
+        self.current_used_time = self.current_used_time.max(used_time);
+        self.get_connection(connection_id).used_time = self.current_used_time;
         self.step = Some(Step { started_at, connection_id, popped_at: now });
         let chunks = &mut self.get_connection(connection_id).chunks;
         let input = chunks[0].0.next();
@@ -115,7 +129,8 @@ mod tests {
     /// Each input is the number of microseconds that it takes.
     fn run_step<Permit>(queue: &mut InputQueue<u64, Permit>) -> Vec<u64> {
         let mut now = Timestamp::ZERO;
-        let handle_next = || queue.pop_input(now).inspect(|us| now += Duration::from_micros(*us));
+        let handle_next =
+            || queue.pop_input(now, |_| false).inspect(|us| now += Duration::from_micros(*us));
         std::iter::from_fn(handle_next).collect()
     }
 
@@ -124,10 +139,10 @@ mod tests {
         let mut queue = InputQueue::default();
         queue.push_inputs(BATCHES, vec![150, 151, 152, 153], ());
         assert_eq!(run_step(&mut queue), [150, 151]);
-        assert!(!queue.is_empty());
+        assert!(queue.has_input(|_| false));
         queue.push_inputs(VOTES, vec![1, 2, 3], ());
         assert_eq!(run_step(&mut queue), [1, 2, 3, 152, 153]);
-        assert!(queue.is_empty());
+        assert!(!queue.has_input(|_| false));
     }
 
     #[test]
@@ -136,6 +151,18 @@ mod tests {
         queue.push_inputs(VOTES, vec![10; 9], ());
         run_step(&mut queue);
         queue.push_inputs(BATCHES, vec![20, 21], ());
+        queue.push_inputs(VOTES, vec![1], ());
+        assert_eq!(run_step(&mut queue), [20, 1, 21]);
+    }
+
+    #[test]
+    fn a_paused_peer_keeps_its_inputs_delays_no_other_and_saves_up_no_time() {
+        let (mut queue, is_paused) = (InputQueue::default(), |peer| peer == BATCHES.0);
+        queue.push_inputs(BATCHES, vec![20, 21], ());
+        assert!(!queue.has_input(is_paused));
+        queue.push_inputs(VOTES, vec![100, 10], ());
+        let inputs = [0, 100, 110].map(|us| queue.pop_input(Duration::from_micros(us), is_paused));
+        assert_eq!(inputs, [Some(100), Some(10), None]);
         queue.push_inputs(VOTES, vec![1], ());
         assert_eq!(run_step(&mut queue), [20, 1, 21]);
     }

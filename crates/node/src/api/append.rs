@@ -1,9 +1,5 @@
-//! The `Append` method.
-//!
-//! The response stream also drives the request stream. A client that stops reading responses
-//! therefore stops being read, which bounds the memory of its call.
+//! The `Append` method: its start, its responses, and its form as a stream for gRPC.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,79 +7,40 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, AppendRequest, AppendResponse, Appended, Freshness};
-use nuvale_flow::{Answers, CallId, Outcome, Refusal, RefusalReason};
+use nuvale_flow::{CallId, Refusal, RefusalReason};
+use nuvale_stages::Reply;
+use nuvale_storage::LedgerReader;
 use nuvale_types::encoding::encode;
 use nuvale_types::merkle::SubtreeSource;
-use nuvale_types::{ClientRole, Submission, VerifiedCertificate};
+use nuvale_types::{ClientRole, Digest, MemberId};
 use tokio::sync::mpsc;
 use tonic::Status;
 
-use super::call::Call;
-use crate::ingress::Ingress;
+use super::call::{Call, Read};
+use crate::ingress::{Ingress, OpenCall, ReplySink};
 
 /// How long a new call waits for the node to reach the client's size.
 const START_WAIT_MS: u32 = 200;
 
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
-struct AppendCall {
-    call: Call,
-    ingress: Arc<Ingress>,
-    call_id: CallId,
-    /// `None` once the client has finished sending.
-    requests: Option<Requests>,
-    /// False while submissions wait for capacity.
-    may_read: bool,
-    unanswered_count: usize,
-    answers: mpsc::UnboundedReceiver<Answers>,
+pub struct StartedCall {
+    pub prover: Prover,
+    pub member_id: MemberId,
     /// The size of the client's frontier.
-    proven_size: u64,
-    /// The call then fails instead of reading the archive, and the client starts another.
-    accepts_empty_frontier: bool,
+    pub proven_size: u64,
+    pub first_response: AppendResponse,
+    pub first_submissions: Vec<Bytes>,
 }
 
-impl Drop for AppendCall {
-    fn drop(&mut self) {
-        self.ingress.close_call(self.call_id);
-    }
-}
-
-/// The content of the next response.
-#[derive(Default)]
-struct Content {
-    certificate: Option<VerifiedCertificate>,
-    appended: Vec<(u64, Range<u64>)>,
-    refusals: Vec<proto::Refusal>,
-    group_interval_us: u32,
-}
-
-fn convert_refusal(submission_index: u64, refusal: Refusal) -> proto::Refusal {
-    let reason = match refusal.reason {
-        RefusalReason::Invalid => proto::RefusalReason::Invalid,
-        RefusalReason::SequenceUsed => proto::RefusalReason::SequenceUsed,
-        RefusalReason::OutOfOrder => proto::RefusalReason::OutOfOrder,
-        RefusalReason::Overloaded => proto::RefusalReason::Overloaded,
-        RefusalReason::Retry => proto::RefusalReason::Retry,
-        RefusalReason::TooManyStreams => proto::RefusalReason::TooManyStreams,
-    };
-    let retry_after_ms = refusal.retry_after.as_millis() as u32;
-    proto::Refusal {
-        submission_index,
-        reason: reason.into(),
-        retry_after_ms,
-        detail: refusal.detail,
-    }
-}
-
-pub async fn start_append(
+pub async fn start_call(
     call: Call,
-    ingress: Arc<Ingress>,
-    mut requests: Requests,
-) -> Result<BoxStream<'static, Result<AppendResponse, Status>>, Status> {
+    first_request: impl Future<Output = Result<Option<AppendRequest>, Status>>,
+) -> Result<StartedCall, Status> {
     let ClientRole::Member(member_id) = call.role else {
         return Err(Status::permission_denied("only a member may append"));
     };
-    let first = requests.try_next().await?.unwrap_or_default();
+    let first = first_request.await?.unwrap_or_default();
     let start =
         first.start.ok_or_else(|| Status::invalid_argument("the first request lacks start"))?;
     let ledger_id = call.served.membership.get_committee().ledger_id();
@@ -102,107 +59,147 @@ pub async fn start_append(
     });
     let frontier = read_frontier.await?;
     let proven_size = if frontier.is_empty() { 0 } else { known_size };
-
-    let (call_id, answers) = ingress.open_call(member_id);
-    let mut append_call = AppendCall {
-        call,
-        ingress,
-        call_id,
-        requests: Some(requests),
-        may_read: true,
-        unanswered_count: 0,
-        answers,
+    Ok(StartedCall {
+        prover: Prover { call, accepts_empty_frontier },
+        member_id,
         proven_size,
-        accepts_empty_frontier,
+        first_response: AppendResponse { hashes: encode_hashes(&frontier), ..Default::default() },
+        first_submissions: first.submissions,
+    })
+}
+
+/// Adds the Merkle proof to each reply of one call.
+pub struct Prover {
+    pub call: Call,
+    /// The call then fails instead of reading the archive, and the client starts another.
+    accepts_empty_frontier: bool,
+}
+
+impl Prover {
+    /// Returns `None` if the proof needs the disk.
+    pub fn try_build_response(&self, reply: &Reply) -> Result<Option<AppendResponse>, Status> {
+        let hashes = self.call.read_from_memory(&self.plan_proof(reply))?;
+        Ok(hashes.map(|hashes| convert_reply(reply, &hashes)))
+    }
+
+    pub async fn build_response(&self, reply: &Reply) -> Result<AppendResponse, Status> {
+        Ok(convert_reply(reply, &self.call.read_for_append(self.plan_proof(reply)).await?))
+    }
+
+    fn plan_proof(&self, reply: &Reply) -> impl Read<Vec<Digest>> + use<> {
+        let sizes = (reply.certificate.as_ref())
+            .map(|certificate| reply.proven_size..certificate.checkpoint().size);
+        let runs: Vec<_> = reply.appended.iter().map(|(_, positions)| positions.clone()).collect();
+        let is_local = self.accepts_empty_frontier && reply.proven_size > 0;
+        move |reader: LedgerReader<'_>| {
+            let Some(sizes) = sizes.clone() else { return Ok(Vec::new()) };
+            let reader = if is_local { reader.without_archive() } else { reader };
+            Ok(reader.prove_range(sizes, runs.iter().cloned())?.hashes)
+        }
+    }
+}
+
+fn convert_reply(reply: &Reply, hashes: &[Digest]) -> AppendResponse {
+    let appended = reply.appended.iter();
+    AppendResponse {
+        certificate: reply.certificate.as_deref().map(encode).unwrap_or_default().into(),
+        appended: appended
+            .map(|(index, positions)| Appended {
+                submission_index: *index,
+                first_position: positions.start,
+            })
+            .collect(),
+        hashes: encode_hashes(hashes),
+        refusals: reply.refusals.iter().cloned().map(convert_refusal).collect(),
+        group_interval_us: reply.group_interval.as_micros() as u32,
+        suggested_node_id: reply.suggested_node.map(|node_id| node_id.0.into()),
+    }
+}
+
+fn convert_refusal((submission_index, refusal): (u64, Refusal)) -> proto::Refusal {
+    let reason = match refusal.reason {
+        RefusalReason::Invalid => proto::RefusalReason::Invalid,
+        RefusalReason::SequenceUsed => proto::RefusalReason::SequenceUsed,
+        RefusalReason::OutOfOrder => proto::RefusalReason::OutOfOrder,
+        RefusalReason::Overloaded => proto::RefusalReason::Overloaded,
+        RefusalReason::Retry => proto::RefusalReason::Retry,
+        RefusalReason::TooManyStreams => proto::RefusalReason::TooManyStreams,
     };
-    append_call.receive_submissions(first.submissions)?;
-    let first_response = AppendResponse { hashes: encode_hashes(&frontier), ..Default::default() };
-    let responses = futures::stream::try_unfold(append_call, async |mut append_call| {
-        Ok(append_call.wait_for_response().await?.map(|response| (response, append_call)))
+    let retry_after_ms = refusal.retry_after.as_millis() as u32;
+    proto::Refusal {
+        submission_index,
+        reason: reason.into(),
+        retry_after_ms,
+        detail: refusal.detail,
+    }
+}
+
+impl ReplySink for mpsc::UnboundedSender<Reply> {
+    fn deliver_reply(&self, _: CallId, reply: Reply) {
+        // The call may have ended.
+        self.send(reply).ok();
+    }
+}
+
+/// The response stream also drives the request stream. A client that stops reading responses
+/// therefore stops being read, which bounds the memory of its call.
+struct StreamedCall {
+    prover: Prover,
+    ingress: Arc<Ingress>,
+    open_call: OpenCall,
+    requests: Requests,
+    /// False while submissions wait for credit, and after the last request.
+    may_read: bool,
+    has_ended: bool,
+    replies: mpsc::UnboundedReceiver<Reply>,
+}
+
+pub async fn start_append(
+    call: Call,
+    ingress: Arc<Ingress>,
+    mut requests: Requests,
+) -> Result<BoxStream<'static, Result<AppendResponse, Status>>, Status> {
+    let StartedCall { prover, member_id, proven_size, first_response, first_submissions } =
+        start_call(call, requests.try_next()).await?;
+    let (sink, replies) = mpsc::unbounded_channel();
+    let open_call = ingress.open_call(member_id, proven_size, Arc::new(sink));
+    let may_read = ingress.handle_request(open_call.id, first_submissions);
+    let call =
+        StreamedCall { prover, ingress, open_call, requests, may_read, has_ended: false, replies };
+    let responses = futures::stream::try_unfold(call, async |mut call| {
+        Ok(call.wait_for_response().await?.map(|response| (response, call)))
     });
     Ok(futures::stream::iter([Ok(first_response)]).chain(responses).boxed())
 }
 
-impl AppendCall {
+impl StreamedCall {
     /// Returns `None` when the client has finished and has every answer.
     async fn wait_for_response(&mut self) -> Result<Option<AppendResponse>, Status> {
-        let mut content = Content::default();
-        loop {
-            while let Ok(answers) = self.answers.try_recv() {
-                self.collect_answers(answers, &mut content);
-            }
-            if !content.appended.is_empty() || !content.refusals.is_empty() {
-                return self.build_response(content).await.map(Some);
-            }
-            if self.requests.is_none() && self.unanswered_count == 0 {
-                return Ok(None);
-            }
+        while !self.has_ended {
             tokio::select! {
                 biased;
-                Some(answers) = self.answers.recv() => self.collect_answers(answers, &mut content),
-                Some(request) = async { Some(self.requests.as_mut()?.try_next().await) }, if self.may_read => match request? {
-                    Some(request) => self.receive_submissions(request.submissions)?,
-                    None => self.requests = None,
-                },
-            }
-        }
-    }
-
-    fn receive_submissions(&mut self, submissions: Vec<Bytes>) -> Result<(), Status> {
-        self.call.check_role()?;
-        self.unanswered_count += submissions.len();
-        let submissions = submissions.into_iter().map(Submission::decode).collect();
-        self.may_read = self.ingress.handle_request(self.call_id, submissions);
-        Ok(())
-    }
-
-    fn collect_answers(&mut self, answers: Answers, content: &mut Content) {
-        content.group_interval_us = answers.group_interval.as_micros() as u32;
-        self.may_read |= answers.may_read;
-        self.unanswered_count -= answers.by_submission.len();
-        for (submission_index, outcome) in answers.by_submission {
-            let proven_size =
-                content.appended.last().map_or(self.proven_size, |(_, positions)| positions.end);
-            let refusal = match outcome {
-                Outcome::Appended(positions) if positions.start >= proven_size => {
-                    content.appended.push((submission_index, positions));
-                    content.certificate.clone_from(&answers.certificate);
-                    continue;
+                Some(reply) = self.replies.recv() => {
+                    self.may_read |= reply.may_read;
+                    self.has_ended = reply.is_last;
+                    if reply.has_answers() {
+                        return self.prover.build_response(&reply).await.map(Some);
+                    }
                 }
-                // The call sent this submission twice, and the proof can cover it once.
-                Outcome::Appended(_) => RefusalReason::SequenceUsed.into(),
-                Outcome::Refused(refusal) => refusal,
-            };
-            if refusal.reason == RefusalReason::Overloaded {
-                self.ingress.count_overload_refusal();
+                request = self.requests.try_next(), if self.may_read => self.receive_request(request?)?,
             }
-            content.refusals.push(convert_refusal(submission_index, refusal));
         }
+        Ok(None)
     }
 
-    async fn build_response(&mut self, content: Content) -> Result<AppendResponse, Status> {
-        let Content { certificate, appended, refusals, group_interval_us } = content;
-        let mut response = AppendResponse { refusals, group_interval_us, ..Default::default() };
-        if let Some(certificate) = certificate {
-            let sizes = self.proven_size..certificate.checkpoint().size;
-            self.proven_size = sizes.end;
-            let runs: Vec<_> = appended.iter().map(|(_, positions)| positions.clone()).collect();
-            let is_local = self.accepts_empty_frontier && sizes.start > 0;
-            let proof = self
-                .call
-                .read_for_append(move |reader| {
-                    let reader = if is_local { reader.without_archive() } else { reader };
-                    reader.prove_range(sizes.clone(), runs.iter().cloned())
-                })
-                .await?;
-            response.hashes = encode_hashes(&proof.hashes);
-            response.certificate = encode(&*certificate).into();
-            let to_message = |(submission_index, positions): (u64, Range<u64>)| Appended {
-                submission_index,
-                first_position: positions.start,
-            };
-            response.appended = appended.into_iter().map(to_message).collect();
-        }
-        Ok(response)
+    fn receive_request(&mut self, request: Option<AppendRequest>) -> Result<(), Status> {
+        let call_id = self.open_call.id;
+        let Some(request) = request else {
+            self.may_read = false;
+            self.ingress.update_stage(|stage, _| stage.handle_end_of_requests(call_id));
+            return Ok(());
+        };
+        self.prover.call.check_role()?;
+        self.may_read = self.ingress.handle_request(call_id, request.submissions);
+        Ok(())
     }
 }

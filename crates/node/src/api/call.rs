@@ -169,7 +169,7 @@ impl Call {
     }
 
     /// Returns `None` if `read` needs the disk.
-    fn read_from_memory<T>(&self, read: &impl Read<T>) -> Result<Option<T>, Status> {
+    pub fn read_from_memory<T>(&self, read: &impl Read<T>) -> Result<Option<T>, Status> {
         match read(self.served.ledger.get_interruptible_reader(&|| false)) {
             Err(StorageError::Interrupted) => Ok(None),
             result => result.map(Some).map_err(convert_storage_error),

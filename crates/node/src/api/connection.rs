@@ -8,6 +8,7 @@ use std::task::{Context as TaskContext, Poll};
 
 use foldhash::HashMap;
 use nuvale_api::framing::enable_keepalive;
+use nuvale_api::tls::TlsSocket;
 use nuvale_types::PublicKey;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -88,7 +89,7 @@ impl ConnectionTable {
                 reads_for_appends: ReadShare::new(MAX_READS_PER_KEY),
             })
         });
-        let _charges = [
+        let charges = [
             caller.descriptors.try_charge(1).ok()?,
             caller.sessions.try_charge(CONNECTION_COST_BYTES).ok()?,
         ];
@@ -98,7 +99,7 @@ impl ConnectionTable {
         // The kernel closes a connection whose client accepts no data for this long.
         set_tcp_user_timeout(socket.get_ref(), TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
         let (caller, is_write_blocked) = (caller.clone(), Arc::default());
-        Some(ClientConnection { stream, caller, is_write_blocked, _charges })
+        Some(ClientConnection { stream, caller, is_write_blocked, charges })
     }
 }
 
@@ -107,12 +108,18 @@ pub struct ClientConnection {
     pub caller: Arc<Caller>,
     /// Whether the last write or flush had to wait.
     pub is_write_blocked: Arc<AtomicBool>,
-    _charges: [Charge; 2],
+    charges: [Charge; 2],
 }
 
 impl ClientConnection {
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         move_to_current_runtime(self.stream.get_mut().0)
+    }
+
+    /// The charges must live as long as the socket.
+    pub fn into_socket(self) -> io::Result<(TlsSocket, [Charge; 2])> {
+        let (socket, tls) = self.stream.into_inner();
+        Ok((TlsSocket::new(socket, tls)?, self.charges))
     }
 
     pub fn get_protocol(&self) -> Option<&[u8]> {

@@ -8,6 +8,7 @@ mod framed;
 mod framed_reads;
 mod grpc;
 mod grpc_requests;
+mod intake;
 mod message;
 mod read;
 mod read_pool;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
+use nuvale_api::event_loop::Mailbox;
 use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
 use nuvale_api::proto::ledger_server::{Ledger, LedgerServer};
 use nuvale_api::proto::*;
@@ -31,16 +33,18 @@ pub use self::admin::Admin;
 use self::call::Call;
 pub use self::call::ServedLedger;
 pub use self::connection::ConnectionTable;
+pub use self::framed::IntakeMessage;
 use self::framed::serve_framed_append;
 use self::framed_reads::{serve_framed_reads, start_read_threads};
 use self::grpc::GrpcServer;
+pub use self::intake::Intake;
 use self::message::MAX_REQUEST_BYTES;
 pub use self::read_pool::ReadPool;
 pub use self::starting::serve_start_status;
 pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
 use crate::listener::{accept_connections, accept_tls};
-use crate::threads::{ConnectionThreads, DedicatedRuntime};
+use crate::threads::DedicatedRuntime;
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
@@ -50,19 +54,13 @@ pub struct ClientPort {
     pub host_key: SigningKey,
     pub max_handshakes: usize,
     pub handshake_runtime: DedicatedRuntime,
-    pub append_threads: ConnectionThreads,
+    pub intake: Mailbox<IntakeMessage>,
     pub table: ConnectionTable,
 }
 
 pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result<()> {
-    let ClientPort {
-        listener,
-        host_key,
-        max_handshakes,
-        handshake_runtime,
-        append_threads,
-        mut table,
-    } = port;
+    let ClientPort { listener, host_key, max_handshakes, handshake_runtime, intake, mut table } =
+        port;
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
     let membership = served.membership.clone();
     let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
@@ -78,8 +76,12 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
     while let Some((key, stream)) = connections.next().await {
         let Some(connection) = table.admit(key, stream) else { continue };
         if connection.get_protocol() == Some(FRAMED_APPEND_PROTOCOL) {
-            let call = serve_framed_append(served.clone(), ingress.clone(), connection);
-            append_threads.select_runtime().spawn(call);
+            tokio::spawn(serve_framed_append(
+                served.clone(),
+                ingress.clone(),
+                intake.clone(),
+                connection,
+            ));
         } else if connection.get_protocol() == Some(FRAMED_READ_PROTOCOL) {
             read_threads.select_runtime().spawn(serve_framed_reads(served.clone(), connection));
         } else {

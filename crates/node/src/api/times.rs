@@ -118,11 +118,11 @@ pub async fn get_block_times(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::events::create_event_queue;
 
     #[test]
     fn a_thousand_calls_in_a_second_request_five_blocks() {
-        let (events, receiver) = create_event_queue();
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        let events = EventSender::new(move |event| sender.send(event).unwrap());
         let (requester, start) = (BlockRequester::new(events), Instant::now());
         (0..1000).for_each(|ms| requester.request_block(start + Duration::from_millis(ms)));
         assert_eq!(receiver.len(), 5);

@@ -1,46 +1,64 @@
-//! One connection to the enclave, served by the calling runtime.
+//! One connection to the enclave, served by the consensus thread's event loop.
 
-use std::io;
+use std::io::{self, ErrorKind, Read, Write};
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use nuvale_enclave::{MAX_FRAME_BYTES, Request, Response};
-use nuvale_types::encoding::{decode, encode};
-use tokio::net::UnixStream;
-use tokio::sync::mpsc;
-use tokio_util::codec::LengthDelimitedCodec;
+use mio::Interest;
+use mio::net::UnixStream;
+use nuvale_api::event_loop::{Registry, Token};
+use nuvale_enclave::{Request, Response, read_frame, write_frame};
 
-/// Dropping it closes the connection.
-pub struct Channel(mpsc::UnboundedSender<Bytes>);
+/// It has at most one request in flight. Dropping it closes the connection.
+pub struct Channel {
+    stream: UnixStream,
+    unwritten: Vec<u8>,
+    received: Vec<u8>,
+}
+
+fn ignore_would_block(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
 
 impl Channel {
-    /// Calls `deliver` with each response, and with `None` when the connection has ended.
-    pub fn start(
+    pub fn register(
         stream: std::os::unix::net::UnixStream,
-        deliver: impl Fn(Option<Response>) + Send + Sync + 'static,
+        registry: &Registry,
+        token: Token,
     ) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        let (reader, writer) = UnixStream::from_std(stream)?.into_split();
-        let codec =
-            *LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES);
-        let (sender, mut receiver) = mpsc::unbounded_channel();
-        let requests = futures::stream::poll_fn(move |task| receiver.poll_recv(task));
-        tokio::spawn(async move {
-            let responses = codec.new_read(reader).try_for_each(async |frame| {
-                deliver(Some(decode(&frame).map_err(io::Error::other)?));
-                Ok(())
-            });
-            tokio::select! {
-                _ = requests.map(Ok).forward(codec.new_write(writer)) => {}
-                _ = responses => {}
-            }
-            deliver(None);
-        });
-        Ok(Self(sender))
+        let mut stream = UnixStream::from_std(stream);
+        registry.register(&mut stream, token, Interest::READABLE)?;
+        Ok(Self { stream, unwritten: Vec::new(), received: Vec::new() })
     }
 
+    pub fn send_request(&mut self, request: &Request) {
+        write_frame(&mut self.unwritten, request).expect("a vector accepts every write");
+        self.flush_request();
+    }
+
+    /// Returns whether a part of the request is still unwritten, which takes thousands of headers.
     /// A failed write shows up as the end of the connection.
-    pub fn send_request(&self, request: &Request) {
-        let _ = self.0.send(encode(request).into());
+    pub fn flush_request(&mut self) -> bool {
+        if !self.unwritten.is_empty() {
+            let written = ignore_would_block(self.stream.write(&self.unwritten));
+            self.unwritten.drain(..written.map_or(self.unwritten.len(), Option::unwrap_or_default));
+        }
+        !self.unwritten.is_empty()
+    }
+
+    /// Fails once the connection has ended.
+    pub fn poll_response(&mut self) -> io::Result<Option<Response>> {
+        if ignore_would_block(self.stream.read_to_end(&mut self.received))?.is_some() {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
+        match read_frame(&self.received[..]) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            result => {
+                self.received.clear();
+                result.map(Some)
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::ensure;
+use nuvale_api::event_loop::{Registry, Token};
 use nuvale_consensus::{EnclaveChannel, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response};
 use parking_lot::Mutex;
@@ -16,39 +17,35 @@ pub use self::session::{
     EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
 
-pub enum EnclaveEvent {
-    /// `response` is `None` when the session has ended.
-    Response { session_index: u64, channel: EnclaveChannel, response: Option<Response> },
-    /// The outcome of [`EnclaveClient::replace_session`].
-    Opened(anyhow::Result<Box<OpenedSession>>),
-}
+const CHANNELS: [EnclaveChannel; 2] = [EnclaveChannel::Proposal, EnclaveChannel::Counter];
+/// Above the tokens of the peer connections.
+const FIRST_TOKEN: usize = 1 << 30;
 
-/// Sends requests, delivers the responses as events, and replaces a session that ends.
+type OpenCallback = dyn Fn(anyhow::Result<Box<OpenedSession>>) + Send + Sync;
+
+/// Sends requests, reads the responses, and replaces a session that ends.
 pub struct EnclaveClient {
     source: EnclaveSource,
     /// What the first session showed. A restarted enclave must have the same.
     identity: Identity,
-    send_event: Arc<dyn Fn(EnclaveEvent) + Send + Sync>,
+    on_opened: Arc<OpenCallback>,
     session: Arc<Mutex<Option<EnclaveSession>>>,
     /// Indexed by `EnclaveChannel`.
     channels: Option<[Channel; 2]>,
-    /// Tells the current session's events from those of earlier ones.
-    session_index: u64,
 }
 
 impl EnclaveClient {
     pub fn new(
         source: EnclaveSource,
         identity: Identity,
-        send_event: impl Fn(EnclaveEvent) + Send + Sync + 'static,
+        on_opened: impl Fn(anyhow::Result<Box<OpenedSession>>) + Send + Sync + 'static,
     ) -> Self {
         Self {
             source,
             identity,
-            send_event: Arc::new(send_event),
+            on_opened: Arc::new(on_opened),
             session: Arc::default(),
             channels: None,
-            session_index: 0,
         }
     }
 
@@ -57,41 +54,50 @@ impl EnclaveClient {
         *self.session.lock() = Some(session);
     }
 
-    /// Makes the calling runtime serve the connections of the attached session.
-    pub fn start_channels(&mut self) -> io::Result<()> {
+    /// Makes an event loop report the responses of the attached session.
+    pub fn start_channels(&mut self, registry: &Registry) -> io::Result<()> {
         let session = self.session.lock();
         let session = session.as_ref().expect("a session is attached");
-        let start_channel = |channel| {
-            let (send_event, session_index) = (self.send_event.clone(), self.session_index);
-            Channel::start(session.get_stream(channel).try_clone()?, move |response| {
-                send_event(EnclaveEvent::Response { session_index, channel, response });
-            })
-        };
-        self.channels = Some([
-            start_channel(EnclaveChannel::Proposal)?,
-            start_channel(EnclaveChannel::Counter)?,
-        ]);
+        let [proposal, counter] = CHANNELS.map(|channel| {
+            Channel::register(
+                session.get_stream(channel).try_clone()?,
+                registry,
+                Token(FIRST_TOKEN + channel as usize),
+            )
+        });
+        self.channels = Some([proposal?, counter?]);
         Ok(())
     }
 
-    pub fn is_current_session(&self, session_index: u64) -> bool {
-        session_index == self.session_index
+    pub fn find_channel(token: Token) -> Option<EnclaveChannel> {
+        CHANNELS.get(token.0.checked_sub(FIRST_TOKEN)?).copied()
     }
 
     /// A failed write shows up as the end of the session.
-    pub fn send_request(&self, channel: EnclaveChannel, request: &Request) {
-        if let Some(channels) = &self.channels {
+    pub fn send_request(&mut self, channel: EnclaveChannel, request: &Request) {
+        if let Some(channels) = &mut self.channels {
             channels[channel as usize].send_request(request);
         }
+    }
+
+    /// Returns whether a part of a request is still unwritten.
+    pub fn flush_requests(&mut self) -> bool {
+        self.channels.iter_mut().flatten().any(Channel::flush_request)
+    }
+
+    /// Fails once the session has ended.
+    pub fn poll_response(&mut self, channel: EnclaveChannel) -> io::Result<Option<Response>> {
+        self.channels
+            .as_mut()
+            .map_or(Ok(None), |channels| channels[channel as usize].poll_response())
     }
 
     /// Opens a new session in the background, and delivers it as an event.
     pub fn replace_session(&mut self) {
         tracing::warn!("lost the connection to the enclave: reconnecting");
-        self.session_index += 1;
         self.channels = None;
-        let (source, send_event, session) =
-            (self.source.clone(), self.send_event.clone(), self.session.lock().take());
+        let (source, on_opened, session) =
+            (self.source.clone(), self.on_opened.clone(), self.session.lock().take());
         let expected = self.identity;
         std::thread::spawn(move || {
             let check_identity = &|identity: &Identity| {
@@ -110,7 +116,7 @@ impl EnclaveClient {
             let opened = session
                 .map_or(Ok(()), EnclaveSession::close)
                 .and_then(|()| EnclaveSession::open(&source, &options));
-            send_event(EnclaveEvent::Opened(opened.map(Box::new)));
+            on_opened(opened.map(Box::new));
         });
     }
 

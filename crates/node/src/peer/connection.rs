@@ -1,4 +1,4 @@
-//! One connection to a peer: dials or accepts it, writes to it, and replaces it when it fails.
+//! One connection to a peer: dials or accepts it, hands it to its reader, and replaces it when it fails.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,31 +10,28 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_api::link_proxy::{PROXY_VARIABLE, format_preamble};
 use nuvale_api::resolver::{connect_to_any, resolve_address};
-use nuvale_api::tls::{build_client_config, get_server_name};
+use nuvale_api::tls::{TlsSocket, build_client_config, get_server_name};
 use nuvale_flow::limits::{
     DIAL_BACKOFF, HANDSHAKE_TIMEOUT, MAX_DIAL_INTERVAL, MAX_IDLE_INTERVALS, PEER_CONNECT_TIMEOUT,
 };
-use nuvale_flow::peer::{Channel, Urgency, get_ping_interval};
+use nuvale_flow::peer::{Channel, get_ping_interval};
 use nuvale_types::{NodeIdentity, SigningKey};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::frame::Frame;
 use super::hello::{ALPN_PROTOCOL, HandshakeError, read_hello, write_hello};
-use super::inbound::{Inbound, read_frames};
+use super::inbound::Inbound;
 use super::link::{Connection, Link, SOCKET_BUFFER_BYTES};
 use super::origin_tag::TagKeys;
-use crate::listener::{buffer_socket, move_to_current_runtime};
+use super::readers::OpenConnection;
+use super::socket::PeerSocket;
+use crate::listener::buffer_socket;
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
-use crate::threads::{ConnectionThreads, DedicatedRuntime};
-
-const MAX_WRITE_BUFFER_BYTES: usize = 4 * SOCKET_BUFFER_BYTES;
 
 /// What the connections to all peers share.
 pub struct Connector {
@@ -42,30 +39,19 @@ pub struct Connector {
     pub settings: Arc<NodeSettings>,
     pub inbound: Arc<Inbound>,
     pub metrics: Arc<Metrics>,
-    /// Serves the control connections unless there are `control_threads`.
-    pub consensus_runtime: Handle,
-    pub control_threads: Option<ConnectionThreads>,
-    pub payload_threads: ConnectionThreads,
-    pub catch_up_runtime: DedicatedRuntime,
+    /// Hands a connection to the event loop that reads it.
+    pub start_reading: Box<dyn Fn(OpenConnection) + Send + Sync>,
 }
 
 impl Connector {
     pub fn start_link(self: &Arc<Self>, identity: &NodeIdentity) -> Arc<Link> {
-        let (events, dropped_frames) =
-            (self.inbound.events.clone(), self.metrics.dropped_frames.clone());
-        let (link, accepted) = Link::new(identity, events, dropped_frames);
+        let (link, accepted) = Link::new(identity, self.inbound.events.clone());
         for (channel, accepted) in Channel::ALL.into_iter().zip(accepted) {
-            let runtime = match channel {
-                Channel::Control => (self.control_threads.as_ref())
-                    .map_or(&self.consensus_runtime, ConnectionThreads::select_runtime),
-                Channel::Payload => self.payload_threads.select_runtime(),
-                Channel::CatchUp => self.catch_up_runtime.get_handle(),
-            };
             let (connector, link) = (self.clone(), link.clone());
-            runtime.spawn(async move {
+            tokio::spawn(async move {
                 let maintain = connector.maintain_connection(&link, channel, accepted);
                 link.closed.run_until_cancelled(maintain).await;
-                link.set_connection(channel, false);
+                link.set_connection(channel, None);
             });
         }
         link
@@ -90,7 +76,6 @@ impl Connector {
             if channel == Channel::Payload {
                 *link.tag_keys.lock() = Some(TagKeys::export(&connection));
             }
-            link.set_connection(channel, true);
             tokio::select! {
                 Err(error) = self.run_connection(link, channel, connection) => {
                     // The other two connections usually end for the same reason.
@@ -100,7 +85,7 @@ impl Connector {
                 }
                 connection = accepted.recv() => replacement = connection,
             }
-            link.set_connection(channel, false);
+            link.set_connection(channel, None);
         }
     }
 
@@ -149,50 +134,37 @@ impl Connector {
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
 
-    /// Reading verifies signatures, so it is a task of its own and never delays a write.
     async fn run_connection(
-        self: &Arc<Self>,
+        &self,
         link: &Arc<Link>,
         channel: Channel,
-        mut connection: Connection,
+        connection: Connection,
     ) -> anyhow::Result<Infallible> {
-        move_to_current_runtime(connection.get_mut().0)?;
-        match &mut connection {
+        let socket = match connection {
             TlsStream::Client(stream) => {
-                stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BUFFER_BYTES))
+                let (socket, tls) = stream.into_inner();
+                TlsSocket::new(socket, tls)?
             }
             TlsStream::Server(stream) => {
-                stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BUFFER_BYTES))
+                let (socket, tls) = stream.into_inner();
+                TlsSocket::new(socket, tls)?
             }
-        }
-        let (reader, writer) = tokio::io::split(connection);
+        };
+        let (socket, (on_failure, failure)) =
+            (Arc::new(PeerSocket::new(socket, self.metrics.clone())), oneshot::channel());
         link.record_activity(channel);
-        let mut tasks = JoinSet::new();
-        tasks.spawn(read_frames(self.inbound.clone(), link.clone(), channel, reader));
-        tasks.spawn(self.clone().write_frames(link.clone(), channel, writer));
+        link.set_connection(channel, Some(socket.clone()));
+        (self.start_reading)(OpenConnection {
+            link: link.clone(),
+            channel,
+            socket,
+            inbound: self.inbound.clone(),
+            on_failure,
+        });
         let node_count = self.inbound.membership.get_committee().quorums().node_count;
-        tasks.spawn(send_pings(link.clone(), channel, get_ping_interval(channel, node_count)));
-        tasks.join_next().await.expect("the set has tasks")?
-    }
-
-    async fn write_frames(
-        self: Arc<Self>,
-        link: Arc<Link>,
-        channel: Channel,
-        mut writer: impl AsyncWrite + Unpin,
-    ) -> anyhow::Result<Infallible> {
-        let (mut frames, mut buffer) = (Vec::new(), Vec::new());
-        loop {
-            link.get_outbox(channel).take_frames(&mut frames).await;
-            self.metrics.sent_frames.inc_by(frames.len() as u64);
-            frames.drain(..).for_each(|frame| frame.encode_into(&mut buffer));
-            self.metrics.sent_bytes.inc_by(buffer.len() as u64);
-            self.metrics.socket_writes.inc();
-            writer.write_all(&buffer).await?;
-            writer.flush().await?;
-            buffer.clear();
-            // Catch-up is rare, and every peer would keep a buffer for it.
-            buffer.shrink_to(if channel == Channel::CatchUp { 0 } else { MAX_WRITE_BUFFER_BYTES });
+        tokio::select! {
+            error = failure => Err(error?),
+            result = send_pings(link, channel, get_ping_interval(channel, node_count)) => result,
         }
     }
 }
@@ -210,12 +182,12 @@ async fn connect_repeatedly(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 
 /// Fails when the peer has been idle for too long.
 async fn send_pings(
-    link: Arc<Link>,
+    link: &Link,
     channel: Channel,
     interval: Duration,
 ) -> anyhow::Result<Infallible> {
     while link.count_idle_interval(channel) < MAX_IDLE_INTERVALS {
-        link.push_frame(channel, Frame::Ping, Urgency::Immediate);
+        link.send_frame(channel, Frame::Ping);
         tokio::time::sleep(interval).await;
     }
     anyhow::bail!("the peer sent nothing for {:?}", MAX_IDLE_INTERVALS * interval)

@@ -2,17 +2,16 @@
 //! tags of that kind, a body.
 
 use borsh::BorshDeserialize;
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use nuvale_flow::peer::Channel;
 use nuvale_types::encoding::{decode_prefix, encode};
 use nuvale_types::limits::{MAX_BATCH_BYTES, MAX_BLOCK_BYTES};
 use nuvale_types::{NodeId, VerifyError};
-use tokio_util::codec::LengthDelimitedCodec;
 
 use super::origin_tag::OriginTag;
 
 /// Above a batch, a page with its certificates, and the reports of the largest cluster.
-const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
+pub const MAX_FRAME_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
 const MAX_HEALTH_REPORT_BYTES: usize = 1024;
 const HEALTH_KIND: u8 = 8;
 
@@ -75,19 +74,18 @@ impl Frame {
         5 + self.encode_tags().len() + self.get_parts().1.len()
     }
 
-    pub fn encode_into(&self, buffer: &mut Vec<u8>) {
+    /// Returns what precedes the body, and the body.
+    pub fn encode_parts(&self) -> (Vec<u8>, &[u8]) {
         let ((kind, body), tags) = (self.get_parts(), self.encode_tags());
-        buffer.put_u32_le((1 + tags.len() + body.len()) as u32);
-        buffer.put_u8(kind);
-        buffer.put_slice(&tags);
-        buffer.put_slice(body);
+        let length = (1 + tags.len() + body.len()) as u32;
+        ([&length.to_le_bytes()[..], &[kind], &tags].concat(), body)
     }
 
-    /// Decodes what [`build_codec`] has split off.
-    pub fn decode(mut content: BytesMut) -> Result<Self, VerifyError> {
+    /// Decodes what follows the length.
+    pub fn decode(mut content: &[u8]) -> Result<Self, VerifyError> {
         let kind = content.try_get_u8().ok();
         // A copy, because a batch outlives the read buffer and would keep all of it allocated.
-        let body = Bytes::copy_from_slice(&content);
+        let body = Bytes::copy_from_slice(content);
         match kind {
             Some(0) => Ok(Self::Ping),
             Some(1) => Ok(Self::Message(body)),
@@ -113,23 +111,16 @@ fn split_tags<Tags: BorshDeserialize>(body: Bytes) -> Result<(Tags, Bytes), Veri
     Ok((tags, body.slice_ref(batch)))
 }
 
-pub fn build_codec() -> LengthDelimitedCodec {
-    LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES).new_codec()
-}
-
 #[cfg(test)]
 mod tests {
-    use tokio_util::codec::Decoder;
-
     use super::*;
 
     #[test]
     fn a_batch_to_forward_is_refused_above_the_size_limit() {
         let is_accepted = |batch_bytes| {
-            let mut buffer = Vec::new();
-            Frame::BatchToRelay(Vec::new(), vec![0; batch_bytes].into()).encode_into(&mut buffer);
-            let content = build_codec().decode(&mut buffer[..].into()).unwrap().unwrap();
-            Frame::decode(content).is_ok()
+            let frame = Frame::BatchToRelay(Vec::new(), vec![0; batch_bytes].into());
+            let (header, body) = frame.encode_parts();
+            Frame::decode(&[&header[4..], body].concat()).is_ok()
         };
         assert_eq!([MAX_BATCH_BYTES, MAX_BATCH_BYTES + 1].map(is_accepted), [true, false]);
     }

@@ -1,7 +1,7 @@
 //! The state that this node keeps for one peer. It outlasts the connections to that peer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,20 +10,19 @@ use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::{Channel, Urgency};
 use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use super::early_batches::EarlyBatches;
 use super::frame::Frame;
 use super::hello::HandshakeLog;
 use super::origin_tag::TagKeys;
-use super::outbox::Outbox;
+use super::socket::PeerSocket;
 use crate::events::EventSender;
 use crate::listener::BufferedSocket;
 
-pub const SOCKET_BUFFER_BYTES: usize = 128 << 10;
+/// For the handshake.
+pub const SOCKET_BUFFER_BYTES: usize = 4 << 10;
 /// How long a retired link keeps writing.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
@@ -31,15 +30,16 @@ pub type Connection = TlsStream<BufferedSocket>;
 
 /// The state of one of a link's connections.
 struct ChannelState {
-    outbox: Outbox,
+    socket: Mutex<Option<Arc<PeerSocket>>>,
     accepted_connections: mpsc::Sender<Connection>,
     idle_interval_count: AtomicU32,
+    /// What waits for the consensus thread, however often a paused peer reconnects.
+    queued_bytes: Arc<AtomicUsize>,
 }
 
 pub struct Link {
     pub peer_id: NodeId,
     pub host_key: PublicKey,
-    pub early_batches: Mutex<EarlyBatches>,
     /// Of the latest connection for payloads.
     pub tag_keys: Mutex<Option<TagKeys>>,
     /// Held while the replica is told about the connection, so that no input follows that of `retire`.
@@ -52,7 +52,6 @@ pub struct Link {
     pub health_report: Mutex<Option<(Instant, Bytes)>>,
     channels: [ChannelState; Channel::ALL.len()],
     read_permits: Arc<Semaphore>,
-    dropped_frames: Counter,
     events: EventSender,
     /// Cancelled when a retired link has drained.
     pub closed: CancellationToken,
@@ -63,22 +62,21 @@ impl Link {
     pub fn new(
         identity: &NodeIdentity,
         events: EventSender,
-        dropped_frames: Counter,
     ) -> (Arc<Self>, Vec<mpsc::Receiver<Connection>>) {
         let mut receivers = Vec::new();
         let channels = Channel::ALL.map(|_| {
             let (accepted_connections, receiver) = mpsc::channel(2);
             receivers.push(receiver);
             ChannelState {
-                outbox: Outbox::new(),
+                socket: Mutex::default(),
                 accepted_connections,
                 idle_interval_count: AtomicU32::new(0),
+                queued_bytes: Arc::default(),
             }
         });
         let link = Self {
             peer_id: identity.id,
             host_key: identity.host_key,
-            early_batches: Mutex::default(),
             tag_keys: Mutex::default(),
             is_retired: Mutex::new(false),
             is_connected: AtomicBool::new(false),
@@ -87,7 +85,6 @@ impl Link {
             health_report: Mutex::default(),
             channels,
             read_permits: Arc::new(Semaphore::new(MAX_READS_PER_PEER)),
-            dropped_frames,
             events,
             closed: CancellationToken::new(),
         };
@@ -122,18 +119,24 @@ impl Link {
     /// A pause also drops the queued batches, which would occupy a slow link for minutes.
     pub fn set_live_traffic_paused(&self, is_paused: bool) {
         self.is_live_traffic_paused.store(is_paused, Ordering::Relaxed);
-        if is_paused {
-            self.get_outbox(Channel::Payload).clear_queue();
+        if is_paused && let Some(socket) = self.find_socket(Channel::Payload) {
+            socket.clear_queue();
         }
     }
 
-    pub fn get_outbox(&self, channel: Channel) -> &Outbox {
-        &self.channels[channel as usize].outbox
+    pub fn get_queued_bytes(&self, channel: Channel) -> Arc<AtomicUsize> {
+        self.channels[channel as usize].queued_bytes.clone()
     }
 
-    pub fn push_frame(&self, channel: Channel, frame: Frame, urgency: Urgency) {
-        if self.get_outbox(channel).push_frame(frame, urgency).is_err() {
-            self.dropped_frames.inc();
+    pub fn find_socket(&self, channel: Channel) -> Option<Arc<PeerSocket>> {
+        self.channels[channel as usize].socket.lock().clone()
+    }
+
+    /// Without a connection, the frame is lost.
+    pub fn send_frame(&self, channel: Channel, frame: Frame) {
+        if let Some(socket) = self.find_socket(channel) {
+            socket.queue_frame(frame, Urgency::Immediate);
+            socket.flush_frames();
         }
     }
 
@@ -154,15 +157,17 @@ impl Link {
         self.channels[channel as usize].idle_interval_count.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub fn set_connection(&self, channel: Channel, is_open: bool) {
+    pub fn set_connection(&self, channel: Channel, socket: Option<Arc<PeerSocket>>) {
         let is_retired = self.is_retired.lock();
-        self.get_outbox(channel).reset_queue(is_open);
+        let previous =
+            std::mem::replace(&mut *self.channels[channel as usize].socket.lock(), socket);
+        previous.into_iter().for_each(|socket| socket.shut_down());
         if channel == Channel::Control {
             *self.health_report.lock() = None;
             self.set_live_traffic_paused(false);
             *self.handshake_log.mismatch.lock() = None;
         }
-        let is_connected = self.channels.iter().all(|state| state.outbox.is_open());
+        let is_connected = self.channels.iter().all(|state| state.socket.lock().is_some());
         if self.is_connected.swap(is_connected, Ordering::Relaxed) != is_connected && !*is_retired {
             self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });
         }

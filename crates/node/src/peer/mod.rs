@@ -2,13 +2,13 @@
 //! `nuvale_flow::peer::Channel`.
 
 mod connection;
-mod early_batches;
 mod frame;
 mod hello;
 mod inbound;
 mod link;
 mod origin_tag;
-mod outbox;
+mod readers;
+mod socket;
 mod topology;
 
 use std::pin::pin;
@@ -26,6 +26,7 @@ pub use self::frame::Frame;
 use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
 pub use self::inbound::{Inbound, JoinHandler};
 use self::link::SOCKET_BUFFER_BYTES;
+pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit};
 pub use self::topology::Peers;
 use crate::listener::{accept_connections, accept_tls};
 use crate::threads::DedicatedRuntime;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use nuvale_consensus::{Envelope, Recipients};
-use nuvale_flow::peer::{Channel, Route, Routes, Urgency};
+use nuvale_flow::peer::{Channel, Route, Routes};
 use nuvale_types::encoding::encode;
 use nuvale_types::{Batch, Certificate, Committee, NodeId, NodeIdentity, PublicKey};
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::frame::Frame;
 use super::link::Link;
 use super::origin_tag::OriginTag;
+use super::socket::PeerSocket;
 
 #[derive(Default)]
 struct Topology {
@@ -41,14 +42,14 @@ impl Peers {
         };
         for (_, link) in self.topology.read().links.range(node_ids) {
             if !(link.is_live_traffic_paused() && envelope.message.is_live_traffic()) {
-                link.push_frame(channel, Frame::Message(encoded.clone()), Urgency::Immediate);
+                link.send_frame(channel, Frame::Message(encoded.clone()));
             }
         }
     }
 
     pub fn send_frame(&self, recipient: NodeId, channel: Channel, frame: Frame) {
         if let Some(link) = self.topology.read().links.get(&recipient) {
-            link.push_frame(channel, frame, Urgency::Immediate);
+            link.send_frame(channel, frame);
         }
     }
 
@@ -73,11 +74,17 @@ impl Peers {
                 true => Frame::Batch(encoded.clone()),
                 false => Frame::BatchToRelay(tags, encoded.clone()),
             };
-            links[&node_id].push_frame(Channel::Payload, frame, Urgency::Immediate);
+            links[&node_id].send_frame(Channel::Payload, frame);
         }
     }
 
-    pub(super) fn forward_batch(&self, tags: &[(NodeId, OriginTag)], encoded: &Bytes) {
+    /// The caller must flush `sockets`, to which this adds those that it has queued the batch for.
+    pub(super) fn forward_batch(
+        &self,
+        tags: &[(NodeId, OriginTag)],
+        encoded: &Bytes,
+        sockets: &mut Vec<Arc<PeerSocket>>,
+    ) {
         let (topology, delay) = (self.topology.read(), *self.relay_delay.lock());
         let routes = topology.routes.lock();
         let (neighbors, urgency) =
@@ -88,11 +95,18 @@ impl Peers {
         for (node_id, tag) in neighbors.into_iter().filter_map(find_tag) {
             let (link, frame) =
                 (topology.links[node_id].clone(), Frame::RelayedBatch(*tag, encoded.clone()));
-            let send = move |()| link.push_frame(Channel::Payload, frame, urgency);
-            match delay {
-                Duration::ZERO => send(()),
-                Duration::MAX => {}
-                _ => drop(tokio::spawn(tokio::time::sleep(delay).map(send))),
+            if delay.is_zero()
+                && let Some(socket) = link.find_socket(Channel::Payload)
+            {
+                socket.queue_frame(frame, urgency);
+                if !sockets.iter().any(|known| Arc::ptr_eq(known, &socket)) {
+                    sockets.push(socket);
+                }
+            } else if !delay.is_zero() && delay < Duration::MAX {
+                tokio::spawn(
+                    tokio::time::sleep(delay)
+                        .map(move |()| link.send_frame(Channel::Payload, frame)),
+                );
             }
         }
     }

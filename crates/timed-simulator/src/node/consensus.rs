@@ -38,7 +38,7 @@ impl Driver {
     pub async fn run_steps(mut self) {
         let resources = self.resources.clone();
         loop {
-            if self.peer_inputs.is_empty() {
+            if !self.peer_inputs.has_input(|peer| self.replica.is_peer_paused(peer)) {
                 resources.events.wait_until(Some(self.replica.get_deadline())).await;
             }
             let mut thread = resources.consensus.acquire_thread().await;
@@ -47,7 +47,10 @@ impl Driver {
                 self.handle_event(event, &mut thread);
                 self.perform_outputs(&mut thread).await;
             }
-            while let Some(input) = self.peer_inputs.pop_input(thread.estimate_time()) {
+            while let Some(input) = self
+                .peer_inputs
+                .pop_input(thread.estimate_time(), |peer| self.replica.is_peer_paused(peer))
+            {
                 self.handle_input(input, &mut thread);
                 self.perform_outputs(&mut thread).await;
             }

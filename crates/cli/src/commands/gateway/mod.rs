@@ -55,7 +55,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         )),
     };
     let tls = tls.or_usage_error()?;
-    crate::heap::start_prefaulting()?;
     let session = Session::open(&client).await?;
     let token = Token::load_or_create(&token_file).or_usage_error()?;
     let listener = TcpListener::bind(listen).await;

@@ -1,4 +1,4 @@
-//! P5: two votes that reach different nodes, before and after a crash of all nodes, become evidence.
+//! P5: two conflicting votes become evidence, although a crash or a flood separates them.
 
 use nuvale_consensus::{Message, Vote};
 use nuvale_testkit::faults::MessageSigner;
@@ -68,4 +68,26 @@ async fn a_late_conflicting_vote_becomes_evidence_after_a_crash_of_all_nodes() {
     let vote_lines: Vec<_> =
         lines.into_iter().filter(|line| line["kind"] == "conflicting-votes").collect();
     check_offline_verification(&cluster, &vote_lines).await;
+}
+
+#[tokio::test]
+async fn a_vote_that_arrives_while_its_sender_is_paused_becomes_evidence() {
+    let (cluster, signer) = start_without_one_node().await;
+    let blocks = [1, 2].map(|byte| BlockId {
+        view: View(1000),
+        height: Height(1),
+        digest: Digest([byte; 32]),
+    });
+    let [first, second] = blocks.map(|block| {
+        let mut message = build_vote(block);
+        signer.sign_message(&mut message);
+        message
+    });
+    let signature = Signature([u8::MAX; 64]);
+    let invalid_vote = Vote { block: blocks[0], signature, proposal_signature: signature };
+    let messages = [first, Message::Votes(vec![invalid_vote; 33_000]), second];
+    let bytes: Vec<_> = messages.into_iter().flat_map(encode_message).collect();
+    assert!(send_and_await_answer(&cluster.get_genesis().nodes[0], &signer, &bytes).await);
+    let expected = [(signer.node_id, EvidenceKind::ConflictingVotes)];
+    ExpectedEvidence::from_required(&expected).wait_for_evidence(&cluster).await;
 }

@@ -1,0 +1,184 @@
+//! Reads the peer connections of one event loop, each in turn and within a bound on what it has queued.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use nuvale_api::event_loop::{Readiness, Registry, Token};
+use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES};
+use nuvale_consensus::Input;
+use nuvale_flow::limits::{FRAME_COST_BYTES, MAX_QUEUED_PEER_BYTES};
+use nuvale_flow::peer::{Channel, ConnectionId};
+use nuvale_stages::PayloadStage;
+use slab::Slab;
+use tokio::sync::oneshot;
+
+use super::frame::{Frame, MAX_FRAME_BYTES};
+use super::inbound::Inbound;
+use super::link::Link;
+use super::socket::PeerSocket;
+
+/// Keeps the consensus thread's turns short, whatever a peer sends.
+const CONTROL_READ_BYTES: usize = 16 << 10;
+/// How often a connection that has queued its limit is looked at.
+const QUEUE_CHECK_INTERVAL: Duration = Duration::from_micros(500);
+
+pub struct OpenConnection {
+    pub link: Arc<Link>,
+    pub channel: Channel,
+    pub socket: Arc<PeerSocket>,
+    pub inbound: Arc<Inbound>,
+    pub on_failure: oneshot::Sender<anyhow::Error>,
+}
+
+/// Counts against its connection's limit until it is dropped.
+pub struct QueuePermit {
+    queued_bytes: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl Drop for QueuePermit {
+    fn drop(&mut self) {
+        self.queued_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+pub struct PeerInputs {
+    pub connection_id: ConnectionId,
+    pub inputs: Vec<Input>,
+    pub permit: QueuePermit,
+}
+
+struct Reader {
+    connection: OpenConnection,
+    frames: FrameBuffer,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Reader {
+    fn has_queue_space(&self) -> bool {
+        self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_PEER_BYTES
+    }
+
+    fn read_frames(&mut self) -> anyhow::Result<(Vec<Frame>, QueuePermit)> {
+        let OpenConnection { link, channel, socket, .. } = &self.connection;
+        let max_bytes =
+            if *channel == Channel::Control { CONTROL_READ_BYTES } else { MAX_READ_BYTES };
+        socket.read_into(&mut self.frames, max_bytes)?;
+        link.record_activity(*channel);
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while let Some(length) = self.frames.peek_length() {
+            ensure!(
+                length as usize <= MAX_FRAME_BYTES,
+                "a frame has {length} bytes, expected at most {MAX_FRAME_BYTES}"
+            );
+            let Some(frame) = self.frames.take_frame().map(Frame::decode).transpose()? else {
+                break;
+            };
+            ensure!(
+                frame.is_allowed_on(*channel),
+                "a frame of kind {} is not allowed on channel {channel:?}",
+                frame.get_kind()
+            );
+            bytes += length as usize + FRAME_COST_BYTES;
+            frames.push(frame);
+        }
+        self.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Ok((frames, QueuePermit { queued_bytes: self.queued_bytes.clone(), bytes }))
+    }
+}
+
+#[derive(Default)]
+pub struct PeerReaders {
+    readers: Slab<Reader>,
+    stage: PayloadStage,
+    /// The sockets for which this thread has queued batches to forward, and when one is next due.
+    forwarding_sockets: Vec<Arc<PeerSocket>>,
+    forward_time: Option<Instant>,
+}
+
+impl PeerReaders {
+    pub fn add_connection(&mut self, connection: OpenConnection, registry: &Registry) {
+        // A replaced connection is not read to its end while its peer is paused.
+        self.readers.retain(|_, reader| !reader.connection.on_failure.is_closed());
+        let entry = self.readers.vacant_entry();
+        if let Err(error) = connection.socket.register(registry, Token(entry.key())) {
+            return drop(connection.on_failure.send(error.into()));
+        }
+        let kept_capacity = if connection.channel == Channel::Payload {
+            2 * MAX_READ_BYTES
+        } else {
+            2 * CONTROL_READ_BYTES
+        };
+        let frames = FrameBuffer::new(Vec::new(), kept_capacity, u32::from_le_bytes);
+        let queued_bytes = connection.link.get_queued_bytes(connection.channel);
+        entry.insert(Reader { connection, frames, queued_bytes });
+    }
+
+    pub fn handle_readiness(&mut self, readiness: Readiness) {
+        // A removed connection stays registered until its senders have dropped it.
+        if let Some(reader) = self.readers.get_mut(readiness.token.0) {
+            reader.frames.handle_readiness(readiness);
+            if readiness.is_writable {
+                reader.connection.socket.flush_frames();
+            }
+        }
+    }
+
+    /// Reads once from each connection that has data, and passes the verified inputs to `deliver`.
+    pub fn read_connections(&mut self, mut deliver: impl FnMut(PeerInputs)) {
+        let is_due = |reader: &Reader| reader.frames.is_readable() && reader.has_queue_space();
+        for key in 0..self.readers.capacity() {
+            if self.readers.get(key).is_some_and(is_due)
+                && let Err(error) = self.read_connection(key, &mut deliver)
+            {
+                drop(self.readers.remove(key).connection.on_failure.send(error));
+            }
+        }
+        self.flush_forwarded_batches();
+    }
+
+    fn read_connection(
+        &mut self,
+        key: usize,
+        deliver: &mut impl FnMut(PeerInputs),
+    ) -> anyhow::Result<()> {
+        let (frames, permit) = self.readers[key].read_frames()?;
+        let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
+        if !link.is_retired() && !frames.is_empty() {
+            if inbound.forward_batches(&frames, &mut self.forwarding_sockets) {
+                self.flush_forwarded_batches();
+            }
+            let OpenConnection { link, inbound, channel, .. } = &self.readers[key].connection;
+            let (arrivals, committee) = (
+                inbound.decode_frames(link, *channel, frames)?,
+                inbound.membership.get_committee(),
+            );
+            let inputs = self.stage.verify_arrivals(link.peer_id, arrivals, &committee);
+            if !inputs.is_empty() {
+                deliver(PeerInputs { connection_id: (link.peer_id, *channel), inputs, permit });
+            }
+        }
+        ensure!(!self.readers[key].frames.is_ended(), "the peer closed the connection");
+        Ok(())
+    }
+
+    fn flush_forwarded_batches(&mut self) {
+        self.forward_time = None;
+        self.forwarding_sockets.retain(|socket| {
+            let due_time = socket.flush_frames();
+            self.forward_time = self.forward_time.into_iter().chain(due_time).min();
+            due_time.is_some()
+        });
+    }
+
+    /// When to call [`PeerReaders::read_connections`] if no socket becomes ready.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let readable = self.readers.iter().filter(|(_, reader)| reader.frames.is_readable());
+        let delay = readable
+            .map(|(_, reader)| QUEUE_CHECK_INTERVAL * u32::from(!reader.has_queue_space()))
+            .min();
+        delay.map(|delay| Instant::now() + delay).into_iter().chain(self.forward_time).min()
+    }
+}
