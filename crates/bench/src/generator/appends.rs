@@ -22,7 +22,7 @@ use crate::schedule::{
 };
 use crate::workload::Reads;
 
-/// A thread that is behind schedule lets the SDK's tasks run after this many entries.
+/// A thread that is behind schedule lets the writers record outcomes after this many entries.
 const MAX_ENTRIES_PER_DISPATCH: u32 = 1024;
 const MAX_CONCURRENT_OPENS: usize = 16;
 
@@ -37,7 +37,6 @@ pub struct AppendLoad {
     connections: Vec<Connection>,
     schedule: Schedule,
     sizes: SizeSampler,
-    timer: PreciseTimer,
     recorder: SharedRecorder,
 }
 
@@ -54,7 +53,6 @@ impl AppendLoad {
             connections: openings.buffered(MAX_CONCURRENT_OPENS).try_collect().await?,
             schedule: Schedule::new(context.workload, plans),
             sizes: SizeSampler::new(context.workload, plans),
-            timer: PreciseTimer::new().map_err(BenchError::Thread)?,
             recorder: recorder.clone(),
         })
     }
@@ -90,11 +88,13 @@ impl AppendLoad {
     }
 
     /// Returns after the last arrival.
-    pub async fn run(&mut self) {
+    /// Blocks until the last arrival.
+    pub fn run(&mut self) {
         let clock = self.recorder.lock().clock;
         let (mut next_arrival, mut earliest_ns) = (self.schedule.next(), 0);
         while let Some(arrival) = next_arrival {
-            self.timer.sleep_until(clock.get_instant(arrival.time_ns.max(earliest_ns))).await;
+            let due_at = clock.get_instant(arrival.time_ns.max(earliest_ns));
+            std::thread::sleep(due_at.saturating_duration_since(std::time::Instant::now()));
             let now_ns = clock.get_time_ns();
             let (mut recorder, mut entry_count) = (self.recorder.lock(), 0);
             while let Some(due) = next_arrival.filter(|arrival| arrival.time_ns <= now_ns)

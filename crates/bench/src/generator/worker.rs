@@ -1,5 +1,5 @@
-//! One generator thread: a single-threaded runtime that paces its own connections, so that an entry
-//! never crosses threads.
+//! One share of the connections: a thread that paces their appends, and a single-threaded runtime for
+//! their reads and handshakes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,9 +26,6 @@ use crate::schedule::{ConnectionPlan, convert_to_ns};
 use crate::statistics::Observed;
 use crate::workload::Workload;
 
-/// How many tasks run between two polls of the timer and the sockets. Tokio's default of 61 lets
-/// the responses to one block delay arrivals.
-const TASKS_PER_EVENT_POLL: u32 = 16;
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long past the client timeout a thread waits for outcomes.
@@ -88,7 +85,7 @@ pub fn run_job(
     batches: Sender<RecordBatch>,
 ) -> Result<Observed, BenchError> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_all().event_interval(TASKS_PER_EVENT_POLL).build();
+    let runtime = builder.enable_all().build();
     let runtime = runtime.map_err(BenchError::Thread)?;
     let recorder = Arc::new(Mutex::new(Recorder::new(batches)));
     runtime.spawn(send_batches(recorder.clone()));
@@ -123,7 +120,11 @@ async fn run_appends(
     let [random_reads, own_entry_reads] = load.plan_reads(context, plans)?;
     let Some(clock) = barrier.wait_for_clock(recorder).await else { return Ok(()) };
     tokio::spawn(record_saturation(clock, recorder.clone()));
-    tokio::join!(load.run(), random_reads.run(), own_entry_reads.run());
+    // The writers stay open until their entries have outcomes.
+    let appends = tokio::task::spawn_blocking(move || load.run());
+    tokio::join!(appends, random_reads.run(), own_entry_reads.run())
+        .0
+        .expect("pacing does not panic");
     sleep_until(context.get_end(clock).into()).await;
 
     let deadline = Instant::now() + context.options.timeout + DRAIN_MARGIN;

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, bounded};
 use nuvale_execution::{Commit, CommittedState};
 use parking_lot::Mutex;
@@ -103,13 +102,12 @@ impl LedgerWriter {
         self.request_flush(true);
     }
 
-    /// Copies each batch, because it may be a slice of a much longer network buffer.
     fn retain_batches(&self, commit: &Commit, extents: &[Extent]) {
         let durable_end = self.ledger.log.get_durable_end();
         for (block, extent) in commit.blocks.iter().zip(extents) {
             let offsets = locate_batches(&block.full_block, extent.offset);
             for (batch, offset) in block.full_block.batches.iter().zip(offsets) {
-                let encoded = Bytes::copy_from_slice(batch.encoded());
+                let encoded = batch.encoded().clone();
                 self.ledger.recent_batches.write().push(offset, encoded, durable_end);
             }
         }
