@@ -52,6 +52,7 @@ impl CommittedState {
             appended: Vec::new(),
             seal: parent.and_then(|parent| parent.seal.clone()),
             useless_batch_index: None,
+            parent_hashes: Vec::new(),
             frontier: parent.map_or(&self.frontier, |parent| &parent.frontier).clone(),
             changed_heads: HashMap::default(),
             new_stream_counts: HashMap::default(),
@@ -96,9 +97,14 @@ impl BlockBuilder<'_> {
             }
             return effect;
         }
-        let Execution { appended, frontier, seal, useless_batch_index, .. } = &mut self.execution;
+        let Execution { appended, frontier, seal, useless_batch_index, parent_hashes, .. } =
+            &mut self.execution;
         for appended in &appended[first_index..] {
-            frontier.push_leaves(batch.submissions()[appended.submission_index].leaf_hashes());
+            for leaf_hash in batch.submissions()[appended.submission_index].leaf_hashes() {
+                frontier.push_subtree(0, *leaf_hash, |subtree, hash| {
+                    parent_hashes.extend((subtree.level > 0).then_some(*hash))
+                });
+            }
         }
         if seal.is_none() {
             *seal = try_seal(frontier, batch);

@@ -64,7 +64,7 @@ pub struct Seal {
 }
 
 /// The effect of one block.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Execution {
     pub checkpoint: Checkpoint,
     pub appended: Vec<AppendedSubmission>,
@@ -72,6 +72,8 @@ pub struct Execution {
     pub seal: Option<Arc<Seal>>,
     /// The index of the first batch that is not [useful](crate::BatchEffect::is_useful).
     pub useless_batch_index: Option<usize>,
+    /// The Merkle nodes that the appended entries complete, in that order.
+    pub parent_hashes: Vec<nuvale_types::Digest>,
     pub(crate) frontier: Frontier,
     pub(crate) changed_heads: HashMap<StreamKey, StreamHead>,
     /// The number of streams that each member starts in this block.

@@ -19,5 +19,5 @@ pub use join_snapshot::{JoinSnapshot, SnapshotId};
 pub use replay::{LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
 pub use validate::{
     Ancestry, check_batch_vote_rules, check_justification_kind, check_vote_rules, validate_block,
-    verify_block_signatures,
+    validate_executed_block, verify_block_signatures,
 };

@@ -16,7 +16,7 @@ use nuvale_types::{
     Justification, VerifiedBatch, VerifyError,
 };
 
-use crate::{CommittedState, ExecutedBlock, FullBlock};
+use crate::{CommittedState, ExecutedBlock, Execution, FullBlock};
 
 /// The chain that a block extends.
 pub struct Ancestry<'chain> {
@@ -61,6 +61,15 @@ pub fn validate_block(
     ancestry: &Ancestry<'_>,
     full_block: Arc<FullBlock>,
 ) -> Result<Arc<ExecutedBlock>, VerifyError> {
+    validate_executed_block(ancestry, full_block, None)
+}
+
+/// Like [`validate_block`], for a leader that has `execution` from building the block.
+pub fn validate_executed_block(
+    ancestry: &Ancestry<'_>,
+    full_block: Arc<FullBlock>,
+    execution: Option<Execution>,
+) -> Result<Arc<ExecutedBlock>, VerifyError> {
     full_block.validate_content(ancestry.state.committee())?;
     let (header, parent) = (&full_block.block.header, ancestry.get_parent());
     if (header.height, header.parent) != (parent.height.next(), parent.digest) {
@@ -70,7 +79,8 @@ pub fn validate_block(
         return Err(VerifyError::InvalidBlock("prepared does not follow from the parent"));
     }
     let executions: Vec<_> = ancestry.uncommitted.iter().map(|block| &block.execution).collect();
-    let execution = ancestry.state.execute(&executions, &full_block.batches);
+    let execution =
+        execution.unwrap_or_else(|| ancestry.state.execute(&executions, &full_block.batches));
     if execution.checkpoint != header.checkpoint {
         return Err(VerifyError::InvalidBlock("execution does not give the header's checkpoint"));
     }

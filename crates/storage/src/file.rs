@@ -38,10 +38,31 @@ pub(crate) struct AlignedBuffer {
 
 impl AlignedBuffer {
     pub fn with_capacity(capacity: usize) -> Self {
-        let mut storage = Vec::<u8>::with_capacity(capacity + 2 * PAGE_BYTES);
-        let start = storage.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        Self::with_alignment(capacity, PAGE_BYTES)
+    }
+
+    fn with_alignment(capacity: usize, alignment: usize) -> Self {
+        let mut storage = Vec::<u8>::with_capacity(capacity + alignment + PAGE_BYTES);
+        let start = storage.as_ptr().addr().wrapping_neg() % alignment;
         storage.resize(start, 0);
         Self { storage, start }
+    }
+
+    /// Asks for huge pages, with which a direct write is one transfer and not one per page: see
+    /// `journal/event-loops.md`.
+    pub fn with_huge_pages(capacity: usize) -> Self {
+        const HUGE_PAGE_BYTES: usize = 2 << 20;
+        let mut buffer = Self::with_alignment(capacity, HUGE_PAGE_BYTES);
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::mm::{Advice, madvise};
+            // The allocator disables them for the whole process, although it need only not ask for them.
+            rustix::thread::disable_transparent_huge_pages(false).ok();
+            // SAFETY: the range lies within the allocation, and this advice changes none of its bytes.
+            #[expect(unsafe_code)]
+            unsafe { madvise(buffer.as_mut_ptr().cast(), capacity, Advice::LinuxHugepage) }.ok();
+        }
+        buffer
     }
 
     pub fn from_zeros(length: usize) -> Self {

@@ -7,6 +7,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::encoding::{decode_prefix, encode_into};
 use crate::leaf::hash_entry_leaf;
@@ -43,7 +44,8 @@ pub struct Submission {
     header: SubmissionHeader,
     signature: Signature,
     digest: Digest,
-    leaf_hashes: Vec<Digest>,
+    /// Most submissions have one or two entries, and other threads free them.
+    leaf_hashes: SmallVec<[Digest; 2]>,
     longest_payload_bytes: usize,
     encoded: Bytes,
 }
@@ -102,7 +104,7 @@ impl Submission {
             .checked_add(entry_count.into())
             .ok_or_else(|| VerifyError::Malformed("the sequence number overflows".into()))?;
 
-        let mut leaf_hashes = Vec::with_capacity(entry_count as usize);
+        let mut leaf_hashes = SmallVec::with_capacity(entry_count as usize);
         let mut longest_payload_bytes = 0;
         for sequence in first_sequence..end_sequence {
             let payload = Self::split_payload(&mut remaining)?;
@@ -115,7 +117,7 @@ impl Submission {
         }
         let length = bytes.len() - remaining.len();
         VerifyError::check_limit("the submission's length", length, MAX_SUBMISSION_BYTES)?;
-        let digest = Domain::SubmissionContent.hash(&(header, &leaf_hashes));
+        let digest = Domain::SubmissionContent.hash(&(header, &leaf_hashes[..]));
         let encoded = Bytes::new();
         Ok((
             Self { header, signature, digest, leaf_hashes, longest_payload_bytes, encoded },

@@ -6,7 +6,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Ancestry, Commit, CommittedState, ExecutedBlock, FullBlock, check_vote_rules, validate_block,
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
+    validate_executed_block,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
@@ -256,9 +257,12 @@ impl Chain {
     pub fn validate_block(
         &self,
         full_block: Arc<FullBlock>,
+        execution: Option<Execution>,
     ) -> Result<Arc<ExecutedBlock>, VerifyError> {
         let parent = get_parent_key(&full_block.block.header);
-        self.apply_to_ancestry(parent, |ancestry| validate_block(ancestry, full_block))
+        self.apply_to_ancestry(parent, |ancestry| {
+            validate_executed_block(ancestry, full_block, execution)
+        })
     }
 
     /// S2: checks the rules for new votes on the validated block `key`, and on its ancestors above

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_enclave::Counter;
+use nuvale_execution::Execution;
 use nuvale_types::{BlockId, NodeId, View, VoteProof};
 
 pub(crate) use self::chain::{
@@ -43,6 +44,8 @@ pub(crate) struct Core {
     votes: VoteCollector,
     /// Each node's newest report for a view that this node leads and has not entered.
     early_reports: BTreeMap<NodeId, Report>,
+    /// Of the block that this node proposed last, until it is validated.
+    proposed_execution: Option<(BlockId, Execution)>,
     view: ViewState,
 }
 
@@ -90,6 +93,7 @@ impl Core {
             enclave: EnclaveState::new(counter),
             votes: VoteCollector::default(),
             early_reports: BTreeMap::new(),
+            proposed_execution: None,
         }
     }
 

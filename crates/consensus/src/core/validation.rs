@@ -101,7 +101,9 @@ impl Core {
         rules: Option<LoggingRules>,
         outbox: &mut Outbox,
     ) -> Result<ValidatedBlock, VerifyError> {
-        let executed = self.chain.validate_block(full_block.clone())?;
+        let own = self.proposed_execution.take_if(|(id, _)| *id == full_block.id);
+        let executed =
+            self.chain.validate_block(full_block.clone(), own.map(|(_, execution)| execution))?;
         if let Some(LoggingRules { clock_ms }) = rules {
             if let Some(index) = executed.execution.useless_batch_index {
                 return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use nuvale_enclave::{Counter, LastVote, Request, Response};
-use nuvale_execution::FullBlock;
+use nuvale_execution::{Execution, FullBlock};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View};
 
@@ -203,7 +203,8 @@ impl Core {
     }
 
     /// S1.
-    pub fn request_proposal(&mut self, header: Header, outbox: &mut Outbox) {
+    pub fn request_proposal(&mut self, header: Header, execution: Execution, outbox: &mut Outbox) {
+        self.proposed_execution = Some((header.compute_id(), execution));
         assert!(!std::mem::replace(&mut self.enclave.is_proposal_in_flight, true));
         outbox.push(Output::CallEnclave(
             EnclaveChannel::Proposal,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_execution::Commit;
+use nuvale_execution::{Commit, Execution};
 use nuvale_flow::peer::SendInterval;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
@@ -109,7 +109,7 @@ impl Proposer {
         &mut self,
         inputs: ProposerInputs,
         environment: &mut Environment,
-    ) -> Option<Header> {
+    ) -> Option<(Header, Execution)> {
         let scaled = SendInterval::Block
             .get_duration(self.config.quorums().node_count, inputs.commit_latency);
         let interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy).max(scaled);
@@ -122,9 +122,9 @@ impl Proposer {
         if let Some(ready_at) = self.selector.find_ready_time(environment.now()) {
             environment.timers.is_due(Timer::Proposal, ready_at);
         }
-        let block = block?;
+        let (block, execution) = block?;
         self.proposed_at = environment.now();
-        Some(self.unsigned.insert(block).header)
+        Some((self.unsigned.insert(block).header, execution))
     }
 
     /// Returns the block, if it is the one that this proposer is waiting for.
@@ -232,7 +232,11 @@ impl Proposer {
         is_needed.then_some(block)
     }
 
-    fn build_block(&mut self, inputs: ProposerInputs, environment: &Environment) -> Option<Block> {
+    fn build_block(
+        &mut self,
+        inputs: ProposerInputs,
+        environment: &Environment,
+    ) -> Option<(Block, Execution)> {
         let now = environment.now();
         let ProposerInputs { chain, votes, .. } = inputs;
         let next_prepared = self.find_next_prepared(chain, votes, now);
@@ -287,6 +291,7 @@ impl Proposer {
         self.unprepared.retain(|proposal| proposal.height > prepared.height);
 
         let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
+        let execution = builder.finish();
         let header = Header {
             format_version: FORMAT_VERSION,
             ledger_id: self.config.committee.ledger_id(),
@@ -295,12 +300,15 @@ impl Proposer {
             height: self.tip.height.next(),
             parent: self.tip.digest,
             batch_list_digest: Header::hash_batch_list(&batch_digests),
-            checkpoint: builder.finish().checkpoint,
+            checkpoint: execution.checkpoint,
             prepared: self.prepared,
             timestamp_ms: chain
                 .choose_block_time(get_ref_key(self.tip), environment.get_wall_time_ms()),
         };
-        Some(Block { header, batch_digests, proposal_signature: Signature::ZERO, justification })
+        Some((
+            Block { header, batch_digests, proposal_signature: Signature::ZERO, justification },
+            execution,
+        ))
     }
 
     /// C2: nothing follows a configuration record in its epoch.

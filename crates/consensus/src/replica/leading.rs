@@ -106,10 +106,10 @@ impl Replica {
         // B2.
         if environment.clock.is_synchronized()
             && core.can_request_proposal(permission)
-            && let Some(header) = proposer
+            && let Some((header, execution)) = proposer
                 .poll_proposal(get_proposer_inputs(core, availability, pacemaker, now), environment)
         {
-            core.request_proposal(header, &mut environment.outbox);
+            core.request_proposal(header, execution, &mut environment.outbox);
         }
         for digest in proposer.take_useless_batches() {
             availability.discard_batch(&digest, &mut environment.outbox);

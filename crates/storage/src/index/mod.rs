@@ -8,11 +8,12 @@ mod unsplit;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::slice::Iter;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_execution::{Commit, CommittedState, ExecutedBlock};
-use nuvale_types::merkle::Frontier;
+use nuvale_types::merkle::{Frontier, hash_children};
 use nuvale_types::{
     BlockRef, Digest, Epoch, EpochChain, Height, StreamHead, StreamKey, Submission,
     VerifiedCertificate,
@@ -166,7 +167,7 @@ impl Index {
             self.push_block(block, *extent);
         }
         if let Some(seal) = commit.blocks.last().and_then(|block| block.execution.seal.as_ref()) {
-            self.push_leaves(&[seal.record.compute_leaf_hash()]);
+            self.push_leaves(&[seal.record.compute_leaf_hash()], &mut [].iter());
             self.tables[TableId::EntryEnds.get_index()].push(&EntryEnd::UNKNOWN);
             self.first_block_rows.push(self.get_table(TableId::Blocks).get_row_count());
             self.epochs = Arc::new(state.epochs().clone());
@@ -185,23 +186,30 @@ impl Index {
                 batch.iter_submission_offsets().map(|at| start.advance(at)).collect()
             })
             .collect();
+        let mut parent_hashes = block.execution.parent_hashes.iter();
         for (appended, (_, submission)) in
             block.execution.appended.iter().zip(block.iter_appended())
         {
             self.push_submission(
                 submission,
                 offsets[appended.batch_index][appended.submission_index],
+                &mut parent_hashes,
             );
         }
     }
 
-    fn push_submission(&mut self, submission: &Submission, offset: LogOffset) {
+    fn push_submission(
+        &mut self,
+        submission: &Submission,
+        offset: LogOffset,
+        parent_hashes: &mut Iter<Digest>,
+    ) {
         let row = Count(self.get_table(TableId::Submissions).get_row_count());
         let chain = self.streams.entry(submission.stream()).or_default();
         let (previous_row, jump_row) = Arc::make_mut(chain).push(row);
         self.stream_heads.insert(submission.stream(), submission.get_next_head());
         let first_position = Count(self.size());
-        self.push_leaves(submission.leaf_hashes());
+        self.push_leaves(submission.leaf_hashes(), parent_hashes);
         EntryEnd::iter_rows(submission)
             .for_each(|end| self.tables[TableId::EntryEnds.get_index()].push(&end));
         self.tables[TableId::Submissions.get_index()].push(&SubmissionRow {
@@ -215,19 +223,27 @@ impl Index {
         });
     }
 
-    /// Adds leaves before the row of their submission is added.
-    fn push_leaves(&mut self, leaf_hashes: &[Digest]) {
+    /// Adds leaves before the row of their submission is added. Computes the hashes that `parent_hashes` lacks.
+    fn push_leaves(&mut self, leaf_hashes: &[Digest], parent_hashes: &mut Iter<Digest>) {
+        let mut get_parent_hash = |left: &Digest, right: &Digest| {
+            parent_hashes.next().copied().unwrap_or_else(|| hash_children(left, right))
+        };
         for leaf_hash in leaf_hashes {
             if self.size().is_multiple_of(POSITION_STRIDE) {
                 let row_count = Count(self.get_table(TableId::Submissions).get_row_count());
                 self.tables[TableId::Positions.get_index()].push(&row_count);
             }
-            self.frontier.push_subtree(0, *leaf_hash, |subtree, hash| {
-                self.recent_tree.push(subtree, *hash);
-                if subtree.level.is_multiple_of(LEVEL_STRIDE) {
-                    self.tables[TableId::Tree { level: subtree.level }.get_index()].push(hash);
-                }
-            });
+            self.frontier.push_subtree_with(
+                0,
+                *leaf_hash,
+                &mut get_parent_hash,
+                |subtree, hash| {
+                    self.recent_tree.push(subtree, *hash);
+                    if subtree.level.is_multiple_of(LEVEL_STRIDE) {
+                        self.tables[TableId::Tree { level: subtree.level }.get_index()].push(hash);
+                    }
+                },
+            );
         }
     }
 

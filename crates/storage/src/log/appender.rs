@@ -88,7 +88,7 @@ pub(super) struct Appender {
 impl Appender {
     pub fn new(segments: Arc<OpenSegments>, end: LogOffset) -> Result<Self, StorageError> {
         let segment = segments.get_or_open(end.segment)?;
-        let mut buffer = AlignedBuffer::with_capacity(TARGET_WRITE_BYTES + 2 * MAX_RECORD_BYTES);
+        let mut buffer = AlignedBuffer::with_huge_pages(TARGET_WRITE_BYTES + 2 * MAX_RECORD_BYTES);
         let last_page =
             segment.file.read(align_down(end.byte.into()), end.byte as usize % PAGE_BYTES)?;
         buffer.append_with(|buffer| buffer.extend_from_slice(&last_page));

@@ -42,10 +42,17 @@ impl Frontier {
     /// Appends a subtree of `1 << level` leaves, which must divide the size. Calls `visit` for that
     /// subtree and for each larger one that it completes.
     #[inline]
-    pub fn push_subtree(
+    pub fn push_subtree(&mut self, level: u32, hash: Digest, visit: impl FnMut(Subtree, &Digest)) {
+        self.push_subtree_with(level, hash, hash_children, visit);
+    }
+
+    /// Like [`Frontier::push_subtree`], for a caller that knows or keeps the hashes of the parents.
+    #[inline]
+    pub fn push_subtree_with(
         &mut self,
         level: u32,
         mut hash: Digest,
+        mut get_parent_hash: impl FnMut(&Digest, &Digest) -> Digest,
         mut visit: impl FnMut(Subtree, &Digest),
     ) {
         assert!(
@@ -57,7 +64,7 @@ impl Frontier {
         self.size += 1 << level;
         visit(subtree, &hash);
         while subtree.index % 2 == 1 {
-            hash = hash_children(&self.hashes.pop().expect("a right child has a sibling"), &hash);
+            hash = get_parent_hash(&self.hashes.pop().expect("a right child has a sibling"), &hash);
             subtree = Subtree { level: subtree.level + 1, index: subtree.index / 2 };
             visit(subtree, &hash);
         }
