@@ -2,6 +2,7 @@
 //!
 //! Data goes to stdout through [`output`]. Progress, logs and errors go to stderr.
 
+mod allocator;
 mod checkpoint_file;
 mod commands;
 mod exit;
@@ -20,9 +21,6 @@ mod time_options;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An append-only ledger that stays consistent when enclaves are broken
 #[derive(Parser)]

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::{Extent, LogOffset};
 
-/// About 0.4 s of the peak.
-const MAX_TOTAL_BYTES: usize = 32 << 20;
+/// About 0.3 s of the peak. The pool of consensus holds the same buffers.
+const MAX_TOTAL_BYTES: usize = 24 << 20;
 /// What a batch costs besides its encoding.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 
