@@ -12,7 +12,7 @@ pub const MAX_MONITOR_CONNECTIONS: usize = 16;
 const STORAGE_DESCRIPTORS: usize = 48;
 /// Listeners, runtimes, the enclave's connections and name lookups.
 const PROCESS_DESCRIPTORS: usize = 60;
-/// Each of `worker_threads` stands for up to two and a half runtimes with four descriptors.
+/// Each of `worker_threads` stands for three event loops with up to three descriptors.
 const DESCRIPTORS_PER_WORKER: usize = 10;
 /// Three connections, their replacements, and two reads of the disk.
 const DESCRIPTORS_PER_NODE: usize = 8;

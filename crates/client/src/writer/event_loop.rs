@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use nuvale_api::event_loop::{EventLoop, LoopEvent, Mailbox, Readiness, Registry, Token};
 use parking_lot::Mutex;
 
-const CORES_PER_THREAD: usize = 4;
+const CORES_PER_THREAD: usize = 2;
 const MAX_THREAD_COUNT: usize = 8;
 /// A thread with several busy writers sleeps between its turns, so that callers and nodes need not wake it.
 const BUSY_TURN_INTERVAL: Duration = Duration::from_micros(150);

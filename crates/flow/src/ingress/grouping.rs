@@ -16,7 +16,7 @@ use crate::MovingAverage;
 pub const MAX_SUGGESTED_INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(5);
 /// At this many submissions in flight, each counts twice.
-const DOUBLING_COUNT: f64 = 700.0;
+const DOUBLING_COUNT: f64 = 400.0;
 /// A member that ignores the suggestion must not lengthen the wait of the others.
 const MAX_COUNT_PER_MEMBER_AND_COMMIT: u64 = 16;
 

@@ -217,7 +217,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     }
 
     fn restart_standby_timeout(&mut self, now: Timestamp) {
-        let level = self.routing.standby_count.saturating_sub(1);
+        // Two levels per standby, because each costs a handshake, and in an outage none answers.
+        let level = 2 * self.routing.standby_count.saturating_sub(1);
         let timeout = draw_probe_timeout(self.node_count, level, &mut self.random);
         self.set_retry_time(now + timeout.max(self.routing.hedge_delay));
     }
@@ -286,11 +287,19 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
         let latency = (now + self.machine.pacing.suggested_interval)
             .saturating_sub(transmission.sent_at + backlog_time);
+        let sequence = Some(transmission.submission.first_sequence());
         if latency > self.routing.hedge_delay / 2
             && !self.rotation.is_pinned()
             && self.get_health().record_receipt(self.node_id, latency, now)
         {
             self.leave_slow_node(now);
+        } else if self
+            .routing
+            .standby
+            .is_some_and(|it| it.win_count > 0 && it.hedged_sequence == sequence)
+        {
+            // The hedge's commit answers both calls, and a faulty node can answer first.
+            self.record_standby_win(now);
         } else if self.routing.standby.is_some_and(|standby| !standby.is_planned_move) {
             self.close_standby();
         }

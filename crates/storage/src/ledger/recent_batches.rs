@@ -68,8 +68,8 @@ mod tests {
             recent.find_bytes(Extent { offset: LogOffset { segment, byte }, length })
         };
         assert_eq!(find(39, 100 + (1 << 20) - 2, 2).unwrap(), [39, 39][..]);
-        assert_eq!(find(9, 100, 1).unwrap(), [9][..]);
-        for (segment, byte, length) in [(8, 100, 1), (39, 99, 2), (39, 101, 1 << 20), (40, 100, 1)]
+        assert_eq!(find(17, 100, 1).unwrap(), [17][..]);
+        for (segment, byte, length) in [(16, 100, 1), (39, 99, 2), (39, 101, 1 << 20), (40, 100, 1)]
         {
             assert_eq!(find(segment, byte, length), None, "byte {byte} of segment {segment}");
         }
