@@ -77,6 +77,8 @@ pub(crate) struct Pacemaker {
     failed_view_count: u32,
     failed_view_count_changed_at: Timestamp,
     baseline: Baseline,
+    /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
+    signing_blocked_at: Timestamp,
     /// The time from a batch's arrival to its commit. No limit on the leader depends on it.
     commit_latency: MovingAverage<16>,
 }
@@ -99,6 +101,7 @@ impl Pacemaker {
             failed_view_count: 0,
             failed_view_count_changed_at: now,
             baseline: Baseline::default(),
+            signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
             config,
         }
@@ -205,7 +208,7 @@ impl Pacemaker {
     }
 
     pub fn record_vote(&mut self, validated_at: Timestamp, now: Timestamp) {
-        self.baseline.record_vote(validated_at, now);
+        self.baseline.record_vote(validated_at.max(self.signing_blocked_at), now);
     }
 
     pub fn record_commit(&mut self, batch_arrived_at: Timestamp, now: Timestamp) {
@@ -233,6 +236,9 @@ impl Pacemaker {
         let (view, now, is_leader) =
             (self.view, environment.now(), self.config.is_leader_of(self.view));
         self.lower_backoff(chain, now);
+        if participation.must_hand_over {
+            self.signing_blocked_at = now;
+        }
         if is_leader {
             self.check_own_leadership(participation, chain, environment);
         }
