@@ -62,7 +62,15 @@ from the probe of 100 machines, and the rest from that of 60.
 ## The test, which failed
 
 With the profile fixed, we compared new clusters: 7 nodes at `1a02804`, and 31 and 100 nodes with the changes of `68453d4`.
-[simulation.md](../docs/simulation.md#accuracy) has the table. Only the saturation rate was within 30%.
+Only the saturation rate was within 30%. A simulated figure is the median of five seeds, with their range.
+
+| Nodes | Figure | Real runs | Simulated | Error |
+|---|---|---|---|---|
+| 7 | p50 at 30,000/s | 42 ms | 29 ms (22 to 53) | -31% |
+| 7 | p50 at 150,000/s | 63, 75, 92 ms | 44 ms (33 to 133) | -42% |
+| 7 | Acknowledged of 450,000/s | 226,000/s | 263,000/s (191,000 to 286,000) | +16% |
+| 31 | p50 at 150,000/s | 76, 82, 84 ms | 129 ms (68 to 306) | +57% |
+| 100 | p50 at 150,000/s | 141, 149, 154 ms | 563 ms (359 to 1,117) | +278% |
 
 - At 7 nodes the simulation was 42% too fast. Three of the seven hosts withheld over 0.4 cores, which is rare in the profile. The
   real consensus thread also used 0.24 cores, and the simulated one 0.12.

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use crate::Backoff;
 
-/// How many queued events the consensus thread handles before the replica advances.
-pub const MAX_EVENTS_PER_STEP: usize = 256;
 /// How many commits may wait for the committer before consensus waits too.
 pub const MAX_QUEUED_COMMITS: usize = 64;
 /// More network threads cost more in wake-ups than they gain.
@@ -25,13 +23,8 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer connection that delivers nothing for this many ping intervals is replaced.
 pub const MAX_IDLE_INTERVALS: u32 = 5;
 
-/// Frames that have already arrived are processed together, which makes their signatures cheaper to
-/// verify. A chunk ends with the frame that reaches this size.
-pub const CHUNK_BYTES: usize = 512 << 10;
 /// What a frame counts for besides its length, because each costs the consensus thread time.
 pub const FRAME_COST_BYTES: usize = 1024;
-/// Full chunks mean a backlog, as when catching up. This many are then verified in parallel.
-pub const MAX_PARALLEL_CHUNKS: usize = 4;
 /// What one peer may have waiting for the consensus thread.
 pub const MAX_QUEUED_PEER_BYTES: usize = 2 << 20;
 /// How many pages one transfer requests from a peer at a time.

@@ -17,7 +17,7 @@ impl Simulation {
         self.environment.checker.record_broken_enclave(&self.hosts[index].identity)
     }
 
-    /// Corrupts the host and starts an exact copy of it, whose index it returns.
+    /// Corrupts the host and starts a copy of it, whose index it returns.
     pub fn fork_twin(&mut self, index: HostIndex) -> Result<HostIndex, Violation> {
         self.corrupt_host(index)?;
         let mut twin = self.hosts[index].clone();

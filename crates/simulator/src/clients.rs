@@ -148,7 +148,7 @@ impl Simulation {
     ) {
         let (stream, now) = (get_stream_key(client_index), self.environment.now);
         if !self.clients.by_stream.contains_key(&stream) {
-            let client = self.start_client(stream);
+            let client = self.start_client(stream, None);
             self.clients.by_stream.insert(stream, client);
         }
         let client = self.clients.get_client(stream);
@@ -168,7 +168,15 @@ impl Simulation {
         self.advance_writer(stream);
     }
 
-    fn start_client(&mut self, stream: StreamKey) -> Client {
+    /// Starts the client numbered `client_index`, which then uses no host but `host_index`.
+    pub fn start_pinned_client(&mut self, client_index: u32, host_index: HostIndex) {
+        let (stream, node_id) =
+            (get_stream_key(client_index), self.hosts[host_index].identity.node_id());
+        let client = self.start_client(stream, Some(node_id));
+        self.clients.by_stream.insert(stream, client);
+    }
+
+    fn start_client(&mut self, stream: StreamKey, pinned_node: Option<NodeId>) -> Client {
         let health = ClusterHealth::new(self.environment.checker.get_newest_committee().clone());
         let options = WriterOptions {
             has_fixed_sequences: false,
@@ -176,7 +184,7 @@ impl Simulation {
             duplicate_fraction: 0.0,
             random_seed: u64::from_le_bytes(self.environment.random.draw_bytes()),
         };
-        let router = Router::new(health.clone(), None, None);
+        let router = Router::new(health.clone(), pinned_node, None);
         Client {
             writer: Writer::new(router, stream, StreamHead::EMPTY, options, self.environment.now),
             health,

@@ -10,7 +10,7 @@ const HOUR_MS: i64 = 3600 * 1000;
 impl Simulation {
     /// The error lasts until the next call, through restarts and the liveness phase.
     pub fn set_clock_error(&mut self, index: HostIndex, error_ms: i64) {
-        self.hosts[index].set_clock_error(error_ms, self.environment.now);
+        self.hosts[index].set_clock_error(error_ms, &mut self.environment);
         let scenario = &self.environment.scenario;
         let max_wrong_count = scenario.get_max_faulty().saturating_sub(scenario.byzantine_count);
         self.environment.checker.clocks.record_error(index, error_ms, max_wrong_count);

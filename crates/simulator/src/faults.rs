@@ -272,7 +272,6 @@ impl Simulation {
         self.hosts[index].counter_channel_delay = delay;
     }
 
-    /// Requires [`Fault::Behaviors`] in the scenario.
     pub fn set_behaviors(&mut self, index: HostIndex, names: &str) {
         self.hosts[index].set_behaviors(names.into());
     }

@@ -1,13 +1,15 @@
-//! A deterministic simulator: the production replica, signer and log replay on a simulated network,
-//! clock and disk. `docs/testing.md` lists the faults and the invariants.
+//! A deterministic simulator: the production stages, signer and log replay on a simulated network,
+//! clock and disk. See `docs/simulation.md`.
 //!
-//! [`run_scenario`] injects random faults. A scripted test drives a [`Simulation`] itself.
+//! [`run_scenario`] injects random faults, and a scripted test drives a [`Simulation`] itself.
+//! [`timed`] runs the same hosts over a model of cores, links and disks.
 
 mod byzantine;
 mod checker;
 mod clients;
 mod clocks;
 mod conflicts;
+mod costs;
 mod coverage;
 mod disaster;
 mod faults;
@@ -25,6 +27,7 @@ mod runner;
 mod scenario;
 mod simulation;
 mod state_loss;
+pub mod timed;
 
 pub use checker::Violation;
 pub use clients::Acknowledgement;

@@ -1,21 +1,18 @@
 //! The event loop.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nuvale_consensus::{Message, Recipients, Status, Timestamp};
+use nuvale_consensus::{Message, Recipients, SettingsOverrides, Status, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_types::{Committee, NodeId, StreamKey, VerifiedEvidence};
 
-use crate::checker::Checker;
 use crate::clients::Clients;
-use crate::host::{Environment, Event, Host};
+use crate::host::{Effect, Environment, Event, Host};
 use crate::identity::Identity;
 use crate::network::Network;
 use crate::operators::Operators;
-use crate::random::Random;
 use crate::reads::Reads;
-use crate::{Acknowledgement, Coverage, HostIndex, Packet, Scenario, Violation};
+use crate::{Acknowledgement, HostIndex, Packet, Scenario, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -41,19 +38,9 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario) -> Self {
         let (genesis, node_count) = (scenario.build_genesis(), scenario.node_count);
-        let mut environment = Environment {
-            now: Timestamp::ZERO,
-            random: Random::new(scenario.seed),
-            checker: Checker::new(genesis.clone()),
-            coverage: Coverage::default(),
-            verified_batches: BTreeMap::new(),
-            outbox: Vec::new(),
-            client_replies: Vec::new(),
-            acknowledgements: Vec::new(),
-            has_topology_changed: false,
-            scenario,
-            genesis,
-        };
+        let overrides =
+            SettingsOverrides { vote_routing: Some(scenario.vote_routing), ..Default::default() };
+        let mut environment = Environment::new(scenario, genesis, overrides);
         let identities = (0..node_count).map(|id| Identity::new(NodeId(id), 0));
         Self {
             hosts: identities.map(|identity| Host::new(identity, &mut environment)).collect(),
@@ -181,8 +168,11 @@ impl Simulation {
     fn run_host(&mut self, index: HostIndex) -> Result<(), Violation> {
         let _span = tracing::info_span!("host", index, time = ?self.environment.now).entered();
         self.hosts[index].run_step(&mut self.environment)?;
-        for (recipients, packet) in std::mem::take(&mut self.environment.outbox) {
-            self.send_packet(index, recipients, &packet);
+        for (_, effect) in std::mem::take(&mut self.environment.effects) {
+            match effect {
+                Effect::Send(recipients, packet) => self.send_packet(index, recipients, &packet),
+                Effect::StartJob(job) => self.hosts[index].schedule_job(job, &mut self.environment),
+            }
         }
         let arrival = self.environment.now + self.environment.scenario.network_delay;
         for (key, reply) in self.environment.client_replies.drain(..) {

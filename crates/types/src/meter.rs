@@ -56,15 +56,17 @@ pub fn enable_signature_tags() {
 
 /// Returns the result of `operation` and its work. Calls must not be nested.
 pub fn measure_work<T>(operation: impl FnOnce() -> T) -> (T, Work) {
-    HASH_COUNT_AND_BYTES.set((0, 0));
+    take_work();
+    (operation(), take_work())
+}
+
+/// Returns the work since the previous call.
+pub fn take_work() -> Work {
+    let (hash_count, hashed_bytes) = HASH_COUNT_AND_BYTES.take();
     SIGNATURES.with_borrow_mut(|signatures| {
-        signatures.work = Work::default();
         signatures.keys.clear();
-    });
-    let result = operation();
-    let (hash_count, hashed_bytes) = HASH_COUNT_AND_BYTES.get();
-    let work = SIGNATURES.with_borrow(|signatures| signatures.work);
-    (result, Work { hash_count, hashed_bytes, ..work })
+        Work { hash_count, hashed_bytes, ..std::mem::take(&mut signatures.work) }
+    })
 }
 
 #[inline]

@@ -7,7 +7,7 @@ mod outbox;
 mod relay;
 mod routes;
 
-pub use channel::{Channel, count_control_threads};
+pub use channel::Channel;
 pub use input_queue::{ConnectionId, InputQueue};
 pub use intervals::{SendInterval, get_ping_interval, is_large_cluster};
 pub use outbox::{Outbox, OutboxFull, Urgency};

@@ -64,7 +64,7 @@ impl Checker {
         let (header, voters) = (self.headers[&digest], &self.votes.voters[&digest]);
         // An enclave that breaks after a recovery cannot vote with the lost nodes any more. A commit
         // beyond the recovered chain is still a violation.
-        if self.epochs.find_recovery_proof(header.epoch).is_some() {
+        if self.ignores_votes || self.epochs.find_recovery_proof(header.epoch).is_some() {
             return Ok(());
         }
         let committee = self.get_committee(header.epoch);

@@ -77,7 +77,7 @@ impl Checker {
                 check_skipped_bytes(block)?;
             }
             let id @ BlockId { height, digest, .. } = block.full_block.id;
-            if !self.votes.is_committable(epoch, height, digest) {
+            if !self.ignores_votes && !self.votes.is_committable(epoch, height, digest) {
                 return Err(Violation::UncertifiedCommit(id));
             }
         }

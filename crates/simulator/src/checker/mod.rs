@@ -89,6 +89,8 @@ pub(crate) struct Checker {
     votes: Votes,
     ledger: Ledger,
     broken_enclaves: BTreeSet<EnclaveId>,
+    /// Set once votes prove nothing, because more than `f` nodes of a timed run have had behaviors.
+    ignores_votes: bool,
     state_losses: StateLosses,
     pub clocks: Clocks,
     /// When an honest node last did more than an idle one does.
@@ -103,6 +105,7 @@ impl Checker {
             votes: Votes::default(),
             ledger: Ledger::default(),
             broken_enclaves: BTreeSet::new(),
+            ignores_votes: false,
             state_losses: StateLosses::default(),
             clocks: Clocks::default(),
             last_activity_at: Timestamp::ZERO,
@@ -169,6 +172,14 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    /// A fault schedule may give behaviors to any number of nodes, for example one after another.
+    pub fn record_behavior(&mut self, identity: &Identity) -> Result<(), Violation> {
+        self.broken_enclaves.insert(identity.get_enclave_id());
+        self.ignores_votes =
+            self.broken_enclaves.len() > self.get_newest_committee().quorums().max_faulty;
+        self.check_all_votes()
     }
 
     pub fn record_broken_enclave(&mut self, identity: &Identity) -> Result<(), Violation> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use nuvale_consensus::{CommittedBlocks, HistoryFetcher, MemoryStore};
 use nuvale_execution::{
-    Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, Recovered, Replay,
+    Commit, CommittedState, ExecutedBlock, FullBlock, JoinSnapshot, LogRecord, RECENT_BLOCK_COUNT,
+    Recovered, Replay,
 };
 use nuvale_types::{
     Block, Certificate, Committee, Digest, Epoch, Header, Height, Position, VerifiedEvidence,
@@ -59,6 +60,16 @@ impl Index {
         }
     }
 
+    /// Frees `positions`, and the batches of the blocks below `height`.
+    pub fn release_blocks(&mut self, height: Height) {
+        self.positions.clear();
+        let blocks = self.epochs.values_mut().flat_map(|epoch| &mut epoch.blocks).flatten();
+        for stored in blocks.filter(|block| block.id.height < height && !block.batches.is_empty()) {
+            let (id, block) = (stored.id, stored.block.clone());
+            *stored = Arc::new(FullBlock { id, block, batches: Vec::new() });
+        }
+    }
+
     /// The last `count` committed blocks that leaders proposed, lowest first.
     pub fn list_last_blocks(&self, count: usize) -> Vec<Arc<FullBlock>> {
         let blocks = self.epochs.values().flat_map(|epoch| &epoch.blocks).flatten();
@@ -106,6 +117,8 @@ struct Snapshot {
     index: Index,
     /// The snapshot is durable once this many records are.
     record_count: usize,
+    /// A replay from the snapshot reads no lower block.
+    first_needed_height: Height,
 }
 
 /// What precedes the log of a host that has joined.
@@ -119,6 +132,8 @@ struct History {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
     history: Option<History>,
+    /// The number of records that were removed from `records`.
+    released_count: usize,
     records: Vec<LogRecord>,
     durable_count: usize,
     durable_blocks: BTreeSet<Digest>,
@@ -135,7 +150,11 @@ impl Disk {
     }
 
     pub fn get_record_count(&self) -> usize {
-        self.records.len()
+        self.released_count + self.records.len()
+    }
+
+    pub fn get_unsynced_records(&self) -> &[LogRecord] {
+        &self.records[self.durable_count..]
     }
 
     pub fn durable_count(&self) -> usize {
@@ -150,18 +169,49 @@ impl Disk {
         self.records.push(record);
     }
 
+    /// Makes the next `record_count` records durable.
     pub fn sync_records(&mut self, record_count: usize) {
-        for record in &self.records[self.durable_count..record_count] {
+        for record in &self.records[self.durable_count..][..record_count] {
             if let LogRecord::Block(block) = record {
                 self.durable_blocks.insert(block.id.digest);
             }
         }
-        self.durable_count = record_count;
+        self.durable_count += record_count;
     }
 
     pub fn write_snapshot(&mut self, state: &CommittedState, index: &Index) {
-        let (encoded_state, record_count) = (state.encode(), self.records.len());
-        self.snapshots.push(Snapshot { encoded_state, index: index.clone(), record_count });
+        self.snapshots.push(Snapshot {
+            encoded_state: state.encode(),
+            index: index.clone(),
+            record_count: self.records.len(),
+            first_needed_height: Height(state.tip().height.0.saturating_sub(RECENT_BLOCK_COUNT)),
+        });
+    }
+
+    /// The host never fetches a lower block.
+    pub fn get_first_needed_height(&self) -> Height {
+        self.find_durable_snapshot()
+            .map_or(Height(0), |index| self.snapshots[index].first_needed_height)
+    }
+
+    fn find_durable_snapshot(&self) -> Option<usize> {
+        self.snapshots.iter().rposition(|snapshot| snapshot.record_count <= self.durable_count)
+    }
+
+    /// Removes what a replay from the newest durable snapshot does not read. The log must have one epoch.
+    pub fn release_records(&mut self) {
+        let Some(index) = self.find_durable_snapshot() else { return };
+        self.snapshots.drain(..index);
+        let Snapshot { record_count, first_needed_height, .. } = self.snapshots[0];
+        let is_released = |record: &mut LogRecord| match record {
+            LogRecord::Block(block) => block.id.height < first_needed_height,
+            LogRecord::Certificate(certificate) => certificate.header.height < first_needed_height,
+            LogRecord::LastVote(_) => false,
+        };
+        let count = self.records.extract_if(..record_count, is_released).count();
+        self.released_count += count;
+        self.durable_count -= count;
+        self.snapshots.iter_mut().for_each(|snapshot| snapshot.record_count -= count);
     }
 
     pub fn discard_unsynced(&mut self) {

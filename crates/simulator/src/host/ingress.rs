@@ -1,17 +1,14 @@
-//! Serves `Append` calls through the production ingress.
+//! Serves `Append` calls through the append stage, in a run without the timed model.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use nuvale_consensus::{Input, Settings, SettingsOverrides, Timestamp};
-use nuvale_execution::{Commit, CommittedState};
-use nuvale_flow::{
-    Answers, CallId, Failure, Ingress, Outcome, ProvedEntry, Response, SaltSource, StreamQuery,
-    Transmission,
-};
-use nuvale_types::{Batch, NodeId, Position, StreamKey, Submission, VerifiedBatch};
+use nuvale_consensus::Timestamp;
+use nuvale_flow::{CallId, Failure, ProvedEntry, Response, SaltSource, StreamQuery, Transmission};
+use nuvale_stages::Reply;
+use nuvale_types::{Position, StreamKey, Submission};
 
 use super::{Environment, Event, Host, Process};
-use crate::Acknowledgement;
+use crate::{Acknowledgement, Violation};
 
 /// A writer's stream, and its own ID for the call.
 pub(crate) type CallKey = (StreamKey, CallId);
@@ -33,7 +30,7 @@ pub(crate) enum ClientReply {
 }
 
 #[derive(Clone)]
-struct Call {
+pub(super) struct Call {
     key: CallKey,
     /// By submission index.
     received: Vec<Transmission>,
@@ -41,33 +38,24 @@ struct Call {
     may_read: bool,
 }
 
-#[derive(Clone)]
-pub(super) struct Server {
-    ingress: Ingress,
-    calls: BTreeMap<CallId, Call>,
+/// What a writer learns from `reply`. `get_transmission` takes a submission's index on the call.
+pub(crate) fn build_response<Proof: Clone>(
+    reply: Reply,
+    proof: Proof,
+    mut get_transmission: impl FnMut(u64) -> Transmission,
+) -> Response<Proof> {
+    let mut response = Response::new(reply.group_interval);
+    response.suggested_node = reply.suggested_node;
+    for (index, positions) in reply.appended {
+        response.appended.push((get_transmission(index), Position(positions.start), proof.clone()));
+    }
+    for (index, refusal) in reply.refusals {
+        response.refused.push((get_transmission(index), refusal));
+    }
+    response
 }
 
-impl Server {
-    pub fn new(node_id: NodeId, state: &CommittedState) -> Self {
-        let ingress = Ingress::new(node_id, state.committee().clone(), state.streams().clone());
-        Self { ingress, calls: BTreeMap::new() }
-    }
-
-    /// On the host's clock.
-    pub fn get_wake_time(&self) -> Option<Timestamp> {
-        self.ingress.get_wake_time()
-    }
-
-    /// `state` includes `commit`.
-    pub fn handle_commit(&mut self, commit: &Commit, state: &CommittedState, clock: Timestamp) {
-        self.ingress.set_committee(state.committee().clone());
-        self.ingress.handle_commit(commit, clock);
-    }
-
-    pub fn handle_discard(&mut self, batch: &Batch, clock: Timestamp) {
-        self.ingress.handle_discard(batch, clock);
-    }
-
+impl Process {
     fn read_call(&mut self, call_id: CallId, clock: Timestamp) {
         let call = self.calls.get_mut(&call_id).expect("the call is open");
         while call.may_read
@@ -75,28 +63,21 @@ impl Server {
         {
             let submission = Submission::clone(&transmission.submission);
             call.received.push(transmission);
-            call.may_read = self.ingress.handle_request(call_id, [Ok(submission)], clock);
+            call.may_read = self.append.handle_request(call_id, vec![Ok(submission)], clock);
         }
     }
 
-    fn send_answers(&mut self, call_id: CallId, answers: Answers, environment: &mut Environment) {
+    fn send_reply(&mut self, call_id: CallId, reply: Reply, environment: &mut Environment) {
         let call = self.calls.get_mut(&call_id).expect("the call is open");
-        call.may_read |= answers.may_read;
-        let mut response = Response::new(answers.group_interval);
-        response.suggested_node = answers.suggested_node;
-        for (index, outcome) in answers.by_submission {
-            let transmission = call.received[index as usize].clone();
-            match outcome {
-                Outcome::Refused(refusal) => response.refused.push((transmission, refusal)),
-                Outcome::Appended(positions) => {
-                    environment.acknowledgements.push(Acknowledgement {
-                        submission: Submission::clone(&transmission.submission),
-                        first_position: Position(positions.start),
-                        certificate: answers.certificate.clone().expect("a commit appended it"),
-                    });
-                    response.appended.push((transmission, Position(positions.start), ()));
-                }
-            }
+        call.may_read |= reply.may_read;
+        let certificate = reply.certificate.clone();
+        let response = build_response(reply, (), |index| call.received[index as usize].clone());
+        for (transmission, first_position, ()) in &response.appended {
+            environment.acknowledgements.push(Acknowledgement {
+                submission: Submission::clone(&transmission.submission),
+                first_position: *first_position,
+                certificate: certificate.clone().expect("a commit appended it"),
+            });
         }
         environment.client_replies.push((call.key, ClientReply::Response(response)));
     }
@@ -112,23 +93,23 @@ impl Host {
         let is_listed = self.find_committee().is_some_and(|known| self.identity.is_listed(known));
         let (is_serving, clock) = (is_listed && self.is_serving(), self.read_clock(environment));
         let process = self.get_process();
-        let Server { ingress, calls } = &mut process.server;
+        let Process { append, calls, state, .. } = process;
         let call_id = calls.iter().find(|(_, call)| call.key == key).map(|(id, _)| *id);
         let reply = match (request, call_id) {
             (ClientRequest::Close, None) => return,
             (ClientRequest::Close, Some(call_id)) => {
                 calls.remove(&call_id);
-                return ingress.close_call(call_id);
+                return append.close_call(call_id);
             }
             (ClientRequest::Send(transmission), Some(call_id)) if is_listed => {
                 calls.entry(call_id).and_modify(|call| call.unread.push_back(transmission));
-                return process.server.read_call(call_id, clock);
+                return process.read_call(call_id, clock);
             }
             _ if !is_serving => ClientReply::Failure(Failure::Unavailable),
             (ClientRequest::Open, _) => {
                 let call =
                     Call { key, received: Vec::new(), unread: VecDeque::new(), may_read: true };
-                calls.insert(ingress.open_call(key.0.member_id), call);
+                calls.insert(append.open_call(key.0.member_id, state.tip().checkpoint.size), call);
                 ClientReply::Opened
             }
             (ClientRequest::Query(query, submissions), Some(_)) => {
@@ -140,36 +121,28 @@ impl Host {
         environment.client_replies.push((key, reply));
     }
 
-    /// Runs the timers of the ingress, and performs its outputs.
-    pub(super) fn advance_ingress(&mut self, environment: &mut Environment) {
-        let (clock, node_id) = (self.read_clock(environment), self.identity.node_id());
-        let Some(process) = &mut self.process else { return };
-        process.server.ingress.advance(clock);
-        let batch = process.poll_batch(node_id, clock);
-        while let Some((call_id, answers)) = process.server.ingress.poll_answers() {
-            process.server.send_answers(call_id, answers, environment);
-            process.server.read_call(call_id, clock);
+    /// Runs the timers of the append stage, and sends its batch and its replies.
+    pub(super) fn run_append_stage(
+        &mut self,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        let clock = self.read_clock(environment);
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let verified = process.append.start_batch(clock).map(|batch| batch.verify_submissions());
+        let batch = verified.and_then(|verified| process.append.finish_batch(verified, clock));
+        while let Some((call_id, reply)) = process.append.poll_reply() {
+            process.send_reply(call_id, reply, environment);
+            process.read_call(call_id, clock);
         }
         if let Some(batch) = batch {
-            environment.verified_batches.insert(batch.digest(), batch.clone());
-            let input = Input::Batch { sender: node_id, batch };
+            let input = self.send_own_batch(batch, environment)?;
             self.schedule_event(environment.now, Event::Input(input));
         }
+        Ok(())
     }
 }
 
 impl Process {
-    fn poll_batch(&mut self, node_id: NodeId, clock: Timestamp) -> Option<VerifiedBatch> {
-        let (ingress, committee) = (&mut self.server.ingress, self.state.committee());
-        let (submissions, _) = ingress.poll_batch(clock)?;
-        let settings =
-            Settings::derive(committee.quorums().node_count, &SettingsOverrides::default());
-        ingress.set_batch_interval(settings.batch_interval);
-        let results = Submission::verify_each(submissions, committee);
-        let (nonce, verified) = ingress.handle_verified(results, clock)?;
-        Some(VerifiedBatch::from_submissions(committee, node_id, nonce, verified))
-    }
-
     /// Acknowledges the committed `submissions` that `query` selects, and returns their entries.
     fn read_stream(
         &self,

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use nuvale_consensus::{
     BlockPage, HistoryFetcher, Input, JoinReply, JoinRequest, Joiner, PageBatch, PageContent,
-    PageRequest, Recipients, SnapshotProvider, SnapshotRecorder, SnapshotReply, Timestamp,
-    may_join,
+    PageRequest, Recipients, SnapshotProvider, SnapshotRecorder, SnapshotReply, StateMachine,
+    Timestamp, may_join,
 };
 use nuvale_enclave::Counter;
 use nuvale_execution::fixtures::{add_false_stream_head, has_false_stream_head};
@@ -100,8 +100,8 @@ impl Host {
         let mut requests = Vec::new();
         if let Some(joiner) = &mut join.joiner {
             let is_suspended = !process.is_serving && joiner.is_snapshot_expected(clock);
-            let machine = process.machine.get_state_machine();
-            machine.handle_input(clock, Input::SuspendFetching { is_suspended });
+            let consensus = process.consensus.as_mut().expect("no turn is running");
+            consensus.stage.replica.handle_input(clock, Input::SuspendFetching { is_suspended });
             let min_size = process.state.tip().checkpoint.size + join.min_lag_entries;
             let polled = joiner.poll_requests(clock, min_size).into_iter();
             requests.extend(polled.map(|(peer, request)| (peer, JoinRequest::Snapshot(request))));
@@ -111,7 +111,7 @@ impl Host {
             requests.extend(fetcher.poll_requests(clock, &peers, self.history_bytes_per_second));
         }
         for (peer, request) in requests {
-            environment.outbox.push((Recipients::One(peer), Packet::JoinRequest(request)));
+            environment.send_packet(Recipients::One(peer), Packet::JoinRequest(request));
         }
         join.joiner.take_if(|_| process.is_serving);
         join.fetcher.take_if(|fetcher| fetcher.is_complete());
@@ -137,29 +137,30 @@ impl Host {
                 JoinReply::Snapshot(provider.handle_request(clock, sender, request, || recorder))
             }
             JoinRequest::History { epoch, request } => {
-                let mut page = self.read_page(epoch, request, random);
+                let mut page = self.read_page(epoch, request, environment);
                 if is_false {
-                    corrupt_page(&mut page, random);
+                    corrupt_page(&mut page, &mut environment.random);
                 }
                 JoinReply::History { epoch, page }
             }
             JoinRequest::Repair { .. } => unreachable!("a simulated disk has no damage"),
         };
-        environment.outbox.push((Recipients::One(sender), Packet::JoinReply(reply)));
+        environment.send_packet(Recipients::One(sender), Packet::JoinReply(reply));
     }
 
     pub(super) fn read_page(
         &mut self,
         epoch: Epoch,
         request: PageRequest,
-        random: &mut Random,
+        environment: &mut Environment,
     ) -> BlockPage {
         let height = Height(request.first_index);
         if Some((epoch, height)) <= self.last_unreachable_block {
             return BlockPage::from_blocks(request, &[], None);
         }
         // A page may end early, as it does before a damaged block.
-        let max_count = if random.draw_bool(0.1) { random.choose_from([1, 8]) } else { usize::MAX };
+        let is_short = !environment.is_timed() && environment.random.draw_bool(0.1);
+        let max_count = if is_short { environment.random.choose_from([1, 8]) } else { usize::MAX };
         let (blocks, certificate) = self.get_process().index.read_blocks(
             epoch,
             height,

@@ -1,99 +1,79 @@
-//! One machine: a node process, its enclave and their disks.
+//! The simulated node: a process with the production stages, its enclave and their disks.
+//!
+//! A host decides no duration. It leaves each [`Effect`] to a scheduler: `events` and `ingress` with
+//! random delays, or [`crate::timed`] with a model of the hardware.
 
 mod disk;
 mod driver;
 mod enclave;
+mod environment;
+mod events;
 mod ingress;
+mod jobs;
 mod join;
-mod machine;
 mod plans;
 mod read;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    EnclaveChannel, Input, Recipients, Replica, ReplicaOptions, SettingsOverrides, StateMachine,
-    Status, StoreRequest, Timestamp, load_statement_store,
+    Input, Replica, ReplicaOptions, SettingsOverrides, StateMachine, Status, Timestamp,
+    load_statement_store,
 };
-use nuvale_enclave::{Counter, Request, Response};
+use nuvale_enclave::Counter;
 use nuvale_execution::CommittedState;
-use nuvale_types::{
-    Committee, ConfigurationRecord, Digest, Epoch, Header, Height, NodeId, VerifiedBatch,
-};
+use nuvale_flow::CallId;
+use nuvale_stages::{AppendStage, PayloadStage};
+use nuvale_types::{Committee, Digest, Epoch, Header, Height, NodeId};
 
 pub(crate) use self::disk::Disk;
 use self::disk::Index;
-use self::enclave::{Enclave, WriteIndex};
-use self::ingress::Server;
-pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest};
+use self::driver::Consensus;
+use self::enclave::Enclave;
+pub(crate) use self::environment::{Effect, Environment};
+pub(crate) use self::events::Event;
+use self::ingress::Call;
+pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest, build_response};
+pub(crate) use self::jobs::Job;
 use self::join::JoinState;
 pub(crate) use self::join::corrupt_page;
-use self::machine::Machine;
 pub(crate) use self::plans::InstalledPlans;
-use crate::checker::{Checker, Observation, Observations};
+use crate::checker::{Observation, Observations};
 use crate::forger::Forger;
 use crate::identity::Identity;
-use crate::random::Random;
-use crate::{Acknowledgement, Coverage, Fault, HostIndex, Packet, Scenario, Violation};
+use crate::{HostIndex, Violation};
 
 /// What the clocks show when a run starts, apart from each host's skew.
 pub(crate) const START_TIME: Timestamp = Duration::from_secs(1_800_000_000);
-
-/// What all hosts share.
-pub(crate) struct Environment {
-    pub scenario: Scenario,
-    pub genesis: Committee,
-    /// The time since the start of the run.
-    pub now: Timestamp,
-    pub random: Random,
-    pub checker: Checker,
-    pub coverage: Coverage,
-    /// Verification depends only on the batch and its epoch, so each batch is verified once.
-    pub verified_batches: BTreeMap<Digest, VerifiedBatch>,
-    /// What the host that is running has sent.
-    pub outbox: Vec<(Recipients, Packet)>,
-    pub client_replies: Vec<(CallKey, ClientReply)>,
-    pub acknowledgements: Vec<Acknowledgement>,
-    /// Set when connections may have to open or close.
-    pub has_topology_changed: bool,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum Event {
-    Input(Input),
-    Packet { sender: NodeId, packet: Packet },
-    Client(CallKey, ClientRequest),
-    Configuration(Arc<ConfigurationRecord>),
-    LogSynced { record_count: usize },
-    EnclaveRequest(EnclaveChannel, Request),
-    EnclaveResponse(EnclaveChannel, Response, Option<WriteIndex>),
-    EnclaveStart,
-    StoreStatements(StoreRequest),
-    JoinTick,
-}
 
 /// Identifies one run of a peer's process, so that a restart breaks the connection.
 pub(crate) type ConnectionId = (HostIndex, u64);
 
 /// What a crash destroys.
 #[derive(Clone)]
-struct Process {
-    machine: Machine,
+pub(crate) struct Process {
+    pub append: AppendStage,
+    payload: PayloadStage,
+    /// `None` while it runs.
+    consensus: Option<Box<Consensus>>,
     /// By time, then order of scheduling.
     events: BTreeMap<(Timestamp, u64), Event>,
     event_count: u64,
-    advance_at: Timestamp,
-    state: CommittedState,
+    turn_at: Timestamp,
+    /// What clients can read.
+    pub state: CommittedState,
     index: Index,
-    /// The number of records that the log had at the start.
-    initial_record_count: usize,
+    /// The indexes of the log records that this process has synced.
+    synced_records: Range<usize>,
     is_syncing_log: bool,
-    /// R1, as of the last time that every commit of the replica was applied.
+    /// R1, as of the last turn.
     is_serving: bool,
     connections: BTreeMap<NodeId, ConnectionId>,
-    server: Server,
+    calls: BTreeMap<CallId, Call>,
     observations: Observations,
     join: Option<JoinState>,
 }
@@ -135,9 +115,11 @@ pub(crate) struct Host {
     /// The newest committee when the host was set up, which `nuvale configuration fetch` saves.
     saved_committee: Arc<Committee>,
     plans: Option<InstalledPlans>,
-    clock_offset: Duration,
+    pub clock_offset: Duration,
     /// How far the wall clock is ahead.
-    clock_error_ms: i64,
+    pub clock_error_ms: i64,
+    /// The latest time that the consensus stage has read, which includes the CPU time of its turn.
+    consensus_time: Cell<Timestamp>,
     process: Option<Process>,
 }
 
@@ -166,12 +148,13 @@ impl Host {
             plans: None,
             clock_error_ms: environment.random.draw_index(0..200) as i64,
             clock_offset: START_TIME + environment.random.draw_duration(1..10_000_000),
+            consensus_time: Cell::default(),
             process: None,
         }
     }
 
     pub fn find_status(&self) -> Option<Status> {
-        self.process.as_ref().map(|process| process.machine.replica().get_status())
+        Some(self.process.as_ref()?.consensus.as_ref()?.stage.replica.get_status())
     }
 
     fn read_clock(&self, environment: &Environment) -> Timestamp {
@@ -194,22 +177,8 @@ impl Host {
         self.process.as_ref().map(|process| process.state.committee())
     }
 
-    /// When [`Host::run_step`] has something to do.
-    pub fn find_next_step_time(&self) -> Option<Timestamp> {
-        let Some(process) = &self.process else { return self.start_at };
-        let event_time = process.events.first_key_value().map(|((time, _), _)| *time);
-        let ingress_time =
-            process.server.get_wake_time().map(|time| time.saturating_sub(self.clock_offset));
-        let time = event_time.into_iter().chain(ingress_time).fold(process.advance_at, Ord::min);
-        Some(time.max(self.paused_until))
-    }
-
-    /// A process that is down loses the event.
-    pub fn schedule_event(&mut self, time: Timestamp, event: Event) {
-        if let Some(process) = &mut self.process {
-            process.event_count += 1;
-            process.events.insert((time, process.event_count), event);
-        }
+    pub fn get_process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the process is running")
     }
 
     /// Tells the replica how `connections` differs from those that it knows.
@@ -225,46 +194,44 @@ impl Host {
         }
     }
 
-    fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+    pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         let (recovered, index, commits) =
             self.disk.replay_log(&environment.genesis).map_err(|error| {
                 Violation::UnreadableLog { node_id: self.identity.node_id(), error }
             })?;
         commits.iter().try_for_each(|commit| environment.checker.check_commit(commit))?;
         let counter = self.enclave.start_process(&self.identity, environment.genesis.ledger_id());
+        let overrides = SettingsOverrides {
+            catch_up_bytes_per_second: (self.catch_up_bytes_per_second)
+                .or(environment.overrides.catch_up_bytes_per_second),
+            ..environment.overrides
+        };
         let options = ReplicaOptions {
             node_id: self.identity.node_id(),
             host_key: self.identity.host_key.clone(),
             nonce_seed: Digest(environment.random.draw_bytes()),
-            overrides: SettingsOverrides {
-                vote_routing: Some(environment.scenario.vote_routing),
-                catch_up_bytes_per_second: self.catch_up_bytes_per_second,
-                ..SettingsOverrides::default()
-            },
+            overrides,
         };
         tracing::debug!(tip = ?recovered.state.tip(), ?counter, "started");
         let (state, clock) = (recovered.state.clone(), environment.now + self.clock_offset);
         let join = self.build_join_state(&recovered, &counter, environment);
         let mut replica = Replica::new(options, recovered, counter, &self.disk.evidence, clock);
-        replica.handle_input(clock, self.read_wall_clock());
         self.load_plans(&mut replica);
         replica.handle_input(
             clock,
             Input::StatementsStored(load_statement_store(&mut self.disk.store, state.epochs())),
         );
-        let has_behaviors = environment.scenario.faults.contains(&Fault::Behaviors);
         self.process = Some(Process {
-            machine: Machine::new(
-                replica,
-                has_behaviors.then(|| self.identity.enclave_key.clone()),
-            ),
+            append: AppendStage::new(self.identity.node_id(), &state, overrides),
+            payload: PayloadStage::default(),
+            consensus: Some(Consensus::new(replica, self.identity.enclave_key.clone()).into()),
             events: BTreeMap::new(),
             event_count: 0,
-            advance_at: environment.now,
-            server: Server::new(self.identity.node_id(), &state),
+            turn_at: environment.now,
+            calls: BTreeMap::new(),
             state,
             index,
-            initial_record_count: self.disk.get_record_count(),
+            synced_records: self.disk.get_record_count()..self.disk.get_record_count(),
             is_syncing_log: false,
             is_serving: false,
             connections: BTreeMap::new(),
@@ -282,20 +249,24 @@ impl Host {
         Ok(())
     }
 
-    fn read_wall_clock(&self) -> Input {
-        let true_offset_ms = START_TIME.as_millis() as i64 - self.clock_offset.as_millis() as i64;
-        Input::WallClockOffset { offset_ms: true_offset_ms + self.clock_error_ms }
+    pub fn set_clock_error(&mut self, error_ms: i64, environment: &mut Environment) {
+        self.clock_error_ms = error_ms;
+        self.schedule_turn(environment);
     }
 
-    pub fn set_clock_error(&mut self, error_ms: i64, now: Timestamp) {
-        self.clock_error_ms = error_ms;
-        self.schedule_event(now, Event::Input(self.read_wall_clock()));
+    /// Bounds the memory of a timed run: writes a snapshot, and frees the payloads below `height`.
+    pub fn release_blocks(&mut self, height: Height) {
+        if let Some(process) = &mut self.process {
+            process.index.release_blocks(height);
+            self.disk.write_snapshot(&process.state, &process.index);
+            self.disk.release_records();
+        }
     }
 
     /// The behaviors persist across restarts.
     pub fn set_behaviors(&mut self, names: String) {
-        if let Some(Process { machine: Machine::Faulty(faulty), .. }) = &mut self.process {
-            faulty.set_behavior(&names).expect("the names are known");
+        if self.process.is_some() {
+            self.get_consensus_stage().replica.set_behavior(&names).expect("the names are known");
         }
         self.behaviors = Some(names);
     }
@@ -303,7 +274,7 @@ impl Host {
     /// Stops both processes. Any prefix of the writes in flight survives.
     pub fn cut_power(&mut self, downtime: Duration, environment: &mut Environment) {
         tracing::debug!(node_id = %self.identity.node_id(), ?downtime, "lost power");
-        let possible_counts = self.disk.durable_count()..self.disk.get_record_count() + 1;
+        let possible_counts = 0..self.disk.get_unsynced_records().len() + 1;
         self.disk.sync_records(environment.random.draw_index(possible_counts));
         self.disk.discard_unsynced();
         self.enclave.stop_process(environment.random.draw_bool(0.5));
@@ -319,7 +290,7 @@ impl Host {
             return;
         };
         process.events.retain(|_, event| {
-            !matches!(event, Event::EnclaveRequest(..) | Event::EnclaveResponse(..))
+            !matches!(event, Event::FinishJob(Job::EnclaveRequest(..) | Job::EnclaveResponse(..)))
         });
         self.enclave.stop_process(environment.random.draw_bool(0.5));
         self.schedule_event(environment.now + downtime, Event::EnclaveStart);

@@ -23,6 +23,8 @@ fn start_filled_cluster(seed: u64, block_count: usize) -> Result<Simulation, Vio
 /// Returns how many committed blocks a wiped node receives before it votes.
 fn count_blocks_before_vote(block_count: usize) -> Result<usize, Violation> {
     let mut simulation = start_filled_cluster(0, block_count)?;
+    // An empty block may still follow the last entry.
+    simulation.run_for(Duration::from_millis(10))?;
     let received_count = Rc::new(Cell::new(0));
     let counter = received_count.clone();
     simulation.set_packet_filter(move |_, _, packet| {

@@ -276,6 +276,8 @@ fn a_standby_node_does_not_count_as_the_holder_of_a_batch() -> Result<(), Violat
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     let (origin, standby) = ((leader + 1) % NODE_COUNT, NODE_COUNT);
+    // A hedge would commit the entries through another node.
+    simulation.start_pinned_client(0, origin);
     // The origin's batches reach only the leader, until it asks who holds them.
     let (record_query, queries) = mpsc::channel();
     simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {

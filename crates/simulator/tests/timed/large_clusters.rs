@@ -1,0 +1,78 @@
+//! Clusters that relay batches, with as many faults as they tolerate. Every duration here is simulated.
+
+use std::path::Path;
+
+use nuvale_bench::faults::FaultSchedule;
+use nuvale_bench::workload::Workload;
+use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+
+/// 40 members append 1,500 entries a second on `lan`. The `steps` begin after the first second, and the
+/// run continues for `duration_s`.
+fn run_cluster(node_count: u16, duration_s: f64, steps: &[&str]) -> SimulationReport {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 0.01).unwrap();
+    workload.member_count = 40;
+    workload.phases[0].duration_s = 1.0;
+    workload.phases[1].duration_s = duration_s;
+    let steps: String = steps.iter().map(|step| format!("{{ at_s = 1, {step} }},")).collect();
+    let faults = FaultSchedule::parse(&format!("steps = [{steps}]")).unwrap();
+    let report =
+        Simulation { faults, ..Simulation::new(profile, workload, node_count) }.run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    report
+}
+
+#[test]
+fn origins_leave_silent_and_slow_relays() {
+    let report = run_cluster(
+        31,
+        2.0,
+        &[
+            r#"action = "behavior", behavior = "silent-relay", nodes = [20, 21, 22, 23, 24]"#,
+            r#"action = "behavior", behavior = "slow-relay", nodes = [25, 26, 27, 28, 29]"#,
+        ],
+    );
+    let [healthy, first, last] =
+        [0, 1, 2].map(|index| report.clients.seconds[index].latency.p99_ms);
+    assert!(first < 50.0 && last < 1.25 * healthy, "{report}");
+    assert_eq!(report.cluster.leader_changes, []);
+}
+
+#[test]
+fn origins_and_clients_leave_paused_nodes_within_two_seconds() {
+    let nodes: Vec<_> = (1..11).map(|index| format!("leader+{}", 3 * index)).collect();
+    let report = run_cluster(31, 3.0, &[&format!(r#"action = "pause", nodes = {nodes:?}"#)]);
+    assert!(report.clients.total.latency.max_ms < 2000.0, "{report}");
+    assert!(report.clients.seconds[3].latency.p99_ms < 50.0, "{report}");
+}
+
+#[test]
+fn one_leader_change_passes_33_dead_leaders_within_300_ms() {
+    let nodes: Vec<_> = (0..33).map(|offset| format!("leader+{offset}")).collect();
+    let report = run_cluster(100, 0.5, &[&format!(r#"action = "kill", nodes = {nodes:?}"#)]);
+    assert!(matches!(report.cluster.leader_changes[..], [change] if change.at_s < 1.3), "{report}");
+}
+
+fn check_evidence(node_count: u16) {
+    let step = r#"action = "behavior", behavior = "equivocate", nodes = ["leader", "leader+9"]"#;
+    let report = run_cluster(node_count, 2.0, &[step]);
+    let faulty = report.cluster.nodes.iter().filter(|node| node.seconds[1].has_fault);
+    assert_eq!(
+        report.cluster.accused_node_ids,
+        faulty.map(|node| node.node_id).collect(),
+        "{report}"
+    );
+    assert_eq!(report.cluster.accused_node_ids.len(), 2);
+}
+
+#[test]
+fn evidence_names_an_equivocating_leader_and_voter_among_31_nodes() {
+    check_evidence(31);
+}
+
+#[test]
+#[ignore = "takes about a minute"]
+fn evidence_names_an_equivocating_leader_and_voter_among_100_nodes() {
+    check_evidence(100);
+}

@@ -1,0 +1,7 @@
+//! Runs with the model of time, links and disks.
+
+mod large_clusters;
+mod outages;
+mod profiles;
+mod search;
+mod traffic;

@@ -1,0 +1,48 @@
+//! Outages of the whole cluster under load from many connections. Every duration here is simulated.
+
+use std::path::Path;
+
+use nuvale_bench::faults::FaultSchedule;
+use nuvale_bench::workload::Workload;
+use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+
+const CONNECTION_COUNT: u64 = 700;
+/// Three seconds of the retry budget, and for each client a first connection for reads and two retries.
+const MAX_OPEN_COUNT: u64 = 3 * 7 * 100 + 3 * CONNECTION_COUNT;
+
+/// Applies `action` from second 1 to second 4 of 7, at 5,000 appends and 500 reads a second.
+fn check_outage(action: &str, nodes: &str) -> SimulationReport {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("many-readers.toml"), 0.5).unwrap();
+    workload.member_count = CONNECTION_COUNT as u32 / workload.connections_per_member;
+    workload.reads.random_read_rate = 500.0;
+    workload.phases[0].duration_s = 1.0;
+    workload.phases[1].duration_s = 6.0;
+    let step = format!("at_s = 1, action = {action:?}, nodes = {nodes}, duration_s = 3");
+    let faults = FaultSchedule::parse(&format!("steps = [{{ {step} }}]")).unwrap();
+    let report = Simulation { faults, ..Simulation::new(profile, workload, 7) }.run().unwrap();
+
+    let (clients, nodes) = (&report.clients, &report.cluster.nodes);
+    assert_eq!((clients.total.failed_count, clients.reads.failed_count), (0, 0), "{report}");
+    assert!(clients.seconds[6].latency.p99_ms < 20.0, "{report}");
+    assert!(nodes.iter().all(|node| node.total.max_pool_bytes < 8 << 20), "{report}");
+    let open_count: u64 = nodes.iter().map(|node| node.total.opened_connection_count).sum();
+    assert!(open_count < MAX_OPEN_COUNT, "{open_count}\n{report}");
+    report
+}
+
+#[test]
+fn a_pause_of_all_nodes_causes_no_reconnect_storm() {
+    assert_eq!(check_outage("pause", r#"["all"]"#).cluster.leader_changes, []);
+}
+
+#[test]
+fn a_partition_without_a_quorum_leaves_the_backlog_in_the_clients() {
+    check_outage("partition", "[0, 1, 2]");
+}
+
+#[test]
+fn a_power_loss_of_all_nodes_fails_no_append() {
+    check_outage("power-loss", r#"["all"]"#);
+}
