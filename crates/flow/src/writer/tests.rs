@@ -250,8 +250,8 @@ fn writer_keeps_its_node_and_its_backlog_while_all_nodes_are_paused() {
     world.behaviors = [Behavior::Paused; 7];
     world.run_load(5000, 5, 1);
     assert_eq!(
-        world.open_count, 5,
-        "hedges after 25 ms, and 0.25, 0.75, 1.75 and 3.75 s later, with jitter"
+        world.open_count, 4,
+        "hedges after 25 ms, and 0.25, 1.25 and 3.25 s later, with jitter"
     );
     assert_eq!(world.send_count, 6, "the entries of the hedge delay");
 
