@@ -9,7 +9,7 @@ use nuvale_consensus::Timestamp;
 use nuvale_flow::{CallId, RefusalReason};
 use nuvale_stages::{AppendStage, Reply};
 use nuvale_types::{MemberId, Submission, VerifiedBatch};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::clock::Clock;
 use crate::metrics::{Metrics, Stage};
@@ -30,6 +30,8 @@ pub struct Ingress {
     clock: Clock,
     metrics: Arc<Metrics>,
     state: Mutex<State>,
+    /// Shared by the threads that have taken replies and not yet delivered them.
+    delivery_lock: RwLock<()>,
     wake_append_thread: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -60,6 +62,7 @@ impl Ingress {
             clock,
             metrics,
             state: state.into(),
+            delivery_lock: RwLock::default(),
             wake_append_thread: Box::new(wake_append_thread),
         }
     }
@@ -95,10 +98,23 @@ impl Ingress {
         if must_wake {
             state.wake_time = Timestamp::ZERO;
         }
+        let delivery_guard = self.delivery_lock.read_recursive();
         drop(state);
         if must_wake {
             (self.wake_append_thread)();
         }
+        let last_replies: Vec<_> = deliveries.extract_if(.., |(.., reply)| reply.is_last).collect();
+        self.deliver_replies(deliveries);
+        drop(delivery_guard);
+        if !last_replies.is_empty() {
+            // A last reply ends its call, so it must not overtake one that another thread has taken.
+            drop(self.delivery_lock.write());
+            self.deliver_replies(last_replies);
+        }
+        result
+    }
+
+    fn deliver_replies(&self, deliveries: Vec<(Arc<dyn ReplySink>, CallId, Reply)>) {
         for (sink, call_id, reply) in deliveries {
             let overloads = reply
                 .refusals
@@ -107,7 +123,6 @@ impl Ingress {
             overloads.for_each(|_| _ = self.metrics.overload_refusals.inc());
             sink.deliver_reply(call_id, reply);
         }
-        result
     }
 
     /// Returns the next batch if it is due. Its signatures are verified outside the lock.
@@ -131,5 +146,51 @@ impl Ingress {
 
     pub fn start_turn(&self) {
         self.state.lock().wake_time = Timestamp::ZERO;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::NodeId;
+    use nuvale_types::fixtures::build_committee;
+
+    use super::*;
+
+    /// Records `is_last` of each reply, and is slow to deliver the others.
+    struct SlowSink {
+        start_sender: mpsc::Sender<()>,
+        last_flags: Mutex<Vec<bool>>,
+    }
+
+    impl ReplySink for SlowSink {
+        fn deliver_reply(&self, _: CallId, reply: Reply) {
+            if !reply.is_last {
+                self.start_sender.send(()).unwrap();
+                thread::sleep(Duration::from_millis(100));
+            }
+            self.last_flags.lock().push(reply.is_last);
+        }
+    }
+
+    #[test]
+    fn a_last_reply_does_not_overtake_the_reply_of_another_thread() {
+        let chain = ChainBuilder::new(build_committee(4, 1));
+        let stage = AppendStage::new(NodeId(0), &chain.state, Default::default());
+        let ingress =
+            Arc::new(Ingress::new(stage, Clock::start(), Arc::new(Metrics::new()), || ()));
+        let (start_sender, start_receiver) = mpsc::channel();
+        let sink = Arc::new(SlowSink { start_sender, last_flags: Mutex::default() });
+        let call = ingress.open_call(MemberId(0), 0, sink.clone());
+        thread::scope(|scope| {
+            scope.spawn(|| ingress.handle_request(call.id, vec!["malformed".into()]));
+            start_receiver.recv_timeout(Duration::from_secs(30)).unwrap();
+            ingress.update_stage(|stage, _| stage.handle_end_of_requests(call.id));
+        });
+        assert_eq!(*sink.last_flags.lock(), [false, true]);
     }
 }
