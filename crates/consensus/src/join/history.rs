@@ -10,8 +10,8 @@ use crate::{BlockPage, Timestamp};
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the ledger's history does not give the snapshot of block {} of epoch {} from which this node \
-     joined, so more than max_faulty nodes have attested a false one: remove joined/ from the data \
-     directory, set enabled = false under [join], and audit the ledger",
+     joined, so more than max_faulty nodes have attested a false one: empty the data directory, \
+     set enabled = false under [join], and audit the ledger",
     .0.height, .0.epoch
 )]
 pub struct FalseSnapshotError(pub SnapshotId);
