@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use nuvale_consensus::{Input, JoinReply, JoinRequest, Joiner};
 use nuvale_execution::JoinSnapshot;
@@ -11,6 +12,10 @@ use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
 use crate::membership::Membership;
 use crate::progress::SharedStatus;
+
+/// J3: a node that is behind and gains no entry for this long joins at any lag, because its peers may
+/// have the missing blocks only in unreachable archives.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Passes the snapshot from the `join` thread to the end of the run.
 #[derive(Clone, Default)]
@@ -44,14 +49,22 @@ impl Adoption {
     /// Stops the node once it has a snapshot. Returns without one if the replica catches up first.
     pub fn run(mut self) {
         let mut was_suspended = false;
+        let (mut committed_size, mut progressed_at) = (0, self.client.clock.read_time());
         while !self.status.is_serving() {
             let now = self.client.clock.read_time();
             let is_suspended = self.joiner.is_snapshot_expected(now);
             if is_suspended != std::mem::replace(&mut was_suspended, is_suspended) {
                 self.events.send_input(Input::SuspendFetching { is_suspended });
             }
-            let committed_size = self.status.get_status().committed_size;
-            let min_size = committed_size.saturating_add(self.min_lag_entries);
+            let status = self.status.get_status();
+            let is_behind =
+                status.lag_entry_count > 0 || status.epoch < self.joiner.committee().epoch();
+            if !is_behind || is_suspended || status.committed_size > committed_size {
+                (committed_size, progressed_at) = (status.committed_size, now);
+            }
+            let min_lag_entries =
+                if now < progressed_at + STALL_TIMEOUT { self.min_lag_entries } else { 1 };
+            let min_size = committed_size.saturating_add(min_lag_entries);
             for (peer, request) in self.joiner.poll_requests(now, min_size) {
                 self.client.send_request(peer, JoinRequest::Snapshot(request));
             }

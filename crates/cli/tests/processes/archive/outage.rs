@@ -41,3 +41,18 @@ async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_t
     assert!(receipts.iter().all(|receipt| receipt["position"] == receipts[0]["position"]));
     cluster.verify_lines(&receipts).await;
 }
+
+#[tokio::test]
+async fn a_wiped_node_whose_lag_is_short_and_archived_joins_without_the_archive() {
+    let mut cluster = TestCluster::create(4).await;
+    let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
+    write_settings(&cluster, &url, "");
+    start_archiving(&mut cluster).await.finish().await;
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    cluster.kill_nodes(&node_ids).unwrap();
+    cluster.wipe_state(NODE, &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    let receipts = cluster.append_lines(0, "needs the vote of the wiped node").await;
+    cluster.verify_lines(&receipts).await;
+}
