@@ -120,3 +120,20 @@ The tests of `transfer/tests.rs` and the simulator's lagging quorum found each o
 | Fixing that by a fixed last height, with no pause while all is requested | A saturated link was never paused, and stored 4% of what it carried | The pause depends on the transfer's duration alone |
 
 Pausing the batches alone would not do. By computation, the proposals and votes of 1,000 blocks a second exceed 1 MB/s.
+
+## Uncommitted batches on a slow link
+
+A transfer runs only toward a certificate. If the quorum needs the node on the slow link, no certificate is ahead of it, so it
+fetches batches. Every offer and every fetch timer requested them again, and the copies queued faster than they arrived. On real
+processes, 3 MB did not commit within 60 s at 1 MB/s. The table is simulated, with seven nodes of which two are down.
+
+| Burst and link | Before | The requester repeats only without progress | The holder sends no second copy in flight |
+|---|---|---|---|
+| 40 MB at 6 MB/s | 21.7 s | 9.2 s | 9.4 s |
+| 2 MB at 1 MB/s | 18.4 s | 10.2 s | 10.2 s |
+| 10 MB at 1 MB/s | Over 150 s | 57 s | 34 s |
+| 2 MB at 200 kB/s | Nothing in 150 s | 80 s | 49 s |
+| 3 MB at 1 MB/s, four real processes | Over 60 s | 27 MB carried | 13 MB carried |
+
+The holder's rule stays. It is shorter, and the holder knows a batch's length, so a lost short batch is repeated at once. Each holder
+still sends one copy, so such a link carries up to five copies at seven nodes. Fetching uncommitted batches with a transfer would remove those.

@@ -97,3 +97,20 @@ async fn a_wiped_node_fetches_a_snapshot_and_the_history() {
     let metric = "nuvale_history_fetched_bytes_total";
     assert_mostly_stored(6_000_000, measure_transfer(&mut cluster, 1e6, metric, 6e6).await);
 }
+
+/// No certificate is ahead of the node, so it fetches batches instead of transferring blocks.
+#[tokio::test]
+async fn a_burst_commits_although_the_quorum_needs_a_node_on_a_slow_link() {
+    const BURST_BYTES: usize = 3_000_000;
+    let mut cluster = TestCluster::start_with_shaped_links(4).await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.append_lines(0, "first\n").await;
+    let links = cluster.get_links().unwrap();
+    let shape = LinkShape { delay: Duration::from_millis(60), bytes_per_second: Some(1e6) };
+    links.set_shape(LAGGING_ID, shape);
+    append_bytes(&cluster, BURST_BYTES).await;
+    // This entry follows all copies that are still queued.
+    append_bytes(&cluster, ENTRY_BYTES).await;
+    let carried_bytes = links.get_received_bytes(LAGGING_ID) as usize;
+    assert!(carried_bytes < 8 * BURST_BYTES, "carried {carried_bytes} bytes");
+}

@@ -3,6 +3,7 @@
 mod fetch;
 mod pool;
 mod serve;
+mod served;
 mod stale;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,8 @@ use nuvale_types::{Batch, Block, BlockId, Digest, NodeId, View};
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
 use self::fetch::{Fetcher, get_fetch_delay};
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
-pub(crate) use self::serve::{answer_batch_query, serve_batches, serve_blocks, serve_certificate};
+pub(crate) use self::serve::{answer_batch_query, serve_blocks, serve_certificate};
+use self::served::ServedBatches;
 use self::stale::{StaleBatches, send_offers};
 use self::unproposed::UnproposedBatches;
 use crate::core::{BlockKey, Chain};
@@ -45,6 +47,7 @@ pub(crate) struct Availability {
     config: EpochConfig,
     pool: Pool,
     fetcher: Fetcher,
+    pub served_batches: ServedBatches,
     stale_batches: StaleBatches,
     unproposed_batches: UnproposedBatches,
     scanned_at: Timestamp,
@@ -57,6 +60,7 @@ impl Availability {
         Self {
             pool: Pool::default(),
             fetcher: Fetcher::default(),
+            served_batches: ServedBatches::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             unproposed_batches: UnproposedBatches::default(),
             scanned_at: now,

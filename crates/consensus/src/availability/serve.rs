@@ -5,8 +5,9 @@ use std::sync::Arc;
 use nuvale_types::limits::{MAX_BLOCK_BATCHES, MAX_BLOCK_BYTES};
 use nuvale_types::{Batch, Digest, Epoch, Height, NodeId};
 
-use super::{MAX_BLOCKS_PER_REPLY, Pool};
+use super::{Availability, MAX_BLOCKS_PER_REPLY, Pool};
 use crate::core::{BlockKey, Chain};
+use crate::environment::Environment;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::{Envelope, Message, Output, Recipients};
@@ -30,31 +31,34 @@ pub(crate) fn serve_blocks(
     }
 }
 
-/// Returns the batches that it has sent.
-pub(crate) fn serve_batches(
-    peer: NodeId,
-    digests: &[Digest],
-    chain: &Chain,
-    pool: &Pool,
-    outbox: &mut Outbox,
-) -> Vec<Arc<Batch>> {
-    let digests = &digests[..digests.len().min(MAX_BLOCK_BATCHES)];
-    let (mut sent, mut sent_bytes) = (Vec::new(), 0);
-    for digest in digests {
-        // A validated block keeps its batches after the pool has evicted them.
-        let mut proposed = chain.iter_validated().flat_map(|block| &block.full_block.batches);
-        let batch =
-            pool.find_batch(digest).or_else(|| proposed.find(|batch| batch.digest() == *digest));
-        if let Some(batch) = batch.filter(|_| sent_bytes < MAX_BLOCK_BYTES) {
-            sent_bytes += batch.encoded().len();
-            outbox.push(Output::SendBatch(Recipients::One(peer), batch.clone()));
-            sent.push(batch.clone());
+impl Availability {
+    /// Returns the requested batches that this node has.
+    pub fn serve_batches(
+        &mut self,
+        peer: NodeId,
+        digests: &[Digest],
+        chain: &Chain,
+        environment: &mut Environment,
+    ) -> Vec<Arc<Batch>> {
+        let digests = &digests[..digests.len().min(MAX_BLOCK_BATCHES)];
+        let (mut held, mut sent_bytes) = (Vec::new(), 0);
+        for digest in digests {
+            // A validated block keeps its batches after the pool has evicted them.
+            let mut proposed = chain.iter_validated().flat_map(|block| &block.full_block.batches);
+            let batch = (self.pool.find_batch(digest))
+                .or_else(|| proposed.find(|batch| batch.digest() == *digest));
+            let Some(batch) = batch.filter(|_| sent_bytes < MAX_BLOCK_BYTES) else { continue };
+            if self.served_batches.try_record_batch(peer, batch, environment.now()) {
+                sent_bytes += batch.encoded().len();
+                environment.outbox.push(Output::SendBatch(Recipients::One(peer), batch.clone()));
+            }
+            held.push(batch.clone());
         }
+        if held.len() < digests.len() {
+            send_highest_certificate(peer, chain, &mut environment.outbox);
+        }
+        held
     }
-    if sent.len() < digests.len() {
-        send_highest_certificate(peer, chain, outbox);
-    }
-    sent
 }
 
 /// Lets a peer that is behind fetch committed blocks from storage.

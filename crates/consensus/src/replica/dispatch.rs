@@ -3,7 +3,7 @@
 use nuvale_types::{Digest, NodeId, VerifiedBatch, VerifyError};
 
 use super::Replica;
-use crate::availability::{answer_batch_query, serve_batches, serve_blocks, serve_certificate};
+use crate::availability::{answer_batch_query, serve_blocks, serve_certificate};
 use crate::core::EnclaveEvent;
 use crate::{Envelope, Input, Message, Output, Recipients, Timestamp};
 
@@ -21,6 +21,7 @@ impl Replica {
             Input::Connection { peer, is_connected } => {
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
+                self.availability.served_batches.remove_peer(peer);
                 if is_connected {
                     let announcement = self.environment.clock.build_announcement(now);
                     self.environment.outbox.send(peer, Message::Clock(announcement));
@@ -67,7 +68,8 @@ impl Replica {
                 let now = self.environment.now();
                 self.environment.clock.handle_announcement(sender, announcement, &self.config, now);
             }
-            Message::PauseLiveTraffic(_) => {}
+            Message::PauseLiveTraffic(true) => self.availability.served_batches.remove_peer(sender),
+            Message::PauseLiveTraffic(false) => {}
             Message::FetchCommitted(request) => {
                 self.environment.outbox.push(Output::ServePage {
                     recipient: sender,
@@ -203,8 +205,8 @@ impl Replica {
     }
 
     fn handle_batch_fetch(&mut self, peer: NodeId, digests: &[Digest]) {
-        let (chain, pool) = (self.core.chain(), self.availability.pool());
-        let batches = serve_batches(peer, digests, chain, pool, &mut self.environment.outbox);
+        let chain = self.core.chain();
+        let batches = self.availability.serve_batches(peer, digests, chain, &mut self.environment);
         if let Some(proposer) = &mut self.proposer
             && self.config.committee.get_voter(peer).is_ok()
         {
