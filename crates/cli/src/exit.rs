@@ -52,7 +52,7 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
             NodeError::Invalid(VerifyError::WrongLedger { .. }) => 1,
             _ => 3,
         },
-        ClientError::NoAgreement | ClientError::Shutdown => 3,
+        ClientError::NoAgreement | ClientError::TooFewStatuses { .. } | ClientError::Shutdown => 3,
         _ => 1,
     }
 }

@@ -185,8 +185,31 @@ impl Client {
     }
 
     /// Operators only. Submits the record and waits for the proof of its epoch (C3). Returns
-    /// [`Error::Refused`] if another record started that epoch.
+    /// [`Error::Refused`] if another record started that epoch, and [`Error::UnsafeChange`] if the new
+    /// voting nodes could not commit (C8) or too few would hold the history (J5).
     pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+        self.change_configuration_with(record, None).await
+    }
+
+    /// Like [`Client::change_configuration`], with `min_history_copies` in place of `max_faulty + 1`.
+    pub async fn change_configuration_with(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        self.retry(Node::fetch_epochs).await?;
+        let (current, change) = (self.cluster().get_committee(), &record.change);
+        if current.epoch() < change.epoch {
+            self.check_configuration(&current, &change.configuration, min_history_copies).await?;
+        }
+        self.change_configuration_unchecked(record).await
+    }
+
+    /// Like [`Client::change_configuration`] without its checks, so it can stop the ledger for good.
+    pub async fn change_configuration_unchecked(
+        &self,
+        record: &ConfigurationRecord,
+    ) -> Result<(), Error> {
         self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Refusal};
-use nuvale_types::{MemberId, NodeId, Position, VerifyError};
+use nuvale_types::{Epoch, MemberId, NodeId, Position, VerifyError};
 use tonic::{Code, Status};
 
 use crate::Fork;
@@ -109,6 +109,11 @@ pub enum Error {
          to raise the limit with `nuvale configuration propose --max-streams-per-member`"
     )]
     TooManyStreams { limit: u32 },
+    /// The configuration change could stop the ledger or lose its history, and was not submitted.
+    #[error("the change was not submitted: {0}")]
+    UnsafeChange(String),
+    #[error("the change was not submitted: only {count} nodes of epoch {epoch} answered")]
+    TooFewStatuses { count: usize, epoch: Epoch },
     #[error("no max_faulty + 1 nodes gave the same answer")]
     NoAgreement,
     #[error("the runtime shut down")]

@@ -23,6 +23,7 @@ mod client;
 mod clock;
 mod cluster;
 mod committed;
+mod configuration_checks;
 mod connection;
 mod documents;
 mod error;

@@ -110,15 +110,17 @@ impl IntoResponse for ApiError {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let code = match error {
-            Error::Refused { .. } | Error::UnknownKey | Error::NotMember => {
-                ErrorCode::PermissionDenied
-            }
+            Error::Refused { .. }
+            | Error::UnsafeChange(_)
+            | Error::UnknownKey
+            | Error::NotMember => ErrorCode::PermissionDenied,
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,
             Error::TooManyStreams { .. } => ErrorCode::TooManyStreams,
             Error::BeyondLedger { .. } | Error::UnknownMember(_) => ErrorCode::NotFound,
             Error::Fork(_) => ErrorCode::Fork,
             Error::Timeout { .. }
             | Error::UnknownNode(_)
+            | Error::TooFewStatuses { .. }
             | Error::NoAgreement
             | Error::Shutdown => ErrorCode::Unavailable,
         };

@@ -38,6 +38,11 @@ pub enum PlanError {
         "node {node_id} {cause}, so its keys must be retired with --remove, --replace or --rekey"
     )]
     KeptKeys { node_id: NodeId, cause: &'static str },
+    #[error(
+        "the new epoch cannot start without standby node {0}, which may have lost its counter: add \
+         its report, or give it new keys with --rekey"
+    )]
+    UnconfirmedCounter(NodeId),
     #[error("the survivors' logs do not reach epoch {0}, which is known to have started")]
     ConflictingEpoch(Epoch),
 }
@@ -79,6 +84,21 @@ pub fn check_retired_keys(
         }
     }
     Ok(())
+}
+
+/// A node with lost state votes only after a commit (R3), so `next` needs a quorum without the standby
+/// nodes that keep their enclave keys and have no ordinary report in `kinds`.
+pub fn check_promoted_counters(
+    current: &Configuration,
+    next: &Configuration,
+    kinds: &BTreeMap<NodeId, ReportKind>,
+) -> Result<(), PlanError> {
+    let mut unconfirmed = next.nodes.iter().filter(|node| {
+        current.standby_nodes.iter().any(|old| old.enclave_key == node.enclave_key)
+            && kinds.get(&node.id) != Some(&ReportKind::Ordinary)
+    });
+    let spare_count = next.nodes.len().saturating_sub(next.get_quorums().quorum);
+    unconfirmed.nth(spare_count).map_or(Ok(()), |node| Err(PlanError::UnconfirmedCounter(node.id)))
 }
 
 /// A plan for an epoch that has ended must start the same successor.

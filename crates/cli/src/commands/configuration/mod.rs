@@ -3,7 +3,6 @@
 mod carried_blocks;
 mod diff;
 mod edits;
-mod preconditions;
 mod proposal;
 
 use std::fs;
@@ -18,7 +17,6 @@ use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
 pub use self::diff::describe_quorums;
 pub use self::edits::Edits;
-use self::preconditions::check_preconditions;
 pub use self::proposal::{Action, Proposal};
 use crate::exit::ClassifyError;
 use crate::options::{ClientOptions, ClusterOption};
@@ -221,11 +219,7 @@ async fn submit_change(
     let (client, next) = (connect_client(options).await?, &record.change);
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
-        let (current, timeout) = (proposal.committee(), options.timeout.duration);
-        check_preconditions(&client, current, &next.configuration, timeout, min_history_copies)
-            .await
-            .context("the change was not submitted")?;
-        client.change_configuration(&record).await?;
+        client.change_configuration_with(&record, min_history_copies).await?;
     }
     let epochs = client.cluster().get_epochs();
     let committee = epochs.get_committee(next.epoch)?;

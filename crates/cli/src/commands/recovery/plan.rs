@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{CarriedBlocks, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
-use nuvale_operator_rules::{ReportKind, check_known_epochs, check_retired_keys};
-use nuvale_types::{Committee, Configuration, Epoch, NodeId};
+use nuvale_operator_rules::{
+    ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
+};
+use nuvale_types::{Configuration, Epoch, EpochChain, NodeId};
 
 use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
@@ -22,7 +24,7 @@ pub struct PlanArguments {
     /// The proposal file to create. It has the payloads of the last blocks
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// The report of every survivor
+    /// The report of every survivor, and of each standby node that the plan promotes
     #[arg(value_name = "REPORT", required = true)]
     reports: Vec<PathBuf>,
     #[command(flatten)]
@@ -34,12 +36,13 @@ pub struct PlanArguments {
 struct Survivors<'path> {
     reports: BTreeMap<NodeId, Recovered>,
     paths: BTreeMap<NodeId, &'path Path>,
+    /// Also has the standby nodes, whose reports show only that they have their counters.
     kinds: BTreeMap<NodeId, ReportKind>,
 }
 
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let mut known_epochs = arguments.cluster.load_epochs()?;
-    let survivors = Survivors::read(&arguments.reports, known_epochs.get_committee(Epoch(0))?)?;
+    let survivors = Survivors::read(&arguments.reports, &mut known_epochs)?;
     let chain = survivors.rebuild_chain()?;
     let committee = chain.epochs().current();
     let plan = chain.build_plan(select_configuration(&chain, &arguments.edits, &survivors)?);
@@ -69,8 +72,10 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
 }
 
 impl<'path> Survivors<'path> {
-    /// Checks each signer first, so that a report cannot speak for another node.
-    fn read(paths: &'path [PathBuf], genesis: &Committee) -> anyhow::Result<Self> {
+    /// Checks each signer first, so that a report cannot speak for another node. Adds the epochs of
+    /// standby nodes to `known_epochs`.
+    fn read(paths: &'path [PathBuf], known_epochs: &mut EpochChain) -> anyhow::Result<Self> {
+        let genesis = known_epochs.get_committee(Epoch(0))?;
         let read_report = |path: &PathBuf| {
             let report = SurvivorReport::read(path, genesis);
             report.with_context(|| format!("cannot load the report {path:?}")).or_usage_error()
@@ -83,15 +88,20 @@ impl<'path> Survivors<'path> {
         for (path, report) in paths.iter().zip(reports) {
             let SurvivorReport { kind, node_id, host_key, recovered } = report;
             ensure!(
-                committee.get_voter(node_id).is_ok_and(|node| node.host_key == host_key),
-                "the report {path:?} is not signed by the host key of voting node {node_id} of epoch \
+                committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
+                "the report {path:?} is not signed by the host key of node {node_id} of epoch \
                  {}; leave it out",
                 committee.epoch()
             );
             if let Some(other_path) = survivors.paths.insert(node_id, path) {
                 bail!("node {node_id} has two reports, {other_path:?} and {path:?}");
             }
-            survivors.reports.insert(node_id, recovered);
+            if committee.get_voter(node_id).is_ok() {
+                survivors.reports.insert(node_id, recovered);
+            } else {
+                let mut proofs = recovered.state.epochs().proofs().iter();
+                proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+            }
             survivors.kinds.insert(node_id, kind);
         }
         Ok(survivors)
@@ -127,5 +137,6 @@ fn select_configuration(
     let current = chain.epochs().current().configuration();
     let next = edits.apply(current)?;
     check_retired_keys(current, &next, &survivors.kinds)?;
+    check_promoted_counters(current, &next, &survivors.kinds)?;
     Ok(next)
 }

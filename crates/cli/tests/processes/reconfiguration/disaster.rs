@@ -222,7 +222,10 @@ async fn a_change_in_flight_is_completed_before_the_requested_one() {
     };
     let operator =
         cluster.create_client(&cluster.resolve_path("operators/0.key"), options).unwrap();
-    operator.change_configuration(&serde_json::from_value(record).unwrap()).await.unwrap_err();
+    operator
+        .change_configuration_unchecked(&serde_json::from_value(record).unwrap())
+        .await
+        .unwrap_err();
 
     let reports = wipe_and_export(&mut cluster, &lost).await;
     install_plan(&cluster, &reports, &format_removals(lost)).await;

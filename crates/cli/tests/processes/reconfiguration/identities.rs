@@ -58,7 +58,7 @@ async fn commands_and_nodes_refuse_the_id_of_a_revoked_member() {
     let key_file = cluster.resolve_path("operators/0.key");
     let operator = cluster.create_client(&key_file, ClientOptions::default()).unwrap();
     let record = ConfigurationRecord { change, signatures };
-    let error = operator.change_configuration(&record).await.unwrap_err().to_string();
+    let error = operator.change_configuration_unchecked(&record).await.unwrap_err().to_string();
     assert!(error.contains(message), "{error}");
 }
 

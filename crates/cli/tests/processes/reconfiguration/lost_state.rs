@@ -6,7 +6,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
-use crate::support::{Invocation, TestCluster, get_numbers, wait_until};
+use crate::support::{Invocation, TIMEOUT, TestCluster, get_numbers, wait_until};
 
 fn invoke_export(cluster: &TestCluster, node_id: NodeId, options: &str) -> Invocation {
     fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
@@ -87,4 +87,31 @@ async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
     ] {
         invoke_export(&cluster, node_id, options).expect_error(exit_code, message).await;
     }
+}
+
+#[tokio::test]
+async fn a_plan_does_not_depend_on_a_standby_node_that_has_lost_its_counter() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.start_standby_nodes(&[4, 5]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let mut receipts = cluster.append_lines(0, "before the disaster").await;
+    cluster.kill_all_nodes();
+    cluster.wipe_state(NodeId(5), &[StatePart::Counter]).unwrap();
+    invoke_export(&cluster, NodeId(5), "").expect_error(1, "has no counter").await;
+    for (node_id, options) in [(0, ""), (1, ""), (4, ""), (5, "--ignore-counter")] {
+        invoke_export(&cluster, NodeId(node_id), options).run().await.expect_exit_code(0);
+    }
+    let edits = "--replace 2=4 --replace 3=5";
+    for (reports, message) in [
+        ("0.report 1.report", "may have lost its counter"),
+        ("0.report 1.report 5.report", "may have lost its counter"),
+        ("0.report 4.report", "1 survivors, expected at least 2"),
+    ] {
+        let plan = format!("recovery plan --output plan.json {edits} {reports}");
+        cluster.invoke_as_operator(&plan).expect_error(1, message).await;
+    }
+    install_plan(&cluster, &[0, 1, 4].map(|node_id| format!("{node_id}.report")), edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    cluster.verify_from_genesis(&receipts).await;
 }

@@ -1,9 +1,13 @@
 //! What a standby node needs before its promotion, and what its start leaves in the ledger.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
+use nuvale_api::files::read_json_file;
+use nuvale_client::{ClientOptions, Error};
 use nuvale_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 
 use crate::support::{Invocation, TIMEOUT, TestCluster};
 
@@ -33,6 +37,30 @@ async fn a_standby_node_with_a_hung_enclave_is_not_promoted() {
     submit.expect_error(1, "standby node 4 could not vote").await;
     kill_process(enclave, Signal::CONT).unwrap();
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+}
+
+#[tokio::test]
+async fn the_sdk_promotes_no_stopped_standby_nodes() {
+    let mut cluster = TestCluster::start(4).await;
+    let edits = cluster.generate_nodes(&[4, 5]).await;
+    cluster.change_configuration(&edits).await;
+    cluster.prepare_change("--replace 2=4 --replace 3=5").await;
+    let proposal: Value = read_json_file(&cluster.resolve_path("change.json")).unwrap();
+    let record =
+        json!({ "change": proposal["action"]["change"], "signatures": proposal["signatures"] });
+    let (record, key_file) =
+        (serde_json::from_value(record).unwrap(), cluster.resolve_path("operators/0.key"));
+    let [first_client, second_client] = [Duration::from_secs(5), TIMEOUT].map(|timeout| {
+        cluster.create_client(&key_file, ClientOptions { timeout, ..Default::default() }).unwrap()
+    });
+    let result = first_client.change_configuration(&record).await;
+    assert!(matches!(result, Err(Error::UnsafeChange(_))), "{result:?}");
+
+    [4, 5].into_iter().for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    for _ in 0..2 {
+        second_client.change_configuration(&record).await.unwrap();
+    }
+    cluster.append_lines(0, "needs the vote of a promoted node").await;
 }
 
 /// For version 0.1.0, the changelog has an advisory on `verify` and an upgrade step for `audit`.

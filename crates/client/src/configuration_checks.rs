@@ -2,34 +2,40 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use nuvale_client::{Client, NodeState};
 use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, generate_random_bytes};
 
-use crate::exit::UnavailableError;
+use crate::{Client, Error, NodeState};
 
 /// A standby node has caught up if it holds what the voting nodes held this long ago.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub async fn check_preconditions(
-    client: &Client,
-    current: &Committee,
-    next: &Configuration,
-    timeout: Duration,
-    min_history_copies: Option<usize>,
-) -> anyhow::Result<()> {
-    check_promotions(current, next)?;
-    let size = wait_until_ready(client, current, next, timeout).await?;
-    match HistoryChallenge::new(current.configuration(), next, min_history_copies) {
-        Some(challenge) => run_challenge(client, challenge, size).await,
-        None => Ok(()),
+impl Client {
+    /// Fails unless an epoch with the configuration `next` could follow `current`
+    /// and commit at once, and `min_history_copies` remaining nodes hold the whole ledger. The default
+    /// of that is `max_faulty + 1`.
+    pub(crate) async fn check_configuration(
+        &self,
+        current: &Committee,
+        next: &Configuration,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        check_promotions(current, next).map_err(build_refusal)?;
+        let size = wait_until_ready(self, current, next).await?;
+        match HistoryChallenge::new(current.configuration(), next, min_history_copies) {
+            Some(challenge) => run_challenge(self, challenge, size).await,
+            None => Ok(()),
+        }
     }
+}
+
+fn build_refusal(cause: impl ToString) -> Error {
+    Error::UnsafeChange(cause.to_string())
 }
 
 /// Returns the ledger's size.
@@ -37,19 +43,17 @@ async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
-    timeout: Duration,
-) -> anyhow::Result<u64> {
-    let deadline = Instant::now() + timeout;
+) -> Result<u64, Error> {
+    let deadline = Instant::now() + client.0.options.timeout;
     let mut statuses = fetch_statuses(client, current).await;
     loop {
-        let reference_size = find_reference_size(current, &statuses).ok_or_else(|| {
-            let (count, epoch) = (statuses.len(), current.epoch());
-            UnavailableError(anyhow!("only {count} nodes of epoch {epoch} answered")).into()
-        });
+        let reference_size = find_reference_size(current, &statuses)
+            .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
         tokio::time::sleep(POLL_INTERVAL).await;
         statuses = fetch_statuses(client, current).await;
-        let result = reference_size
-            .and_then(|size| Ok(check_readiness(current, next, &statuses, size).map(|()| size)?));
+        let result = reference_size.and_then(|size| {
+            check_readiness(current, next, &statuses, size).map(|()| size).map_err(build_refusal)
+        });
         if result.is_ok() || Instant::now() >= deadline {
             return result;
         }
@@ -74,7 +78,7 @@ async fn run_challenge(
     client: &Client,
     mut challenge: HistoryChallenge,
     size: u64,
-) -> anyhow::Result<()> {
+) -> Result<(), Error> {
     let nonce = Digest(generate_random_bytes());
     let send_request =
         async |node_id| (node_id, client.challenge_history(node_id, nonce, size).await);
@@ -90,9 +94,9 @@ async fn run_challenge(
         }
     }
     challenge.check_copies().map_err(|error| {
-        anyhow!(
+        build_refusal(format!(
             "{error}. Wait until `nuvale status` shows no missing history, or pass \
              --min-history-copies{failures}"
-        )
+        ))
     })
 }
