@@ -66,6 +66,7 @@ pub(crate) struct Witness {
     sharing: Sharing,
     received_pages: BTreeMap<NodeId, StatementPage>,
     is_store_busy: bool,
+    has_pending_searches: bool,
     /// When to consider a request or, while the store is busy, to compact the queues.
     next_step_at: Timestamp,
     is_shutting_down: bool,
@@ -88,6 +89,7 @@ impl Witness {
             sharing: Sharing::new(),
             received_pages: BTreeMap::new(),
             is_store_busy: false,
+            has_pending_searches: false,
             next_step_at: Timestamp::ZERO,
             is_shutting_down: false,
             events: VecDeque::new(),
@@ -232,6 +234,7 @@ impl Witness {
     pub fn handle_store_response(&mut self, now: Timestamp, response: StoreResponse) {
         (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
         self.sharing.end = response.shared_end;
+        self.has_pending_searches = response.has_pending_searches;
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
             let message = Message::HaveStatements(ShareCursor::START);
@@ -278,7 +281,11 @@ impl Witness {
         let context = Context { now, progress, is_behind, is_shutting_down };
         let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
         let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
-        if is_page_due || !self.received_pages.is_empty() || self.inbox.is_request_due(context) {
+        if is_page_due
+            || self.has_pending_searches
+            || !self.received_pages.is_empty()
+            || self.inbox.is_request_due(context)
+        {
             (self.is_store_busy, self.next_step_at) = (true, now + COMPACTION_INTERVAL);
             self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
                 epochs: epochs.clone(),

@@ -1,7 +1,10 @@
 //! The witness and its store, on a chain of headers and without a replica.
 
 use nuvale_types::fixtures::{build_committee, sign_statement};
-use nuvale_types::{BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Signature, Statement};
+use nuvale_types::{
+    BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Justification, NodeSignature, Signature,
+    Statement,
+};
 
 use super::statement_store::quota::{BASE_QUOTA, QUOTA_PER_VIEW};
 use super::*;
@@ -299,6 +302,19 @@ fn a_conflict_with_a_log_that_is_older_than_the_store_is_found() {
         Message::Proposal { block: branch[0].clone(), origins: Vec::new() },
     );
     assert_eq!(node.store_statements(), [EvidenceKind::ConflictingProposals]);
+}
+
+#[test]
+fn padding_hides_no_vote_that_only_the_log_has() {
+    let mut node = Node::new(300);
+    let signed = node.sign_statement(Statement::Vote(node.get_committed_id(200)));
+    let vote = NodeSignature { node_id: SIGNER_ID, signature: signed.signature };
+    Arc::make_mut(&mut node.ledger.0[200]).justification = Some(Justification::Votes(vec![vote]));
+    // No header links these, and the log has no vote of the signer near the first two.
+    [10, 100, 200].into_iter().for_each(|height| node.receive_vote(invent_block(1, height)));
+    node.run_interval(STORE_INTERVAL);
+    node.restart();
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
 }
 
 #[test]

@@ -78,6 +78,8 @@ pub(super) enum Table {
     QuotaUsage = 8,
     /// Epoch, signer, kind: the evidence that was found here.
     Evidence = 9,
+    /// Signer, epoch, kind, height: the epoch and a statement for which the log is not searched yet.
+    PendingSearches = 10,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

@@ -8,7 +8,7 @@ mod map;
 mod pages;
 pub(super) mod quota;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
@@ -49,6 +49,8 @@ pub struct StoreResponse {
     pub(super) shared_end: ShareCursor,
     /// Whether the store has lost its content since the previous response.
     pub(super) is_store_reset: bool,
+    /// Whether the store needs another request although no statement arrives.
+    pub(super) has_pending_searches: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -58,6 +60,9 @@ struct StoredStatement {
     is_committed: bool,
 }
 
+/// The value of `Table::PendingSearches`.
+type PendingSearch = (Epoch, SignedStatement);
+
 /// The handling of one request.
 struct StatementStore<'request> {
     tables: Tables<'request>,
@@ -66,8 +71,6 @@ struct StatementStore<'request> {
     progress: Progress,
     /// What this request has read from `ledger`.
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
-    /// The signers for which this request has searched the log.
-    searched_signers: BTreeSet<NodeId>,
     response: StoreResponse,
 }
 
@@ -107,13 +110,13 @@ pub fn handle_store_request(
         epochs: &epochs,
         progress,
         committed_headers: BTreeMap::new(),
-        searched_signers: BTreeSet::new(),
     };
     store.response.is_store_reset = store.response.shared_end != shared_end;
     store.insert_statements(statements);
     for (peer, page) in pages {
         store.accept_page(peer, page);
     }
+    store.run_pending_searches();
     store.link_newly_committed_headers();
     store.send_pages(&ready_peers);
     store.response
@@ -126,7 +129,12 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
+        has_pending_searches: has_pending_searches(tables),
     }
+}
+
+fn has_pending_searches(tables: &Tables) -> bool {
+    tables.find_first::<PendingSearch>(Key::new(Table::PendingSearches, &[]).get_range()).is_some()
 }
 
 fn get_kind_key(table: Table, epoch: Epoch, signer_id: NodeId, kind: StatementKind) -> Key {
@@ -244,7 +252,7 @@ impl StatementStore<'_> {
             None => return Ok(()),
         }
         let stored = StoredStatement { signed: record.signed, is_committed: false };
-        self.search_log(epoch, &record.signed);
+        self.queue_search(epoch, record.signed);
         if !has_quota && !self.has_reserved_slot(&record) {
             self.compare_statement(epoch, stored, false);
             return Err(QuotaExceeded);
@@ -285,18 +293,38 @@ impl StatementStore<'_> {
             && Header::is_chain(headers)
     }
 
-    /// If `signed` contradicts a committed block of its view, samples its signer's statements from
-    /// the blocks that follow. The store lacks them if it is younger than the log.
-    fn search_log(&mut self, epoch: Epoch, signed: &SignedStatement) {
+    /// If `signed` contradicts a committed block of its view, the blocks that follow may have a
+    /// statement that conflicts with it. The store lacks that if it is younger than the log.
+    fn queue_search(&mut self, epoch: Epoch, signed: SignedStatement) {
         let Some(block) = find_signed_block(&signed.statement) else { return };
         let committed = self.find_committed_header(epoch, block.height);
-        if committed.is_none_or(|header| header.view != block.view)
-            || self.is_fork_proven(epoch, signed)
-            || !self.searched_signers.insert(signed.node_id)
+        if committed.is_some_and(|header| header.view == block.view)
+            && !self.is_fork_proven(epoch, &signed)
         {
-            return;
+            let kind = get_kind(&signed.statement);
+            let numbers = [signed.node_id.0.into(), epoch.0, kind as u64, block.height.0];
+            self.tables.insert_value(&Key::new(Table::PendingSearches, &numbers), &(epoch, signed));
         }
-        let mut found = Vec::new();
+    }
+
+    /// A search reads many blocks, so a request runs one for each signer.
+    fn run_pending_searches(&mut self) {
+        let mut keys = Key::new(Table::PendingSearches, &[]).get_range();
+        while let Some((key, (epoch, signed))) =
+            self.tables.find_first::<PendingSearch>(keys.clone())
+        {
+            self.tables.remove_value(&key);
+            keys.start = Key::new(Table::PendingSearches, &[signed.node_id.0.into()]).get_end();
+            if !self.is_fork_proven(epoch, &signed) {
+                self.search_log(epoch, &signed);
+            }
+        }
+        self.response.has_pending_searches = has_pending_searches(&self.tables);
+    }
+
+    /// Samples the signer's statements from the blocks that follow the height of `signed`.
+    fn search_log(&mut self, epoch: Epoch, signed: &SignedStatement) {
+        let ((_, first_height), mut found) = (get_slot(&signed.statement), Vec::new());
         let accept_record = |record: StatementRecord| {
             if record.signed.node_id == signed.node_id {
                 found.push(ReceivedStatement { record, is_committed: true, is_verified: false });
@@ -304,7 +332,7 @@ impl StatementStore<'_> {
         };
         let committee = self.epochs.get_committee(epoch).ok().map(AsRef::as_ref);
         let mut extractor = Extractor { epoch, committee, accept_record };
-        (block.height.0..=block.height.0 + PIPELINE_WINDOW)
+        (first_height.0..=first_height.0 + PIPELINE_WINDOW)
             .map_while(|height| self.ledger.find_block(epoch, Height(height)))
             .for_each(|logged| extractor.extract_from_block(&logged));
         self.insert_statements(found);
