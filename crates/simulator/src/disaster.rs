@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
-use nuvale_execution::Recovered;
 use nuvale_execution::fixtures::Tampering;
+use nuvale_execution::{Commit, Recovered};
 use nuvale_operator_rules::{
     PlanError, ReportKind, SurvivorError, check_certified_tip, check_counter, check_retired_keys,
 };
@@ -141,8 +141,15 @@ impl Simulation {
         let (mut by_node, mut kinds) = (BTreeMap::new(), BTreeMap::new());
         for &index in survivors.honest.iter().chain(&survivors.faulty) {
             let (host, environment) = (&self.hosts[index], &mut self.environment);
-            let (mut report, committed, _) =
+            let (mut report, committed, commits) =
                 host.take_backup().disk.replay_log(&environment.genesis).ok()?;
+            // A power loss can come between the write of a certificate and its commit's output.
+            let epoch = environment.checker.get_newest_committee().epoch();
+            let is_in_known_epoch =
+                |it: &&Commit| !it.ends_epoch() || it.certificate.header.epoch < epoch;
+            for commit in commits.iter().take_while(is_in_known_epoch) {
+                environment.checker.check_commit(commit).expect("a logged commit is valid");
+            }
             if check_certified_tip(&report.state).is_err() {
                 continue;
             }
