@@ -3,7 +3,7 @@
 use nuvale_consensus::Input;
 
 use crate::host::Event;
-use crate::{Fault, HostIndex, Simulation};
+use crate::{HostIndex, Simulation};
 
 const HOUR_MS: i64 = 3600 * 1000;
 
@@ -21,7 +21,8 @@ impl Simulation {
         self.hosts[index].schedule_event(self.environment.now, Event::Input(Input::RequestBlock));
     }
 
-    /// Without Byzantine nodes and lost state (R4), any clocks may be wrong. Otherwise they count toward `f`.
+    /// Any clocks may be wrong, unless a node is Byzantine, or has lost state and not voted since (R4).
+    /// They then count toward `f`.
     pub(crate) fn set_random_clock_errors(&mut self, target: HostIndex) {
         let (mut hosts, mut error_ms) = (self.choose_hosts(), self.draw_clock_error_ms());
         hosts.remove(&target);
@@ -30,8 +31,8 @@ impl Simulation {
             let scenario = &self.environment.scenario;
             let fault_count = scenario.byzantine_count
                 + self.environment.checker.clocks.count_other_wrong_clocks(index);
-            let has_faulty_nodes =
-                scenario.byzantine_count > 0 || scenario.faults.contains(&Fault::StateLoss);
+            let has_faulty_nodes = scenario.byzantine_count > 0
+                || self.environment.checker.count_rejoining_nodes() > 0;
             if !has_faulty_nodes || fault_count < scenario.get_max_faulty() {
                 self.set_clock_error(index, error_ms);
             }
@@ -49,5 +50,24 @@ impl Simulation {
         let random = &mut self.environment.random;
         random.choose_from([0, 600, 2_000, 6_000, 10_000, 18_000, HOUR_MS, 720 * HOUR_MS])
             * random.choose_from([1, -1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Fault, Scenario, Simulation, StatePart};
+
+    #[test]
+    fn only_an_actual_state_loss_limits_the_wrong_clocks() {
+        for has_lost_state in [false, true] {
+            let faults = vec![Fault::StateLoss, Fault::WrongClocks];
+            let mut simulation = Simulation::new(Scenario { faults, ..Scenario::new(4, 0) });
+            if has_lost_state {
+                simulation.wipe_host(0, StatePart::Both);
+            }
+            (0..20).for_each(|index| simulation.set_random_clock_errors(index % 4));
+            let clocks = &simulation.environment.checker.clocks;
+            assert_eq!(clocks.has_exceeded_fault_model, !has_lost_state);
+        }
     }
 }

@@ -55,6 +55,7 @@ impl Simulation {
     }
 
     /// R4: the node counts as a fault until it votes in a view above all in which it has signed.
+    /// B6 allows for no fault after more than `f` wrong clocks.
     pub(crate) fn lose_state(
         &mut self,
         index: HostIndex,
@@ -64,6 +65,7 @@ impl Simulation {
         let faulty_count =
             environment.scenario.byzantine_count + environment.checker.count_rejoining_nodes();
         if faulty_count >= environment.scenario.get_max_faulty()
+            || environment.checker.clocks.has_exceeded_fault_model
             || !self.may_lose_disk(self.hosts[index].identity.node_id())
         {
             return Ok(());
