@@ -43,6 +43,8 @@ use crate::{Envelope, Message, Recipients, Timestamp};
 const STORE_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the queues are compacted while the store does not respond.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer with this many queued pages is paused. An honest one waits for the answer to each.
+const MAX_QUEUED_PAGES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) enum WitnessEvent {
@@ -64,7 +66,8 @@ pub(crate) struct Witness {
     last_certificates: BTreeMap<NodeId, Arc<Certificate>>,
     newest: NewestStatements,
     sharing: Sharing,
-    received_pages: BTreeMap<NodeId, StatementPage>,
+    /// No queue is empty. Each store request takes the first page of each.
+    received_pages: BTreeMap<NodeId, VecDeque<StatementPage>>,
     is_store_busy: bool,
     has_pending_searches: bool,
     /// When to consider a request or, while the store is busy, to compact the queues.
@@ -105,8 +108,13 @@ impl Witness {
         self.inbox.get_peak_weight(Source::Peer(peer)).max(self.inbox.get_peak_weight(Source::Log))
     }
 
+    fn count_queued_pages(&self, peer: NodeId) -> usize {
+        self.received_pages.get(&peer).map_or(0, VecDeque::len)
+    }
+
     pub fn is_peer_paused(&self, peer: NodeId) -> bool {
         self.get_peak_weight(peer) > FULL_QUEUE_WEIGHT
+            || self.count_queued_pages(peer) >= MAX_QUEUED_PAGES
     }
 
     /// Takes every message of every epoch, whether or not consensus has a use for it. After an error,
@@ -126,7 +134,11 @@ impl Witness {
             Message::Statements(page) => {
                 let weight = page.records.iter().map(StatementRecord::get_weight).sum();
                 VerifyError::check_limit("the page's weight", weight, MAX_PAGE_WEIGHT)?;
-                self.received_pages.insert(sender, page.clone());
+                let page_count = self.count_queued_pages(sender) + 1;
+                VerifyError::check_limit("the queued page count", page_count, MAX_QUEUED_PAGES)?;
+                let queue = self.received_pages.entry(sender).or_default();
+                queue.retain(|queued| !page.supersedes_page(queued));
+                queue.push_back(page.clone());
             }
             Message::HaveStatements(cursor) => self.sharing.handle_cursor(sender, *cursor),
             _ => self.queue_statements(now, sender, envelope, epochs),
@@ -287,11 +299,15 @@ impl Witness {
             || self.inbox.is_request_due(context)
         {
             (self.is_store_busy, self.next_step_at) = (true, now + COMPACTION_INTERVAL);
+            let queues = self.received_pages.iter_mut();
+            let pages =
+                queues.filter_map(|(peer, queue)| Some((*peer, queue.pop_front()?))).collect();
+            self.received_pages.retain(|_, queue| !queue.is_empty());
             self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
                 epochs: epochs.clone(),
                 progress,
                 statements: self.inbox.take_statements(context),
-                pages: std::mem::take(&mut self.received_pages),
+                pages,
                 ready_peers,
                 shared_end,
             }));

@@ -55,6 +55,14 @@ pub struct StatementPage {
     pub(super) sender_progress: Progress,
 }
 
+impl StatementPage {
+    /// Whether it has all records of `earlier`, as when an honest peer repeats an unanswered page.
+    pub(super) fn supersedes_page(&self, earlier: &Self) -> bool {
+        earlier.records.is_empty()
+            || self.start == earlier.start && self.records.starts_with(&earlier.records)
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct PeerProgress {
     /// `None` until the peer has answered on this connection. It may have lost its disk.

@@ -403,6 +403,41 @@ fn a_flood_pauses_its_sender_alone_and_displaces_no_statement() {
     assert!(!node.witness.is_peer_paused(SIGNER_ID));
 }
 
+/// A page of `SIGNER_ID`'s votes for `blocks`.
+fn build_page(node: &Node, blocks: impl IntoIterator<Item = BlockId>) -> Message {
+    let build_record = |block| {
+        let signed = node.sign_statement(Statement::Vote(block));
+        StatementRecord { epoch: Epoch(0), signed, headers: Vec::new() }
+    };
+    Message::Statements(StatementPage {
+        start: ShareCursor::START,
+        records: blocks.into_iter().map(build_record).collect(),
+        sender_progress: Progress { epoch: Epoch(0), view: VIEW, committed_height: Height(0) },
+    })
+}
+
+#[test]
+fn a_flood_of_pages_pauses_its_sender_and_displaces_no_page() {
+    let mut node = Node::new(5);
+    node.receive_vote(node.get_committed_id(5));
+    for height in (5..).take(MAX_QUEUED_PAGES) {
+        node.receive_message(PEER_ID, build_page(&node, [invent_block(1, height)]));
+    }
+    let was_paused = node.witness.is_peer_paused(PEER_ID);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+    assert!(was_paused && !node.witness.is_peer_paused(PEER_ID));
+}
+
+#[test]
+fn a_peer_that_repeats_a_growing_page_is_not_paused() {
+    let mut node = Node::new(5);
+    for last_height in (1..).take(2 * MAX_QUEUED_PAGES) {
+        let blocks = (1..=last_height).map(|height| invent_block(1, height));
+        node.receive_message(PEER_ID, build_page(&node, blocks));
+    }
+    assert!(!node.witness.is_peer_paused(PEER_ID));
+}
+
 #[test]
 fn a_stalled_store_pauses_no_honest_peer_and_loses_no_conflict() {
     let mut node = Node::new(FULL_QUEUE_WEIGHT as u64 / 2 + 1);
