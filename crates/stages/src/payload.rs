@@ -20,41 +20,44 @@ pub enum Arrival {
 /// One peer's batches of the next epoch, which this node cannot verify yet.
 #[derive(Clone, Default)]
 struct EarlyBatches {
+    /// This node's epoch when they arrived.
+    arrival_epoch: Epoch,
     batches: Vec<(NodeId, Arc<Batch>)>,
     byte_count: usize,
 }
 
 #[derive(Clone, Default)]
 pub struct PayloadStage {
-    epoch: Epoch,
     early_batches: BTreeMap<NodeId, EarlyBatches>,
 }
 
 impl PayloadStage {
     /// Takes what has arrived together from `peer_id`. An invalid batch is only dropped, because an
-    /// honest relay may have forwarded it.
+    /// honest relay may have forwarded it. Early batches return to their own peer's inputs, because
+    /// another peer may be paused.
     pub fn verify_arrivals(
         &mut self,
         peer_id: NodeId,
         mut arrivals: Vec<Arrival>,
         committee: &Committee,
     ) -> Vec<Input> {
-        if std::mem::replace(&mut self.epoch, committee.epoch()) != committee.epoch() {
-            let held = std::mem::take(&mut self.early_batches)
-                .into_values()
-                .flat_map(|early| early.batches);
+        let (early, own_epoch) =
+            (self.early_batches.entry(peer_id).or_default(), committee.epoch());
+        if early.arrival_epoch != own_epoch {
+            let held = std::mem::take(early).batches.into_iter();
+            early.arrival_epoch = own_epoch;
             arrivals.splice(..0, held.map(|(sender, batch)| Arrival::Batch { sender, batch }));
         }
         let mut batches = Vec::new();
         arrivals.retain(|arrival| {
             let Arrival::Batch { sender, batch } = arrival else { return true };
             let epoch = batch.header().epoch;
-            if epoch == self.epoch {
+            if epoch == own_epoch {
                 batches.push(batch.clone());
-            } else if epoch == self.epoch.next() {
-                self.hold_batch(peer_id, *sender, batch);
+            } else if epoch == own_epoch.next() {
+                early.hold_batch(*sender, batch);
             }
-            epoch == self.epoch
+            epoch == own_epoch
         });
         let mut verified = verify_batches(batches, committee).into_iter();
         let convert_arrival = |arrival| match arrival {
@@ -65,12 +68,13 @@ impl PayloadStage {
         };
         arrivals.into_iter().filter_map(convert_arrival).collect()
     }
+}
 
-    fn hold_batch(&mut self, peer_id: NodeId, sender: NodeId, batch: &Arc<Batch>) {
-        let early = self.early_batches.entry(peer_id).or_default();
-        if early.batches.len() < MAX_EARLY_BATCH_COUNT && early.byte_count < MAX_EARLY_BYTES {
-            early.byte_count += batch.encoded().len();
-            early.batches.push((sender, batch.clone()));
+impl EarlyBatches {
+    fn hold_batch(&mut self, sender: NodeId, batch: &Arc<Batch>) {
+        if self.batches.len() < MAX_EARLY_BATCH_COUNT && self.byte_count < MAX_EARLY_BYTES {
+            self.byte_count += batch.encoded().len();
+            self.batches.push((sender, batch.clone()));
         }
     }
 }
@@ -87,9 +91,13 @@ fn verify_batches(batches: Vec<Arc<Batch>>, committee: &Committee) -> Vec<Option
 
 #[cfg(test)]
 mod tests {
-    use nuvale_types::fixtures::{build_committee, derive_member_key};
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::fixtures::{
+        build_committee, build_configuration, derive_member_key, sign_configuration_record,
+    };
     use nuvale_types::{
-        BatchHeader, MemberId, Salt, StreamHead, StreamId, StreamKey, Submission, SubmissionHeader,
+        BatchHeader, ControlRecord, MemberId, Salt, StreamHead, StreamId, StreamKey, Submission,
+        SubmissionHeader,
     };
 
     use super::*;
@@ -124,5 +132,16 @@ mod tests {
         };
         assert_eq!(Vec::from_iter(inputs.iter().filter_map(find_nonce)), [0, 3]);
         assert_eq!(stage.early_batches[&NodeId(1)].batches.len(), 1);
+
+        // Another peer may be paused, so its queue must not get the early batch.
+        let record = sign_configuration_record(&committee, build_configuration(4, 3));
+        let mut chain = ChainBuilder::new(committee);
+        let batch =
+            chain.build_batch(Vec::new(), vec![ControlRecord::Configuration(record.into())]);
+        chain.commit_batches(vec![batch]);
+        let next_committee = chain.state.committee();
+        assert!(stage.verify_arrivals(NodeId(2), Vec::new(), next_committee).is_empty());
+        let inputs = stage.verify_arrivals(NodeId(1), Vec::new(), next_committee);
+        assert_eq!(Vec::from_iter(inputs.iter().filter_map(find_nonce)), [2]);
     }
 }
