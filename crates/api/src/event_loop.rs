@@ -50,6 +50,8 @@ pub struct Readiness {
     pub is_readable: bool,
     pub is_writable: bool,
     pub is_closed: bool,
+    /// The connection has ended in both directions, for example by a reset.
+    pub has_failed: bool,
 }
 
 pub enum LoopEvent<Message> {
@@ -119,6 +121,7 @@ impl<Message> EventLoop<Message> {
                     is_readable: event.is_readable(),
                     is_writable: event.is_writable(),
                     is_closed: event.is_read_closed() || event.is_error(),
+                    has_failed: event.is_error(),
                 })
             },
         ));

@@ -130,7 +130,10 @@ impl Intake {
             LoopEvent::Socket(readiness) => {
                 self.queue_call(CallId(readiness.token.0 as u64), |reader| {
                     reader.frames.handle_readiness(readiness);
-                    if readiness.is_writable {
+                    if readiness.has_failed {
+                        // No read reports the error while `may_read` is false.
+                        reader.call.fail_call(Status::unavailable("the connection has failed"));
+                    } else if readiness.is_writable {
                         reader.call.flush_responses();
                     }
                 })

@@ -11,8 +11,10 @@ use nuvale_api::framing::Query;
 use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, MAX_PIPELINED_READS, encode_frame,
 };
-use nuvale_api::proto::{FramedReadRequest, Freshness, ReadRequest};
-use nuvale_types::{MemberId, NodeId};
+use nuvale_api::proto::{AppendRequest, AppendStart, FramedReadRequest, Freshness, ReadRequest};
+use nuvale_types::{
+    MemberId, NodeId, Salt, StreamHead, StreamId, StreamKey, Submission, SubmissionHeader,
+};
 use prost::Message;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -114,6 +116,37 @@ async fn partial_framed_requests_wait_in_their_sockets() {
     }
     check_node_under_pressure(&cluster).await;
     drop(writers);
+    wait_for_memory(&cluster, |bytes| bytes < MIB).await;
+}
+
+#[tokio::test]
+async fn a_reset_ends_a_framed_call_that_only_awaits_its_receipts() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_nodes(&[NodeId(2), NodeId(3)]).unwrap();
+    let key = read_key_file(cluster.get_directory().get_member_key_file(MemberId(0))).unwrap();
+    let ledger_id = cluster.get_genesis().compute_digest();
+    let mut streams = Vec::new();
+    for stream_id in (0..100).map(StreamId) {
+        let stream = StreamKey { member_id: MemberId(0), stream_id };
+        let header = SubmissionHeader { stream, previous: StreamHead::EMPTY, salt: Salt([0; 16]) };
+        let submission = Submission::sign(ledger_id, header, &["entry"], &key).unwrap();
+        let request = AppendRequest {
+            start: Some(AppendStart {
+                ledger_id: ledger_id.0.to_vec().into(),
+                ..Default::default()
+            }),
+            submissions: vec![submission.encoded().clone()],
+        };
+        let mut frame = BytesMut::new();
+        encode_frame(&request, &mut frame).unwrap();
+        let mut stream = connect_as_member(&cluster, FRAMED_APPEND_PROTOCOL).await;
+        stream.write_all(&frame).await.unwrap();
+        stream.shutdown().await.unwrap();
+        streams.push(stream);
+    }
+    wait_for_memory(&cluster, |bytes| bytes >= 2 * MIB).await;
+    // Closing a socket that has unread responses resets its connection.
+    drop(streams);
     wait_for_memory(&cluster, |bytes| bytes < MIB).await;
 }
 
