@@ -53,7 +53,19 @@ pub struct Admin {
 }
 
 impl Admin {
-    pub fn get_status(&self, call: &Call) -> proto::GetStatusResponse {
+    /// C8: operators decide on a change by this status, so for them it includes a check of the enclave.
+    pub async fn get_status(&self, call: &Call) -> proto::GetStatusResponse {
+        let mut status = self.build_status(call);
+        if matches!(call.role, ClientRole::Operator(_))
+            && !status.unavailable_node_ids.contains(&status.node_id)
+            && !self.health.check_enclave().await
+        {
+            status.unavailable_node_ids.push(status.node_id);
+        }
+        status
+    }
+
+    fn build_status(&self, call: &Call) -> proto::GetStatusResponse {
         let status = call.served.status.get_status();
         let state = match status.state {
             NodeState::CatchingUp | NodeState::Rejoining => proto::NodeState::Recovering,

@@ -192,7 +192,7 @@ impl Ledger for Service {
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<GetStatusResponse> {
         let call = Call::start_in_any_state(&self.served, &request)?;
-        Ok(Response::new(self.admin.get_status(&call)))
+        Ok(Response::new(self.admin.get_status(&call).await))
     }
 
     async fn change_configuration(

@@ -9,12 +9,31 @@ use std::time::{Duration, Instant};
 
 use nuvale_storage::{Ledger, LogOffset};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the requests that accumulate while a call blocks.
+const MAX_QUEUED_TRIGGERS: usize = 1024;
+
+/// Requests calls of a [`Probe`] before its interval ends.
+#[derive(Clone)]
+pub struct ProbeTrigger(crossbeam_channel::Sender<oneshot::Sender<()>>);
+
+impl ProbeTrigger {
+    /// Returns whether a call has both started and ended within `timeout`.
+    pub async fn run_call(&self, timeout: Duration) -> bool {
+        let (sender, receiver) = oneshot::channel();
+        self.0.try_send(sender).is_ok()
+            && matches!(tokio::time::timeout(timeout, receiver).await, Ok(Ok(())))
+    }
+}
 
 /// Repeats a call that may block forever, on a thread of its own.
 #[derive(Clone)]
-pub struct Probe<T>(Arc<Mutex<ProbeState<T>>>);
+pub struct Probe<T> {
+    state: Arc<Mutex<ProbeState<T>>>,
+    pub trigger: ProbeTrigger,
+}
 
 #[derive(Default)]
 struct ProbeState<T> {
@@ -26,24 +45,29 @@ impl<T: Clone + Default + Send + 'static> Probe<T> {
     pub fn start(name: &str, mut call: impl FnMut() -> T + Send + 'static) -> io::Result<Self> {
         let state = Arc::new(Mutex::new(ProbeState::default()));
         let weak_state = Arc::downgrade(&state);
+        let (sender, triggers) =
+            crossbeam_channel::bounded::<oneshot::Sender<()>>(MAX_QUEUED_TRIGGERS);
         std::thread::Builder::new().name(name.into()).spawn(move || {
+            let mut first_waiter = None;
             while let Some(state) = weak_state.upgrade() {
+                let waiters: Vec<_> = first_waiter.into_iter().chain(triggers.try_iter()).collect();
                 state.lock().called_at = Some(Instant::now());
                 let last_result = call();
                 *state.lock() = ProbeState { called_at: None, last_result };
-                std::thread::sleep(PROBE_INTERVAL);
+                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+                first_waiter = triggers.recv_timeout(PROBE_INTERVAL).ok();
             }
         })?;
-        Ok(Self(state))
+        Ok(Self { state, trigger: ProbeTrigger(sender) })
     }
 
     /// Zero between calls.
     pub fn get_call_age(&self) -> Duration {
-        self.0.lock().called_at.map_or(Duration::ZERO, |time| time.elapsed())
+        self.state.lock().called_at.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     pub fn get_last_result(&self) -> T {
-        self.0.lock().last_result.clone()
+        self.state.lock().last_result.clone()
     }
 }
 

@@ -58,6 +58,7 @@ struct Sampler {
 
 pub async fn run_sampler(sources: Arc<HealthSources>, health: SharedHealth) {
     let mut sampler = Sampler::default();
+    health.set_enclave_trigger(sources.enclave_probe.trigger.clone());
     loop {
         health.publish_health(sampler.sample_health(&sources));
         tokio::time::sleep(SAMPLE_INTERVAL).await;

@@ -1,10 +1,15 @@
 //! The newest health, from the first moment of a start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use nuvale_health::{CauseKind, Health};
 use nuvale_storage::ReplayProgress;
 use parking_lot::Mutex;
+
+use super::probe::ProbeTrigger;
+
+const ENCLAVE_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
 pub enum StartStep {
@@ -18,6 +23,7 @@ pub enum StartStep {
 pub struct SharedHealth {
     /// The health is `None` until the first sample.
     state: Arc<Mutex<(StartStep, Option<Arc<Health>>)>>,
+    enclave_trigger: Arc<Mutex<Option<ProbeTrigger>>>,
     pub replay_progress: Arc<ReplayProgress>,
 }
 
@@ -31,6 +37,16 @@ impl SharedHealth {
                 cluster: None,
             })
         })
+    }
+
+    /// Returns whether the enclave answers a new request. The health shows a hang only after seconds.
+    pub async fn check_enclave(&self) -> bool {
+        let Some(trigger) = self.enclave_trigger.lock().clone() else { return false };
+        trigger.run_call(ENCLAVE_CHECK_TIMEOUT).await
+    }
+
+    pub(super) fn set_enclave_trigger(&self, trigger: ProbeTrigger) {
+        *self.enclave_trigger.lock() = Some(trigger);
     }
 
     fn describe_step(&self, step: StartStep) -> String {

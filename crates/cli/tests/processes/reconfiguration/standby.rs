@@ -30,11 +30,12 @@ async fn a_standby_node_with_a_hung_enclave_is_not_promoted() {
     cluster.start_standby_nodes(&[standby_id.0]).await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let enclave = Pid::from_raw(cluster.find_enclave_pid(standby_id).unwrap()).unwrap();
-    kill_process(enclave, Signal::STOP).unwrap();
     cluster.prepare_change("--replace 3=4").await;
+    kill_process(enclave, Signal::STOP).unwrap();
+    let submit = || cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
+    submit().expect_error(1, "standby node 4 could not vote").await;
     cluster.wait_for_cause(standby_id, Some("the enclave has not answered")).await;
-    let submit = cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
-    submit.expect_error(1, "standby node 4 could not vote").await;
+    submit().expect_error(1, "standby node 4 could not vote").await;
     kill_process(enclave, Signal::CONT).unwrap();
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
 }
