@@ -68,6 +68,7 @@ impl ReplayedStore {
             recovery.index_files,
             recovery.snapshot_bounds,
         ));
+        ledger.resume_pending_repairs();
         for damage in &recovery.damage {
             match ledger.contain_damage(damage) {
                 // The scrubber finds the damage again once the index is readable.

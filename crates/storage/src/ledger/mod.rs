@@ -10,6 +10,7 @@ mod entries;
 mod history;
 mod pacer;
 mod payloads;
+mod pending_repairs;
 mod proofs;
 mod reader;
 mod rebuild;
@@ -35,6 +36,7 @@ pub use certificates::CertifiedGroup;
 pub use entries::{Leaf, MAX_READ_LEAVES};
 pub(crate) use history::History;
 pub use history::HistoryStatus;
+use pending_repairs::PendingRepair;
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
 pub use status::StorageStatus;
@@ -76,6 +78,8 @@ pub struct Ledger {
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
+    /// Orders the changes to the file that lists the damaged blocks and pages.
+    pending_repairs_lock: Mutex<()>,
     /// Without the fields that `get_status` takes from elsewhere.
     status: Mutex<StorageStatus>,
 }
@@ -101,6 +105,7 @@ impl Ledger {
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),
+            pending_repairs_lock: Mutex::default(),
             status: Mutex::default(),
         }
     }
@@ -143,26 +148,34 @@ impl Ledger {
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {
         let error = StorageError::DamagedIndex { path: self.files.get_path(id, page), page };
-        self.queue_repair(&self.damaged_pages, (id, page), error)
+        self.queue_repair(&self.damaged_pages, (id, page), PendingRepair::Page(id, page), error)
     }
 
     fn report_damaged_block(&self, row: u64) -> StorageError {
         let (epoch, height) = self.index.read().get_block_height(row);
         let error = StorageError::DamagedBlock { epoch, height };
-        self.queue_repair(&self.damaged_blocks, (epoch, height), error)
+        self.queue_repair(
+            &self.damaged_blocks,
+            (epoch, height),
+            PendingRepair::Block(epoch, height),
+            error,
+        )
     }
 
-    /// Logs `error` if `key` is new in `pending`, and returns it.
+    /// Logs `error` and stores `repair` if `key` is new in `pending`. Returns `error`.
     fn queue_repair<Key: Ord>(
         &self,
         pending: &Mutex<BTreeSet<Key>>,
         key: Key,
+        repair: PendingRepair,
         error: StorageError,
     ) -> StorageError {
         let mut pending = pending.lock();
         if pending.len() < MAX_PENDING_REPAIRS && pending.insert(key) {
             tracing::warn!(%error, "found damage");
             self.status.lock().found_damage_total += 1;
+            drop(pending);
+            self.store_pending_repair(repair);
         }
         error
     }

@@ -61,6 +61,7 @@ impl Ledger {
                 files.sync()?;
                 self.status.lock().rebuilt_page_total += 1;
                 self.damaged_pages.lock().remove(&(id, page));
+                self.remove_completed_repairs();
                 tracing::info!(path = ?files.get_path(id, page), page, "rebuilt an index page");
             }
         }

@@ -86,6 +86,7 @@ impl Ledger {
             self.status.lock().repaired_block_total += 1;
         }
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
+        self.remove_completed_repairs();
         Ok(true)
     }
 

@@ -86,6 +86,28 @@ fn read_reports_a_damaged_block_and_only_the_committed_block_repairs_it() {
 }
 
 #[test]
+fn found_damage_is_reported_after_each_restart_until_it_is_repaired() {
+    let (history, directory) = write_long_history();
+    damage_record(directory.path(), &find_records(directory.path(), RecordKind::Block)[9]);
+    let open_node = || TestNode::open(directory.path(), build_options());
+    let count_damage = || {
+        let status = open_node().storage.ledger.get_status();
+        (status.damaged_block_count, status.damaged_page_count)
+    };
+    open_node().storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+    assert_eq!([count_damage(), count_damage()], [(1, 0); 2]);
+    assert_eq!(open_node().repair_from(&history), 1);
+    assert!(!directory.path().join("pending.repairs").exists());
+
+    let table_path = directory.path().join("index/submissions.table");
+    flip_bit(&table_path, 20);
+    read_all_leaves(&open_node().storage.ledger).unwrap_err();
+    assert_eq!(count_damage(), (0, 1));
+    flip_bit(&table_path, 20);
+    assert_eq!(count_damage(), (0, 0));
+}
+
+#[test]
 fn repair_of_the_last_page_survives_the_next_append() {
     let (mut history, directory) = (History::with_blocks(5), tempdir().unwrap());
     history.write_to(directory.path(), 4);
