@@ -11,6 +11,8 @@ use crate::{Message, Timestamp, Vote, VoteRouting};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Repeater {
     last_vote: Option<(Vote, Timestamp)>,
+    /// How often `last_vote` was repeated.
+    repeat_count: u32,
     leader_change_sent_at: Timestamp,
 }
 
@@ -22,12 +24,13 @@ impl Repeater {
         environment: &mut Environment,
     ) {
         if let Some(&last) = votes.last() {
-            self.last_vote = Some((last, environment.now()));
+            (self.last_vote, self.repeat_count) = (Some((last, environment.now())), 0);
             route_votes(last.block, votes, config, &mut environment.outbox);
         }
     }
 
-    /// Repeats the vote for `block`, which the leader's heartbeat asks for.
+    /// Repeats the vote for `block`, which the leader's heartbeat asks for, for at least the longest view
+    /// timeout. A view that outlasts it does not need the block, which may never get a quorum (B4).
     pub fn repeat_vote(
         &mut self,
         block: BlockId,
@@ -36,9 +39,12 @@ impl Repeater {
     ) {
         if let Some((vote, sent_at)) = self.last_vote
             && vote.block == block
+            && self.repeat_count * config.settings.retry_interval < config.settings.max_view_timeout
             && environment.now() >= sent_at + config.settings.retry_interval
         {
-            self.send_votes(vec![vote], config, environment);
+            self.last_vote = Some((vote, environment.now()));
+            self.repeat_count += 1;
+            route_votes(block, vec![vote], config, &mut environment.outbox);
         }
     }
 

@@ -1,5 +1,7 @@
 //! B1 to B7.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message};
@@ -227,4 +229,24 @@ fn an_idle_ledger_commits_one_block_for_concurrent_requests() -> Result<(), Viol
     assert!(tip.timestamp_ms >= requested_ms && (tip.view, tip.checkpoint.size) == (view, 0));
     assert!(records.len() <= record_count + 6, "{} records", records.len() - record_count);
     Ok(())
+}
+
+/// After a step of the median, B4 can deny the empty block of B5 its quorum.
+#[test]
+fn an_idle_ledger_stops_repeating_the_votes_for_an_empty_block() -> Result<(), Violation> {
+    let (mut simulation, [_, _, host]) = start_cluster()?;
+    simulation.submit_entries(0, host, 1);
+    simulation.wait_for_convergence()?;
+    let vote_count = Arc::new(AtomicUsize::new(0));
+    let filter_count = vote_count.clone();
+    simulation.set_packet_filter(move |_, _, packet| {
+        let is_vote = matches!(packet.find_message(), Some(Message::Votes(_)));
+        filter_count.fetch_add(is_vote.into(), Ordering::Relaxed);
+        !is_vote
+    });
+    simulation.run_for(Duration::from_secs(12))?;
+    assert_ne!(vote_count.swap(0, Ordering::Relaxed), 0);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(vote_count.load(Ordering::Relaxed), 0);
+    simulation.run_liveness_phase()
 }
