@@ -22,6 +22,8 @@ enum Behavior {
     Censoring,
     /// Claims that every submission is committed, and proves nothing.
     Lying,
+    /// Answers each submission this long after it was sent.
+    Delayed(Duration),
     /// Commits one submission per interval.
     Throttled(Duration),
     /// Like `Throttled` at 2 ms, and suggests the longest group interval.
@@ -98,6 +100,7 @@ impl Client {
         match behavior {
             Behavior::Grouping if now < self.committed_at + 2 * STEP => return None,
             Behavior::Censoring if first_sequence >= length => return None,
+            Behavior::Delayed(latency) if now < sent.sent_at + latency => return None,
             Behavior::Throttled(interval) if now < self.committed_at + interval => return None,
             Behavior::Lying => response.refused.push((sent, RefusalReason::SequenceUsed.into())),
             _ if first_sequence > length => {
@@ -182,6 +185,10 @@ impl World {
             }
             self.run_step();
         }
+    }
+
+    fn run_steps(&mut self, step_count: u32) {
+        (0..step_count).for_each(|_| self.run_step());
     }
 
     fn run_step(&mut self) {
@@ -410,6 +417,34 @@ fn busy_writer_leaves_a_node_that_commits_steadily_but_late() {
 }
 
 #[test]
+fn second_slow_receipt_moves_a_writer_that_appends_rarely() {
+    let mut world = World::new(1);
+    world.behaviors[0] = Behavior::Delayed(120 * STEP);
+    for _ in 0..2 {
+        world.run_steps(2000 - 121);
+        world.run_load(1, 1, 1);
+        world.run_steps(120);
+    }
+    assert_eq!(world.count_writers_on(0), 0);
+    assert_eq!(world.wait_for_receipts(), Duration::ZERO);
+}
+
+#[test]
+fn writer_moves_although_its_latency_grows_as_fast_as_time_passes() {
+    let mut world = World::new(1);
+    world.run_steps(1000);
+    // Node 0 would answer four concurrent submissions after 150, 300, 450 and 600 ms.
+    world.behaviors[0] = Behavior::Throttled(150 * STEP);
+    world.clients[0].committed_at = world.now;
+    world.run_load(4, 1, 2 * LARGE_ENTRY_BYTES);
+    world.run_steps(6);
+    assert_eq!((world.send_count, world.count_writers_on(0)), (4, 1));
+    world.run_steps(590);
+    assert_eq!(world.count_writers_on(0), 0);
+    assert_eq!(world.wait_for_receipts(), Duration::ZERO);
+}
+
+#[test]
 fn backlog_of_an_outage_is_no_overload() {
     let mut world = World::new(1);
     world.behaviors = [Behavior::Paused; 7];
@@ -470,6 +505,19 @@ fn writers_stay_spread_while_the_backlog_of_an_outage_drains() {
         world.run_load(6000, 50, 1);
         assert_eq!((world.resend_count, world.failed_count), (resend_count, 0));
         assert!((0..7).all(|node_id| world.count_writers_on(node_id) >= 5));
+    }
+}
+
+#[test]
+fn writers_leave_the_only_slow_node_after_an_outage_without_a_failure() {
+    for outage in [Behavior::Paused, Behavior::Down] {
+        let mut world = World::new(70);
+        world.behaviors = [outage; 7];
+        world.run_load(4000, 50, 1);
+        world.behaviors = [Behavior::Honest; 7];
+        world.behaviors[0] = Behavior::Throttled(Duration::from_millis(600));
+        world.run_load(10_100, 50, 1);
+        assert_eq!((world.count_writers_on(0), world.failed_count), (0, 0));
     }
 }
 

@@ -293,7 +293,6 @@ fn short_burst_is_sent_at_once_and_followers_are_grouped() {
     assert_eq!(get_entry_counts(&world.poll_transmissions(0)), [MAX_SUBMISSION_ENTRIES as u64, 5]);
 }
 
-/// Gives the first writer a minimum and an average latency.
 #[test]
 fn caller_that_awaits_each_receipt_never_waits() {
     let mut world = World::new(false);
