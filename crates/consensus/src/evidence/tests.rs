@@ -318,6 +318,14 @@ fn padding_hides_no_vote_that_only_the_log_has() {
 }
 
 #[test]
+fn one_request_searches_the_log_for_neighboring_heights() {
+    let mut node = Node::new(100);
+    (10..20).for_each(|height| node.receive_vote(invent_block(1, height)));
+    assert!(node.run_interval(Duration::from_secs(2)));
+    assert!(!node.witness.has_pending_searches);
+}
+
+#[test]
 fn truthful_reports_mask_no_hidden_vote() {
     let hidden = invent_block(101, 7);
     for last_vote in [invent_block(100, 9), BlockId { digest: Digest([1; 32]), ..hidden }] {

@@ -9,12 +9,14 @@ mod pages;
 pub(super) mod quota;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement, VerifiedEvidence,
+    Block, Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement,
+    VerifiedEvidence,
 };
 
 use self::compare::get_view_key;
@@ -59,6 +61,9 @@ struct StoredStatement {
     /// Whether it was stored as a committed statement.
     is_committed: bool,
 }
+
+/// A request runs the searches for this many heights above a signer's first.
+const MAX_SEARCH_DISTANCE: u64 = PIPELINE_WINDOW / 2;
 
 /// The value of `Table::PendingSearches`.
 type PendingSearch = (Epoch, SignedStatement);
@@ -135,6 +140,11 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
 
 fn has_pending_searches(tables: &Tables) -> bool {
     tables.find_first::<PendingSearch>(Key::new(Table::PendingSearches, &[]).get_range()).is_some()
+}
+
+fn get_search_key(epoch: Epoch, signed: &SignedStatement, height: Height) -> Key {
+    let kind = get_kind(&signed.statement);
+    Key::new(Table::PendingSearches, &[signed.node_id.0.into(), epoch.0, kind as u64, height.0])
 }
 
 fn get_kind_key(table: Table, epoch: Epoch, signer_id: NodeId, kind: StatementKind) -> Key {
@@ -301,29 +311,41 @@ impl StatementStore<'_> {
         if committed.is_some_and(|header| header.view == block.view)
             && !self.is_fork_proven(epoch, &signed)
         {
-            let kind = get_kind(&signed.statement);
-            let numbers = [signed.node_id.0.into(), epoch.0, kind as u64, block.height.0];
-            self.tables.insert_value(&Key::new(Table::PendingSearches, &numbers), &(epoch, signed));
+            self.tables
+                .insert_value(&get_search_key(epoch, &signed, block.height), &(epoch, signed));
         }
     }
 
-    /// A search reads many blocks, so a request runs one for each signer.
+    /// A search reads many blocks, so a request runs only each signer's first, and those that read
+    /// mostly the same blocks.
     fn run_pending_searches(&mut self) {
         let mut keys = Key::new(Table::PendingSearches, &[]).get_range();
-        while let Some((key, (epoch, signed))) =
-            self.tables.find_first::<PendingSearch>(keys.clone())
+        while let Some((_, (epoch, first))) = self.tables.find_first::<PendingSearch>(keys.clone())
         {
-            self.tables.remove_value(&key);
-            keys.start = Key::new(Table::PendingSearches, &[signed.node_id.0.into()]).get_end();
-            if !self.is_fork_proven(epoch, &signed) {
-                self.search_log(epoch, &signed);
+            let (_, Height(height)) = get_slot(&first.statement);
+            let last_key = get_search_key(epoch, &first, Height(height + MAX_SEARCH_DISTANCE));
+            let (near_keys, mut blocks) = (keys.start..last_key.get_end(), BTreeMap::new());
+            while let Some((key, (_, signed))) =
+                self.tables.find_first::<PendingSearch>(near_keys.clone())
+            {
+                self.tables.remove_value(&key);
+                if !self.is_fork_proven(epoch, &signed) {
+                    self.search_log(epoch, &signed, &mut blocks);
+                }
             }
+            keys.start = Key::new(Table::PendingSearches, &[first.node_id.0.into()]).get_end();
         }
         self.response.has_pending_searches = has_pending_searches(&self.tables);
     }
 
     /// Samples the signer's statements from the blocks that follow the height of `signed`.
-    fn search_log(&mut self, epoch: Epoch, signed: &SignedStatement) {
+    /// `blocks` caches them.
+    fn search_log(
+        &mut self,
+        epoch: Epoch,
+        signed: &SignedStatement,
+        blocks: &mut BTreeMap<u64, Option<Arc<Block>>>,
+    ) {
         let ((_, first_height), mut found) = (get_slot(&signed.statement), Vec::new());
         let accept_record = |record: StatementRecord| {
             if record.signed.node_id == signed.node_id {
@@ -333,7 +355,10 @@ impl StatementStore<'_> {
         let committee = self.epochs.get_committee(epoch).ok().map(AsRef::as_ref);
         let mut extractor = Extractor { epoch, committee, accept_record };
         (first_height.0..=first_height.0 + PIPELINE_WINDOW)
-            .map_while(|height| self.ledger.find_block(epoch, Height(height)))
+            .map_while(|height| {
+                let read_block = || self.ledger.find_block(epoch, Height(height));
+                blocks.entry(height).or_insert_with(read_block).clone()
+            })
             .for_each(|logged| extractor.extract_from_block(&logged));
         self.insert_statements(found);
     }
