@@ -14,7 +14,7 @@ use crate::MovingAverage;
 
 /// Also the limit that a writer applies to a node's suggestion.
 pub const MAX_SUGGESTED_INTERVAL: Duration = Duration::from_millis(250);
-const INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(5);
+const INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(12);
 /// At this many submissions in flight, each counts twice.
 const DOUBLING_COUNT: f64 = 400.0;
 /// A member that ignores the suggestion must not lengthen the wait of the others.

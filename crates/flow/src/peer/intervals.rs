@@ -1,5 +1,5 @@
-//! How often the nodes of a large cluster send. There each packet and wake-up costs every node CPU time,
-//! so the intervals grow with the latency: see `journal/large-clusters.md`.
+//! How often nodes send. Each packet and wake-up costs every node CPU time, so the intervals grow with
+//! the latency: see `journal/event-loops.md` and `journal/large-clusters.md`.
 
 use std::time::Duration;
 
@@ -9,7 +9,9 @@ use crate::limits::PING_INTERVAL;
 /// From this size on, packets cost more than an extra hop or wait does.
 const MIN_LARGE_CLUSTER_NODES: usize = 20;
 const MAX_INTERVAL: Duration = Duration::from_millis(20);
-const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 8;
+/// About the commit latency of a small cluster with idle processors. Only the excess is a queue.
+const UNLOADED_LATENCY: Duration = Duration::from_millis(3);
+const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 4;
 const MAX_SMALL_CLUSTER_INTERVAL: Duration = Duration::from_millis(4);
 /// Each channel but [`Channel::Control`] pings at most this many peers per `PING_INTERVAL`.
 const MAX_PINGS_PER_INTERVAL: usize = 25;
@@ -33,7 +35,8 @@ impl SendInterval {
     pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
         if !is_large_cluster(node_count) {
             return match self {
-                Self::Batch => (commit_latency / SMALL_CLUSTER_SENDS_PER_LATENCY)
+                Self::Batch => (commit_latency.saturating_sub(UNLOADED_LATENCY)
+                    / SMALL_CLUSTER_SENDS_PER_LATENCY)
                     .min(MAX_SMALL_CLUSTER_INTERVAL),
                 Self::Forward | Self::Block => Duration::ZERO,
             };
