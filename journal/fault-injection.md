@@ -35,3 +35,10 @@ The process tests once raised the view timer to between 400 ms and 4 s. At the d
 the fault, so that both submissions arrive within the leader's wait. The burst test failed at first: a light load started
 the leader's delay of 60 ms before the burst arrived. On an idle ledger, 8,000 entries of 200 bytes still missed it in 1 of 4
 runs on two busy cores. Short entries from four members passed 10 of 10.
+
+## Shaped links
+
+Loopback has no delay and no rate limit, and hid four livelocks of catch-up. `tc` needs root, and a delay inside the node would
+put test code on the production path. A test ledger with `--shape-links` therefore dials its peers through TCP proxies in `nuvale dev`,
+which delay, limit and cut each link. The nodes are unchanged, and see real full socket buffers. The proxies cost CPU time, so such a
+cluster shows liveness and link utilization, and not latency at the peak.

@@ -116,3 +116,31 @@ as the first member's did with 256 KiB. Less credit lowers the median and, again
 
 No design reaches 50 ms, and no small member's append failed in any. The disk is the bottleneck: a log write takes 9 to 14 ms and
 a counter write 3 to 5 ms, and 450,000/s has a p99 of 73 ms without overload. All members share those writes.
+
+## Credit by share, hedging and placement
+
+**Problem.** Credit was a target latency times the commit rate. A backlog raises the latency, which cut the credit, so the backlog
+drained at a fraction of the capacity. Writers judged nodes with probes, trials, a recovery period and a slow period, all fed by
+latency estimators, and none of them knew a node's load.
+
+**Design.** Credit is a constant budget, divided by what each node has originated. A writer hedges after a fixed delay that only
+several nodes together can raise. Nodes shed writers by their share of the certificates. These adaptive rules are left in `flow`:
+
+| Rule | Why it is there |
+|---|---|
+| Earned credit | An equal split starves the node of the busiest member |
+| Its limit by the commit rate | The constant budget is a queue of seconds in a slow cluster |
+| Group interval | 4,000 writers saturate the processors, and the queue grows without bound: see `group-interval.md` |
+| Batch interval, and the forward and block intervals of a large cluster | Short batches verify slowly and cost wake-ups: see `event-loops.md` and `large-clusters.md` |
+| The writer's interval per submission in flight | A distant writer uses up its window at once, and then waits for a whole round trip |
+| Hedge delay | In a cluster that is slower than 25 ms, every submission is sent twice |
+| Placement | Writers stay on a slow node or on the leader while others have spare capacity |
+| Proximity | Writers use a node of another site |
+| The overload period | Every entry of an overloading member waits for its whole timeout |
+
+These are the reasons from the design and from the failures seen while building it. The rules were not removed one at a time afterwards.
+
+| Wrong guess | What happened |
+|---|---|
+| The retry budget bounds the connections of an outage | It is per process, and each member is a process. A pause of 3 s opened 4,550 connections for 700 writers, with 100 or with 70 retries a second. Quadrupling the standby timeout brought it under the test's limit of 4,200 (simulated) |
+| The node that answers first has done the work | A hedge's commit answers both calls, so a censoring node can answer first and keep its writer: p99 112 ms, simulated. A receipt for a hedged submission now counts for a standby that has won before. A complete fix needs the batch's origin in the response |

@@ -57,3 +57,21 @@ above a gain of about 1.5, so the queue would be as long as the wait, and its mi
 A duplicate is verified and logged by every node. `deadline.toml` gave 51 / 135, and 43 / 100 without duplicates. Holding a copy
 for one commit latency was not built, because it would also delay a writer that changes nodes. Four times the fixed credit, so
 that a file commits in one round, gave 51 / 135 against 54 / 161. It was not kept: it multiplies the backlog of an outage.
+
+## One formula in place of the integrator
+
+The integrator above needed a queueing delay, a second integrator for the busiest member, and seven constants. It also kept a
+long interval for seconds after an outage. The node now derives the interval from one count, the submissions that commit while one
+of its batches does: 12 µs × `k` × (1 + `k` / 400). By Little's law that count is the rate times the latency, so it rises with either.
+
+Runs of 4 s on 32 cores without IFMA, three each, with a batch interval of an eighth of the latency:
+
+| Time per submission, and the count at which it doubles | Peak, p99 | Submissions a second | 4,000 connections, p99 |
+|---|---|---|---|
+| 5 µs, 400 | 21.5 to 23.1 | 38,000 | 165 to 194 |
+| 15 µs, 400 | 21.2 to 23.5 | 30,000 | 121 to 196 |
+| 15 µs, 4,000 | | | 148 to 187 |
+| 30 µs, 400 | 22.5 to 23.3 | 26,000 | |
+
+The optimum is flat: what a longer wait saves in commit time, it costs in waiting. Tuning on a machine with IFMA alone had suggested
+2.5 µs, which together with two payload threads gave spikes of 100 to 500 ms without it.
