@@ -77,3 +77,15 @@ fn a_key_that_is_not_a_point_is_never_confirmed() {
     let equation = Equation { key, ..build_equation(EIGHT_TORSION[0], Scalar::ONE, Scalar::ZERO) };
     assert!(!confirm_equations(&vec![equation; 2 * MIN_USE_COUNT as usize]).contains(&true));
 }
+
+#[test]
+fn ifma_is_detected_or_its_tests_are_reported_as_skipped() {
+    let has_ifma =
+        std::fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| text.contains("avx512ifma"));
+    assert_eq!(is_supported(), has_ifma);
+    if !has_ifma {
+        // The test harness captures `eprintln!`, but not this.
+        let message = "skipped: the tests of the IFMA arithmetic need AVX-512 IFMA\n";
+        std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
+    }
+}
