@@ -137,3 +137,11 @@ processes, 3 MB did not commit within 60 s at 1 MB/s. The table is simulated, wi
 
 The holder's rule stays. It is shorter, and the holder knows a batch's length, so a lost short batch is repeated at once. Each holder
 still sends one copy, so such a link carries up to five copies at seven nodes. Fetching uncommitted batches with a transfer would remove those.
+
+## A batch storm that looked like a slow transfer
+
+Six of 198,200 fresh seeds missed the liveness limit, all with a node on a link of 1 MB/s. The first guess was the known cost of
+duplicate fetches. A trace showed 3,300 short batches from the leader in 0.8 s instead. Its own batch repeated an entry of an
+uncommitted block, so it discarded the batch. Its ingress saw no commit of that entry and batched it again, and so on until the
+block committed, which the storm delayed. On fast links the commit came within milliseconds and hid the loop. Now only committed
+state discards an own batch, at the leader as at every other node, and all six seeds pass.

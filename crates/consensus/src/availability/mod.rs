@@ -132,7 +132,16 @@ impl Availability {
         }
     }
 
-    pub fn discard_batch(&mut self, digest: &Digest, outbox: &mut Outbox) {
+    /// The leader's uncommitted blocks have made the batch useless. An own batch stays until they commit,
+    /// because the ingress knows only commits, and would batch its submissions again at once.
+    pub fn discard_unproposable_batch(&mut self, digest: &Digest) {
+        let own_source = Source::from_origin(self.config.node_id);
+        if self.pool.find_uncommitted(digest).is_some_and(|pooled| pooled.source != own_source) {
+            self.pool.remove(digest);
+        }
+    }
+
+    fn discard_batch(&mut self, digest: &Digest, outbox: &mut Outbox) {
         if let Some(pooled) = self.pool.remove(digest) {
             self.report_discard(pooled, outbox);
         }

@@ -76,6 +76,20 @@ fn a_waiting_batch_is_offered_and_counts_against_the_leader_until_its_effect_cha
 }
 
 #[test]
+fn a_leader_keeps_its_own_unproposable_batch_until_a_commit_makes_it_useless() {
+    let ((mut availability, mut environment), submissions) = (start_node(), sign_stream::<1>(0, 1));
+    for origin in [NODE_ID, PEER] {
+        let batch = build_batch(origin, 0, &submissions);
+        availability.handle_batch(origin, &batch, &mut environment);
+        availability.discard_unproposable_batch(&batch.digest());
+        let is_kept = availability.pool().find_uncommitted(&batch.digest()).is_some();
+        assert_eq!(is_kept, origin == NODE_ID);
+    }
+    scan_after(TIMEOUT, &mut availability, &build_chain(&submissions), &mut environment);
+    assert!(matches!(&environment.take_outputs()[..], [Output::DiscardBatch(_)]));
+}
+
+#[test]
 fn a_useless_batch_is_discarded_and_only_an_own_one_is_reported() {
     let ((mut availability, mut environment), submissions) = (start_node(), sign_stream::<1>(0, 1));
     let own = build_batch(NODE_ID, 0, &submissions);

@@ -112,7 +112,7 @@ impl Replica {
             core.request_proposal(header, execution, &mut environment.outbox);
         }
         for digest in proposer.take_useless_batches() {
-            availability.discard_batch(&digest, &mut environment.outbox);
+            availability.discard_unproposable_batch(&digest);
         }
         proposer.send_announcements(
             get_proposer_inputs(core, availability, pacemaker, now),
