@@ -603,3 +603,16 @@ fn statements_with_the_lowest_and_highest_numbers_are_compared_like_any_others()
         assert_eq!(node.store_statements().len(), 3, "view {view}, height {height}");
     }
 }
+
+#[test]
+fn a_vote_that_only_the_log_has_is_found_beyond_the_pipeline_window() {
+    for distance in [0, 64, 100, 400] {
+        let mut node = Node::new(600);
+        let signed = node.sign_statement(Statement::Vote(node.get_committed_id(500)));
+        let vote = NodeSignature { node_id: SIGNER_ID, signature: signed.signature };
+        Arc::make_mut(&mut node.ledger.0[500]).justification =
+            Some(Justification::Votes(vec![vote]));
+        node.receive_vote(invent_block(1, 500 - distance));
+        assert_eq!(node.store_statements(), CONFLICTING_VOTES, "distance {distance}");
+    }
+}

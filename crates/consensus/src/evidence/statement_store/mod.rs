@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
-use nuvale_types::limits::PIPELINE_WINDOW;
+use nuvale_types::limits::{MAX_EVIDENCE_HEADERS, PIPELINE_WINDOW};
 use nuvale_types::{
     Block, Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement,
     VerifiedEvidence,
@@ -338,8 +338,8 @@ impl StatementStore<'_> {
         self.response.has_pending_searches = has_pending_searches(&self.tables);
     }
 
-    /// Samples the signer's statements from the blocks that follow the height of `signed`.
-    /// `blocks` caches them.
+    /// Samples the signer's statements from the blocks that follow the height of `signed`, up to its
+    /// next one that headers can link. `blocks` caches them.
     fn search_log(
         &mut self,
         epoch: Epoch,
@@ -347,19 +347,28 @@ impl StatementStore<'_> {
         blocks: &mut BTreeMap<u64, Option<Arc<Block>>>,
     ) {
         let ((_, first_height), mut found) = (get_slot(&signed.statement), Vec::new());
-        let accept_record = |record: StatementRecord| {
-            if record.signed.node_id == signed.node_id {
-                found.push(ReceivedStatement { record, is_committed: true, is_verified: false });
-            }
-        };
         let committee = self.epochs.get_committee(epoch).ok().map(AsRef::as_ref);
-        let mut extractor = Extractor { epoch, committee, accept_record };
-        (first_height.0..=first_height.0 + PIPELINE_WINDOW)
-            .map_while(|height| {
-                let read_block = || self.ledger.find_block(epoch, Height(height));
-                blocks.entry(height).or_insert_with(read_block).clone()
-            })
-            .for_each(|logged| extractor.extract_from_block(&logged));
+        let window_end = first_height.0 + PIPELINE_WINDOW;
+        let is_successor = |it: &ReceivedStatement| {
+            get_slot(&it.record.signed.statement) >= get_slot(&signed.statement)
+        };
+        for height in first_height.0..=window_end + MAX_EVIDENCE_HEADERS as u64 {
+            if height > window_end && found.iter().any(is_successor) {
+                break;
+            }
+            let read_block = || self.ledger.find_block(epoch, Height(height));
+            let Some(logged) = blocks.entry(height).or_insert_with(read_block) else { break };
+            let accept_record = |record: StatementRecord| {
+                if record.signed.node_id == signed.node_id {
+                    found.push(ReceivedStatement {
+                        record,
+                        is_committed: true,
+                        is_verified: false,
+                    });
+                }
+            };
+            Extractor { epoch, committee, accept_record }.extract_from_block(logged);
+        }
         self.insert_statements(found);
     }
 }
