@@ -347,6 +347,23 @@ fn truthful_reports_mask_no_hidden_vote() {
 }
 
 #[test]
+fn conflicting_reports_mask_no_hidden_vote() {
+    let [first, second] =
+        [1, 2].map(|byte| BlockId { digest: Digest([byte; 32]), ..invent_block(101, 7) });
+    for hidden in [first, second] {
+        for later_vote in [None, Some(first), Some(second)] {
+            let mut node = Node::new(1);
+            node.receive_report(102, first);
+            node.receive_report(102, second);
+            later_vote.into_iter().for_each(|vote| node.receive_report(103, vote));
+            assert_eq!(node.store_statements(), [EvidenceKind::ConflictingReports]);
+            node.receive_vote(hidden);
+            assert_eq!(node.store_statements()[1..], [EvidenceKind::HiddenVote]);
+        }
+    }
+}
+
+#[test]
 fn an_invalid_vote_masks_no_hidden_vote_and_names_no_node() {
     let mut node = Node::new(1);
     node.receive_signed_vote(SIGNER_ID, invent_block(102, 1), Signature::ZERO);

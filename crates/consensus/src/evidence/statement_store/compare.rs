@@ -246,12 +246,18 @@ impl StatementStore<'_> {
         }
         let reports_key = get_reports_key(epoch, report.node_id);
         let key = reports_key.with_numbers(&[report.statement.view().0]);
-        let later = self.tables.find_first(key.clone()..reports_key.get_end());
-        if later.is_some_and(|(_, later)| hides_as_much(&later, &report)) {
-            return;
+        if let Some((later_key, later)) = self.tables.find_first(key.clone()..reports_key.get_end())
+        {
+            if hides_as_much(&later, &report) {
+                return;
+            }
+            // Two reports for one view attest different blocks of one slot. Each hides the other's.
+            if later_key == key && !hides_as_much(&report, &later) {
+                return self.tables.insert_value(&key.with_bytes(&[0]), &report);
+            }
         }
         while let Some((earlier_key, earlier)) =
-            self.tables.find_last(reports_key.clone()..key.clone())
+            self.tables.find_last(reports_key.clone()..key.get_end())
             && hides_as_much(&report, &earlier)
         {
             self.tables.remove_value(&earlier_key);

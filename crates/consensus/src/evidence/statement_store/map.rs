@@ -62,7 +62,8 @@ pub(super) enum Table {
     /// Epoch, signer, kind, view, height, digest: a verified `StoredStatement`.
     Statements = 0,
     // Version 0.2.0 wrote copies of some of those to table 1, which nothing reads.
-    /// Epoch, signer, view: a report, unless one for a later view hides every vote that it hides.
+    /// Epoch, signer, view: a report, unless one for a later view hides every vote that it hides. A
+    /// second one for that view has a zero byte appended.
     HidingReports = 2,
     /// Epoch, height, digest: a header that was not committed when it arrived.
     Headers = 3,
