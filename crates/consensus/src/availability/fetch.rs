@@ -8,7 +8,7 @@ use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, BlockId, Digest, NodeId};
 
 use super::{Demand, Pool};
-use crate::core::{BlockKey, Chain, get_key, get_parent_key, get_ref_key};
+use crate::core::{BlockKey, Chain, get_key, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
@@ -130,8 +130,14 @@ impl Fetcher {
         self.proposals.retain(|_, (block, announced_at)| {
             block.view == view || block.view > view && now < *announced_at + lifetime
         });
-        let proposals =
-            self.proposals.iter().map(|(leader_id, (block, _))| (get_key(*block), *leader_id));
+        // A view that outlasts a refusal does not need the block, as with an empty one that is misdated.
+        let is_needed = |block: BlockId| {
+            let (_, missing) = chain.list_pending_chain(get_key(block));
+            chain.find_refusal_time(missing).is_none_or(|refused_at| now < refused_at + lifetime)
+        };
+        let proposals = (self.proposals.iter())
+            .filter(|(_, (block, _))| is_needed(*block))
+            .map(|(leader_id, (block, _))| (get_key(*block), *leader_id));
         let certified = chain.highest_certificate().map(|highest| {
             (get_ref_key(highest.committed_block()), config.committee.get_leader(view))
         });
@@ -169,12 +175,7 @@ fn find_missing_data(
     pool: &Pool,
     missing: &mut MissingItems,
 ) {
-    let mut path = Vec::new();
-    let mut key = goal;
-    while let Some(pending) = chain.find_pending(key) {
-        path.push(pending);
-        key = get_parent_key(&pending.block.header);
-    }
+    let (path, key) = chain.list_pending_chain(goal);
     if chain.find_extendable(key).is_some() {
         let lowest = path.iter().rev().take(MAX_FETCHING_BLOCKS);
         for pending in

@@ -59,6 +59,8 @@ pub(crate) struct Chain {
     committed_ids: BTreeMap<Height, BlockId>,
     /// Of this epoch, by view and then committed height. Its block may be missing.
     highest_certificate: Option<VerifiedCertificate>,
+    /// The block that was refused last, and when its first copy arrived.
+    refused: Option<(BlockKey, Timestamp)>,
 }
 
 impl Chain {
@@ -84,6 +86,7 @@ impl Chain {
             validated: BTreeMap::new(),
             recent,
             committed_ids,
+            refused: None,
         }
     }
 
@@ -149,6 +152,16 @@ impl Chain {
 
     pub fn find_pending(&self, key: BlockKey) -> Option<&PendingBlock> {
         self.pending.get(&key)
+    }
+
+    /// `key` and its ancestors as far as they are pending, highest first, and the block below them.
+    pub fn list_pending_chain(&self, mut key: BlockKey) -> (Vec<&PendingBlock>, BlockKey) {
+        let mut blocks = Vec::new();
+        while let Some(pending) = self.find_pending(key) {
+            blocks.push(pending);
+            key = get_parent_key(&pending.block.header);
+        }
+        (blocks, key)
     }
 
     pub fn find_committed_id(&self, height: Height) -> Option<BlockId> {
@@ -234,6 +247,14 @@ impl Chain {
 
     pub fn remove_pending(&mut self, key: BlockKey) -> Option<PendingBlock> {
         self.pending.remove(&key)
+    }
+
+    pub fn record_refusal(&mut self, key: BlockKey, received_at: Timestamp) {
+        self.refused = Some((key, self.find_refusal_time(key).unwrap_or(received_at)));
+    }
+
+    pub fn find_refusal_time(&self, key: BlockKey) -> Option<Timestamp> {
+        self.refused.filter(|(refused, _)| *refused == key).map(|(_, time)| time)
     }
 
     /// Keeps a pending block that was valid when it was logged, as one that can no longer commit.

@@ -76,7 +76,8 @@ impl Core {
             match self.accept_block(full_block, is_replayed, rules, outbox) {
                 Ok(validated) => return Some(validated),
                 Err(error) => {
-                    tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block")
+                    tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block");
+                    self.chain.record_refusal(*cursor, pending.received_at);
                 }
             }
         }

@@ -250,3 +250,44 @@ fn an_idle_ledger_stops_repeating_the_votes_for_an_empty_block() -> Result<(), V
     assert_eq!(vote_count.load(Ordering::Relaxed), 0);
     simulation.run_liveness_phase()
 }
+
+/// Sets all clocks a month ahead, and corrects them. Only `hosts` hear the error. They hear its
+/// correction, and the other hosts get blocks, only once the packet filter is replaced.
+fn move_median_ahead(simulation: &mut Simulation, hosts: &[usize]) -> Result<(), Violation> {
+    for error_ms in [MONTH_MS, 0] {
+        let hosts = hosts.to_vec();
+        simulation.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
+            Some(Message::Clock(_)) => hosts.contains(&recipient) == (error_ms != 0),
+            Some(Message::Proposal { .. } | Message::Blocks(_)) => hosts.contains(&recipient),
+            _ => true,
+        });
+        let node_count = simulation.get_committee().quorums().node_count;
+        (0..node_count).for_each(|host| simulation.set_clock_error(host, error_ms));
+        simulation.run_for(Duration::from_millis(5))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_ledger_stops_fetching_a_refused_block() -> Result<(), Violation> {
+    let (mut simulation, [leader, _, host]) = start_cluster()?;
+    simulation.submit_entries(0, host, 1);
+    simulation.wait_for_convergence()?;
+    move_median_ahead(&mut simulation, &[leader])?;
+    simulation.run_for(Duration::from_secs(1))?;
+    let empty_block = find_last_header(&simulation, leader).expect("the view has a block");
+    assert!(empty_block.timestamp_ms > simulation.get_wall_time_ms() + 10_000);
+    let view = simulation.get_status(host).view;
+    let fetch_count = Arc::new(AtomicUsize::new(0));
+    let filter_count = fetch_count.clone();
+    simulation.set_packet_filter(move |_, _, packet| {
+        let is_fetch = matches!(packet.find_message(), Some(Message::FetchBlocks { .. }));
+        filter_count.fetch_add(is_fetch.into(), Ordering::Relaxed);
+        true
+    });
+    simulation.run_for(Duration::from_secs(6))?;
+    assert_ne!(fetch_count.swap(0, Ordering::Relaxed), 0);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!((fetch_count.load(Ordering::Relaxed), simulation.get_status(host).view), (0, view));
+    simulation.run_liveness_phase()
+}
