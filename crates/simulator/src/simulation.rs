@@ -14,6 +14,10 @@ use crate::operators::Operators;
 use crate::reads::Reads;
 use crate::{Acknowledgement, HostIndex, Packet, Scenario, Violation};
 
+/// A run beyond either limit fails as endless.
+const MAX_RUN_DURATION: Duration = Duration::from_secs(600);
+const MAX_SIMULTANEOUS_STEPS: u64 = 100_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     HealNetwork,
@@ -109,7 +113,12 @@ impl Simulation {
 
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end = self.environment.now + duration;
+        let mut step_count = 0;
         while let Some((time, step)) = self.find_next_step().filter(|(time, _)| *time <= end) {
+            step_count = if time > self.environment.now { 0 } else { step_count + 1 };
+            if time > MAX_RUN_DURATION || step_count > MAX_SIMULTANEOUS_STEPS {
+                return Err(Violation::EndlessRun { time, step_count });
+            }
             self.environment.now = self.environment.now.max(time);
             self.run_step(step)?;
         }

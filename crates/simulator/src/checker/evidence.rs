@@ -4,6 +4,7 @@
 //! The checker remembers every statement and searches by brute force. It shares only
 //! `Evidence::from_statements` with the nodes.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use nuvale_consensus::{Envelope, Message, Timestamp};
 use nuvale_execution::CommittedState;
 use nuvale_types::limits::MAX_EVIDENCE_HEADERS;
 use nuvale_types::{
-    Digest, Epoch, EpochChain, Evidence, EvidenceKind, Header, NodeId, SignedStatement, Statement,
-    VerifiedEvidence,
+    BlockId, Digest, Epoch, EpochChain, Evidence, EvidenceKind, Header, NodeId, SignedStatement,
+    Statement, VerifiedEvidence,
 };
 
 use super::{Checker, Violation};
@@ -97,25 +98,11 @@ impl Observations {
     }
 }
 
-/// The evidence that the two statements form with known headers.
-fn find_conflict(
-    epoch: Epoch,
-    first: SignedStatement,
-    second: SignedStatement,
-    headers: &BTreeMap<Digest, Header>,
-) -> Option<Evidence> {
-    let mut chain = Vec::new();
-    if let (Statement::Proposal(lower), Statement::Proposal(higher))
-    | (Statement::Vote(lower), Statement::Vote(higher)) = (first.statement, second.statement)
-    {
-        let length =
-            higher.height.0.checked_sub(lower.height.0).filter(|_| lower.view == higher.view)?;
-        let ancestors =
-            std::iter::successors(headers.get(&higher.digest), |child| headers.get(&child.parent));
-        chain.extend(ancestors.take(MAX_EVIDENCE_HEADERS.min(length as usize)));
-        chain.reverse();
+fn find_signed_block(signed: &SignedStatement) -> Option<BlockId> {
+    match signed.statement {
+        Statement::Proposal(block) | Statement::Vote(block) => Some(block),
+        Statement::Report { .. } | Statement::ViewStart { .. } => None,
     }
-    Evidence::from_statements(epoch, first, second, chain)
 }
 
 impl Checker {
@@ -184,23 +171,86 @@ fn find_conflict_kinds(
     headers: &BTreeMap<Digest, Header>,
     committed: &BTreeMap<Digest, Header>,
 ) -> BTreeSet<EvidenceKind> {
-    let is_committed = |signed: &SignedStatement| match signed.statement {
-        Statement::Proposal(block) | Statement::Vote(block) => committed
-            .get(&block.digest)
-            .is_some_and(|header| (header.view, header.height) == (block.view, block.height)),
-        Statement::Report { .. } | Statement::ViewStart { .. } => false,
+    let is_committed = |block: BlockId| {
+        let header = committed.get(&block.digest);
+        header.is_some_and(|header| (header.view, header.height) == (block.view, block.height))
     };
+    let mut uncommitted = statements.to_vec();
+    uncommitted.retain(|signed| !find_signed_block(signed).is_some_and(is_committed));
     let mut kinds = BTreeSet::new();
-    for &uncommitted in statements.iter().filter(|signed| !is_committed(signed)) {
-        let pairs =
-            statements.iter().flat_map(|&other| [(uncommitted, other), (other, uncommitted)]);
-        for evidence in
-            pairs.filter_map(|(first, second)| find_conflict(epoch, first, second, headers))
-        {
-            if kinds.insert(evidence.kind) {
+    for second in statements {
+        let block = find_signed_block(second);
+        let header =
+            block.and_then(|it| headers.get(&it.digest).filter(|header| header.compute_id() == it));
+        let ancestors = std::iter::successors(header, |child| headers.get(&child.parent));
+        let ancestors = LazyCell::new(|| Vec::from_iter(ancestors.take(MAX_EVIDENCE_HEADERS)));
+        for first in if block.is_some_and(is_committed) { &uncommitted } else { statements } {
+            let fork = match (first.statement, second.statement) {
+                (Statement::Proposal(lower), Statement::Proposal(higher)) => {
+                    Some((EvidenceKind::ConflictingProposals, lower, higher))
+                }
+                (Statement::Vote(lower), Statement::Vote(higher)) => {
+                    Some((EvidenceKind::ConflictingVotes, lower, higher))
+                }
+                _ => None,
+            };
+            let mut chain = Vec::new();
+            // A long run has millions of pairs, so headers are copied only for a fork of a new kind.
+            if let Some((kind, lower, higher)) = fork
+                && lower.view == higher.view
+                && !kinds.contains(&kind)
+                && let Some(linking) =
+                    ancestors.get(..higher.height.0.saturating_sub(lower.height.0) as usize)
+                && linking.last().is_some_and(|lowest| lowest.parent != lower.digest)
+            {
+                chain.extend(linking.iter().rev().copied());
+            }
+            if let Some(evidence) = Evidence::from_statements(epoch, *first, *second, chain)
+                && kinds.insert(evidence.kind)
+            {
                 tracing::debug!(?evidence, "honest nodes received a conflict");
             }
         }
     }
     kinds
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::Branch;
+    use nuvale_types::Signature;
+    use nuvale_types::fixtures::build_committee;
+
+    use super::*;
+
+    /// Hashing the linking headers of each pair would take about 10^9 digests.
+    #[test]
+    fn a_fork_is_found_among_millions_of_pairs() {
+        let branch = Branch::new(build_committee(4, 1)).add_entries(&["a"]);
+        let build_child = |parent: &Header| {
+            Some(Header {
+                parent: parent.compute_digest(),
+                height: parent.height.next(),
+                ..*parent
+            })
+        };
+        let chain = std::iter::successors(branch.find_tip_header().copied(), build_child);
+        let headers = BTreeMap::from_iter(chain.take(4000).map(|it| (it.compute_digest(), it)));
+        for has_fork in [false, true] {
+            // No two votes have one height, so only the headers show the fork.
+            let build_vote = |header: &Header| {
+                let mut block = header.compute_id();
+                if has_fork && block.height.0.is_multiple_of(2) {
+                    block.digest = Digest::ZERO;
+                }
+                let statement = Statement::Vote(block);
+                SignedStatement { node_id: NodeId(0), statement, signature: Signature::ZERO }
+            };
+            let votes = Vec::from_iter(headers.values().map(build_vote));
+            assert_eq!(
+                find_conflict_kinds(Epoch(0), &votes, &headers, &BTreeMap::new()),
+                BTreeSet::from_iter(has_fork.then_some(EvidenceKind::ConflictingVotes))
+            );
+        }
+    }
 }

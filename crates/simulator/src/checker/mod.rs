@@ -78,6 +78,8 @@ pub enum Violation {
     NoProgress(String),
     #[error("the cluster keeps writing or sending without load: {0}")]
     NeverIdle(String),
+    #[error("the run does not end: it is at {time:?}, after {step_count} steps at that time")]
+    EndlessRun { time: Timestamp, step_count: u64 },
     #[error("panic: {0}")]
     Panic(String),
 }

@@ -1,6 +1,8 @@
 //! The invariants can fail: each deliberate error is caught by the one that it breaks.
 
-use nuvale_simulator::{Defect, Fault, Scenario, Violation, run_scenario};
+use std::time::Duration;
+
+use nuvale_simulator::{Defect, Fault, Scenario, Simulation, Violation, run_scenario};
 
 const MAX_SEED_COUNT: u64 = 200;
 
@@ -51,4 +53,19 @@ fn a_skipped_counter_fsync_loses_state_without_a_disk_fault() {
         |base| Scenario { byzantine_count: 0, faults: vec![Fault::PowerLoss], defect, ..base },
         |violation| matches!(violation, Violation::FalseStateLoss(_)),
     );
+}
+
+#[test]
+fn a_run_fails_once_its_time_or_its_steps_at_one_time_exceed_the_limit() {
+    for (request_count, expected_seconds) in [(0, 600), (200_000, 1)] {
+        let mut simulation = Simulation::new(Scenario::new(4, 0));
+        (1..4).for_each(|host| simulation.stop_host(host));
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+        (0..request_count).for_each(|_| simulation.request_block(0));
+        let result = simulation.run_for(Duration::from_secs(3600));
+        assert!(
+            matches!(result, Err(Violation::EndlessRun { time, .. }) if time.as_secs() == expected_seconds),
+            "{result:?}"
+        );
+    }
 }
