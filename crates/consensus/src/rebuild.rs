@@ -68,6 +68,11 @@ impl RebuiltChain {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
         let uncertified = uncertified::select_chain(&state, survivors, &reported)?;
+        // A true snapshot is of a committed block, which some survivor holds as one of its voters.
+        certified::check_snapshots(survivors, |snapshot| {
+            snapshot.get_epoch_and_height() <= state.get_epoch_and_height()
+                || uncertified.iter().any(|it| it.full_block.id.digest == snapshot.tip().digest)
+        })?;
         let get_height = |(&node_id, Recovered { state, .. }): (_, &Recovered)| {
             (node_id, (state.committee().epoch(), state.tip().height))
         };

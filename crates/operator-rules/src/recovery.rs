@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_consensus::lacks_last_vote;
 use nuvale_enclave::Counter;
-use nuvale_execution::{CommittedState, Recovered};
+use nuvale_execution::Recovered;
 use nuvale_types::{Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,8 +18,6 @@ pub enum ReportKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SurvivorError {
-    #[error("it has logged no certificate since it joined from a snapshot; leave it out")]
-    UncertifiedTip,
     #[error(
         "its counter was lost or restored, and it has not voted since; leave it out, or pass \
          --ignore-counter if its data directory was neither wiped nor restored"
@@ -45,12 +43,6 @@ pub enum PlanError {
     UnconfirmedCounter(NodeId),
     #[error("the survivors' logs do not reach epoch {0}, which is known to have started")]
     ConflictingEpoch(Epoch),
-}
-
-/// A report proves its tip with a certificate, which an adopted snapshot lacks (J1).
-pub fn check_certified_tip(state: &CommittedState) -> Result<(), SurvivorError> {
-    let is_certified = state.certificate().is_some() || state.tip().height == Height(0);
-    is_certified.then_some(()).ok_or(SurvivorError::UncertifiedTip)
 }
 
 /// Only the counter shows a wipe or a restore (R4). A node that has lost state may have caught up,

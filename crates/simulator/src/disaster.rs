@@ -8,7 +8,7 @@ use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_surviv
 use nuvale_execution::fixtures::Tampering;
 use nuvale_execution::{Commit, Recovered};
 use nuvale_operator_rules::{
-    PlanError, ReportKind, SurvivorError, check_certified_tip, check_counter, check_retired_keys,
+    PlanError, ReportKind, SurvivorError, check_counter, check_retired_keys,
 };
 use nuvale_types::fixtures::derive_operator_key;
 use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
@@ -150,9 +150,6 @@ impl Simulation {
             for commit in commits.iter().take_while(is_in_known_epoch) {
                 environment.checker.check_commit(commit).expect("a logged commit is valid");
             }
-            if check_certified_tip(&report.state).is_err() {
-                continue;
-            }
             // The operators override each refusal, also for the faulty survivor's incomplete log.
             let counter = host.enclave.stored_counter.ok_or(SurvivorError::LostCounter);
             let kind = match counter.and_then(|counter| check_counter(&counter, &report)) {
@@ -195,6 +192,12 @@ impl Simulation {
                 return Ok((None, RecoveryOutcome::Refused));
             }
             Err(RebuildError::DisputedStreamHeads { .. }) if reports.faulty_id.is_some() => {
+                return Ok((None, RecoveryOutcome::Refused));
+            }
+            // A node that has lost its counter may join, and its report then lacks its earlier blocks.
+            Err(RebuildError::UnconfirmedSnapshot { node_id })
+                if reports.kinds[&node_id] == ReportKind::CounterIgnored =>
+            {
                 return Ok((None, RecoveryOutcome::Refused));
             }
             Err(error) => {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use nuvale_execution::{Commit, CommittedState, ExecutedBlock, FullBlock};
+use nuvale_execution::{Commit, CommittedState, ExecutedBlock, FullBlock, Recovered};
 use nuvale_types::{Certificate, ControlRecord, Height, NodeId, VerifiedCertificate};
 
 use super::{RebuildError, ReportedBlocks, Survivors, get_min_survivor_count};
@@ -28,10 +28,12 @@ pub(super) fn derive_state(
     reported: &ReportedBlocks,
 ) -> Result<CommittedState, RebuildError> {
     let states = survivors.values().map(|survivor| &survivor.state);
-    let highest = states.max_by_key(|state| {
+    let highest = states.filter(|state| is_tip_certified(state)).max_by_key(|state| {
         let certified = state.certificate().map(|known| (known.header.epoch, known.header.view));
         (state.committee().epoch(), state.tip().height, certified)
     });
+    let epoch = highest.map(|state| state.committee().epoch());
+    check_snapshots(survivors, |snapshot| Some(snapshot.committee().epoch()) <= epoch)?;
     let highest = highest.expect("there is a survivor");
     for (&node_id, survivor) in survivors {
         check_committed_chain(node_id, &survivor.state, highest, reported)?;
@@ -54,13 +56,33 @@ pub(super) fn derive_state(
     }
     let max_faulty_count = actual - required;
     let group = select_group(groups, max_faulty_count)?;
-    // A voter whose report does not reach the block is one of the faulty survivors.
-    let is_witness = |id: &&NodeId| group.node_ids.contains(id) || has_voted_for_tip(**id, highest);
+    // A voter whose report does not reach the block is faulty, unless it has joined above that block.
+    let is_witness = |id: &&NodeId| {
+        group.node_ids.contains(id)
+            || has_voted_for_tip(**id, highest)
+                && survivors[id].state.get_epoch_and_height() <= highest.get_epoch_and_height()
+    };
     if survivors.keys().filter(is_witness).count() <= max_faulty_count {
         let (epoch, node_ids) = (highest.committee().epoch(), group.list_ids());
         return Err(RebuildError::UnconfirmedStreamHeads { epoch, node_ids, max_faulty_count });
     }
     Ok(group.state)
+}
+
+/// An adopted snapshot has no certificate (J1).
+fn is_tip_certified(state: &CommittedState) -> bool {
+    find_current_certificate(state).is_some() || state.tip() == state.committee().genesis_block()
+}
+
+/// Names a report whose state has no certificate, and fails `is_confirmed`.
+pub(super) fn check_snapshots(
+    survivors: &Survivors,
+    is_confirmed: impl Fn(&CommittedState) -> bool,
+) -> Result<(), RebuildError> {
+    survivors.iter().try_for_each(|(&node_id, Recovered { state, .. })| {
+        let is_valid = is_tip_certified(state) || is_confirmed(state);
+        is_valid.then_some(()).ok_or(RebuildError::UnconfirmedSnapshot { node_id })
+    })
 }
 
 /// Whether the certificate that commits the state's tip has a vote of the node's current key.
@@ -96,6 +118,7 @@ fn check_committed_chain(
     let has_same_epoch =
         known.is_ok_and(|known| known.genesis_block() == state.committee().genesis_block());
     let has_other_block = state.committee().epoch() == epoch
+        && is_tip_certified(state)
         && (reported.iter_ancestors(highest.tip()))
             .any(|(height, digest)| height == tip.height && digest != tip.digest);
     let is_consistent = has_same_epoch && !has_other_block;
@@ -153,7 +176,7 @@ fn advance_state(
         };
         commit_chain(node_id, &mut state, chain, certificate.clone())?;
     }
-    Ok(Some(state))
+    Ok(Some(state).filter(|state| state.tip() == highest.tip()))
 }
 
 /// `chain` leads from the state's tip to the block that `certificate` commits.

@@ -54,6 +54,11 @@ pub enum RebuildError {
          height is incomplete"
     )]
     MissingHeader(Height),
+    #[error(
+        "node {node_id} has logged no certificate since it joined from a snapshot, and the other \
+         reports do not confirm that snapshot's block"
+    )]
+    UnconfirmedSnapshot { node_id: NodeId },
     #[error("node {node_id} proposed two blocks at height {height} of view {view}")]
     EquivocatingLeader { node_id: NodeId, view: View, height: Height },
     #[error(
@@ -75,6 +80,7 @@ impl RebuildError {
     pub fn find_faulty_survivor(&self) -> Option<NodeId> {
         match *self {
             Self::InvalidBlock { node_id, .. }
+            | Self::UnconfirmedSnapshot { node_id }
             | Self::HiddenEpoch { node_id, .. }
             | Self::FalseStreamHeads { node_id, .. }
             | Self::OutnumberedStreamHeads { node_id, .. }

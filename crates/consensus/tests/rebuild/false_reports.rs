@@ -134,3 +134,51 @@ fn a_plan_carries_the_end_of_an_epoch_that_only_one_survivor_has_left() {
     assert_eq!(carried.blocks, Vec::from_iter(sealed.iter_full_blocks()));
     assert_eq!(carried.lagging_survivors, []);
 }
+
+/// The report of a node that has adopted the state after `block_count` blocks (J1), and logged the rest.
+fn join_branch(branch: &Branch, block_count: usize) -> Recovered {
+    let (adopted, logged) = branch.blocks.split_at(block_count);
+    Recovered {
+        state: branch.state.clone().apply_uncertified(adopted),
+        recent_blocks: adopted.iter().map(|block| block.full_block.block.clone()).collect(),
+        uncommitted_blocks: logged.iter().map(|block| block.full_block.clone()).collect(),
+        last_vote: None,
+    }
+}
+
+#[test]
+fn a_survivor_counts_although_it_has_no_certificate_for_its_snapshot() {
+    let branch = build_branch(&["a", "b", "c", "d"]);
+    let complete = branch.add_pipelined_entry("acknowledged");
+    for block_count in 1..=4 {
+        let joined = join_branch(&complete, block_count);
+        let chain = rebuild_chain([joined, branch.replay_log(), branch.replay_log()]).unwrap();
+        assert_eq!((get_tip(&chain), chain.get_certified_size()), (complete.get_tip(), 2));
+    }
+}
+
+#[test]
+fn a_snapshot_outside_the_other_reports_chain_is_neither_trusted_nor_dropped() {
+    let honest = build_branch(&["a", "acknowledged"]).replay_log();
+    for payloads in [&["a", "x"][..], &["a", "acknowledged", "c"]] {
+        let joined = join_branch(&build_branch(payloads), payloads.len());
+        let error = rebuild_chain([honest.clone(), honest.clone(), joined]).unwrap_err();
+        assert_eq!(error.find_faulty_survivor(), Some(NodeId(2)), "{error}");
+    }
+}
+
+#[test]
+fn a_voter_whose_snapshot_is_above_the_certified_block_confirms_no_stream_heads() {
+    let branch = build_branch(&["a", "b"]).add_pipelined_entry("c");
+    let certified = branch.add_entries(&["d"]).replay_log();
+    let lagging = build_branch(&[]).replay_log();
+    // Nodes 0 to 4 have voted for `c`, which commits `a`.
+    let survivors = BTreeMap::from([
+        (NodeId(0), Tampering::AddStreamHead.apply(certified)),
+        (NodeId(4), join_branch(&branch, 2)),
+        (NodeId(5), lagging.clone()),
+        (NodeId(6), lagging),
+    ]);
+    let error = RebuiltChain::new(&survivors).unwrap_err();
+    assert!(matches!(error, RebuildError::UnconfirmedStreamHeads { .. }), "{error}");
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
-use nuvale_operator_rules::{ReportKind, check_certified_tip, check_counter};
+use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, Height};
 
@@ -82,7 +82,6 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         !storage.has_lost_records && !has_damage,
         "its log has lost records; if {damage_path:?} is from an earlier, completed repair, delete it"
     );
-    check_certified_tip(&storage.recovered.state)?;
     Ok(storage)
 }
 

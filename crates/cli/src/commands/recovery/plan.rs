@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use nuvale_consensus::{CarriedBlocks, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::Recovered;
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
@@ -110,6 +110,10 @@ impl<'path> Survivors<'path> {
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
         RebuiltChain::new(&self.reports).map_err(|error| {
             let context = match error.find_faulty_survivor() {
+                // A wiped log gives that error too.
+                Some(node_id) if matches!(error, RebuildError::UnconfirmedSnapshot { .. }) => {
+                    format!("leave out the report {:?}", self.paths[&node_id])
+                }
                 Some(node_id) => format!(
                     "leave out the report {:?}, and treat node {node_id} as compromised",
                     self.paths[&node_id]

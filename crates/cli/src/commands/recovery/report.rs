@@ -75,8 +75,12 @@ impl SurvivorReport {
         host_key.verify(&Domain::SurvivorReport.encode(&content), &signature)?;
         let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
+        // An adopted snapshot has no certificate, and ends with its last block (J1).
+        let tip = content.recent_blocks.last().map(|block| block.header.compute_ref());
+        let state = &content.committed_state;
         let recovered = Recovered {
-            state: CommittedState::decode(genesis.clone(), &content.committed_state)?,
+            state: CommittedState::decode_with_tip(genesis.clone(), Vec::new(), state, tip)
+                .or_else(|_| CommittedState::decode(genesis.clone(), state))?,
             recent_blocks: content.recent_blocks,
             uncommitted_blocks: content.full_blocks,
             last_vote: None,

@@ -27,7 +27,7 @@ pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
     (node_id, Recovered { state, recent_blocks, uncommitted_blocks, last_vote: None })
 }
 
-fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {
+pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {
     let Recovered { state, recent_blocks, uncommitted_blocks, .. } = report;
     let ledger_id = state.committee().ledger_id();
     let content: Content =

@@ -3,13 +3,16 @@
 use std::fs;
 use std::time::Instant;
 
+use nuvale_api::files::read_key_file;
 use nuvale_client::ClientOptions;
+use nuvale_execution::{CommittedState, Replay};
 use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
-use nuvale_types::{MemberId, NodeId, StreamId, StreamKey};
+use nuvale_types::{Committee, MemberId, NodeId, StreamId, StreamKey};
 use serde_json::Value;
 use tokio::task::JoinHandle;
 
-use super::disaster::{destroy_site, generate_replacements, install_plan};
+use super::disaster::{destroy_site, format_export, generate_replacements, install_plan};
+use super::false_reports::write_report;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
 use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
@@ -147,7 +150,7 @@ async fn wiped_nodes_join_and_the_last_holders_of_the_history_are_not_removed() 
 }
 
 #[tokio::test]
-async fn a_node_that_stops_right_after_its_adoption_is_not_a_survivor() {
+async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_report_has_its_block() {
     let (mut cluster, _) = start_filled_cluster(5).await;
     let node_id = NodeId(0);
     cluster.kill_nodes(&[node_id]).unwrap();
@@ -162,9 +165,21 @@ async fn a_node_that_stops_right_after_its_adoption_is_not_a_survivor() {
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with("join")) {
         fs::remove_file(entry.path()).unwrap();
     }
-    let export =
-        cluster.invoke_as_operator("recovery export --cluster-dir . --node 0 --output 0.report");
-    export.expect_error(1, "no certificate since it joined").await;
+    let export = format_export(node_id);
+    cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
+    // Without its votes, node 0 is like a new node.
+    cluster.run_as_operator(&format!("{export} --ignore-counter")).await;
+    // Node 2 stands for a survivor that has missed every block.
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let host_key = read_key_file(cluster.get_directory().get_host_key_file(NodeId(2))).unwrap();
+    let empty_log = Replay::new(CommittedState::new(genesis)).finish();
+    write_report(&cluster.resolve_path("2.report"), NodeId(2), &host_key, empty_log);
+    cluster.run_as_operator(&format_export(NodeId(1))).await;
+    let edits = generate_replacements(&mut cluster, [0, 3, 4].map(NodeId)).await + " --remove 2";
+    let plan = format!("recovery plan --output plan.json {edits} 0.report");
+    let refusal = cluster.invoke_as_operator(&format!("{plan} 2.report"));
+    refusal.expect_error(1, "node 0 has logged no certificate since it joined").await;
+    cluster.run_as_operator(&format!("{plan} 1.report")).await;
 }
 
 #[tokio::test]
