@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{
+    CarriedBlocks, Envelope, Message, RebuildError, RebuiltChain, get_min_survivor_count,
+};
 use nuvale_execution::fixtures::Tampering;
 use nuvale_execution::{Commit, Recovered};
 use nuvale_operator_rules::{
@@ -14,11 +16,13 @@ use nuvale_types::fixtures::derive_operator_key;
 use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
 
 use crate::host::{Host, InstalledPlans};
-use crate::{HostIndex, Simulation, Violation};
+use crate::{HostIndex, Packet, Simulation, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A survivor needs no peer for the blocks that a plan carries, so this covers only its disk.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of a survivor that keeps running, unless a plan is installed earlier.
+const ISOLATION_DURATION: Duration = Duration::from_secs(10);
 
 /// What the disaster recovery of one set of survivors would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,8 +71,13 @@ impl Simulation {
     pub(crate) fn run_disaster(&mut self) -> Result<(), Violation> {
         let Some(survivors) = self.choose_survivors() else { return Ok(()) };
         if let Some(index) = survivors.running {
+            // Proposals then wait for its vote until the plan is signed.
+            if self.environment.random.draw_bool(0.8) {
+                self.hosts[index].paused_until = self.environment.now + ISOLATION_DURATION;
+                self.run_load(6)?;
+            }
             self.block_links(&[index].into(), false);
-            self.schedule_healing(Duration::from_secs(10));
+            self.schedule_healing(ISOLATION_DURATION);
             let submission_count = self.environment.random.draw_index(4..24);
             self.run_load(submission_count)?;
         }
@@ -96,6 +105,16 @@ impl Simulation {
                 self.stop_host(index);
             } else if Some(index) != running {
                 self.hosts[index].install_plans(plans.clone());
+            } else if self.environment.random.draw_bool(0.8) {
+                // C5: a peer's proof arrives before the host can sign, or fetch the blocks that it lacks.
+                let proof = plans.epochs.proofs().last().expect("the plan ends an epoch").clone();
+                let (epoch, message) =
+                    (proof.certificate.header.epoch, Message::RecoveryProof(proof));
+                self.deliver_packet(
+                    survivors.honest[0],
+                    index,
+                    Packet::Message(Envelope { epoch, message }),
+                );
             }
         }
         let is_served = |index: &HostIndex| {
