@@ -85,6 +85,7 @@ which the exhaustive runs exceed.
 | Keeping the report of a leader that signed two chains | 3 |
 | Ignoring `prepared` | 4 |
 | Always taking the longest chain | 3 |
+| Requiring one more report for a block of a single chain | 2 |
 | Letting `prepared` decrease | 5 |
 | Accepting a stale report | 2 |
 | Accepting a certificate of another view | 3 |

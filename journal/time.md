@@ -36,9 +36,26 @@ leader change ends when honest nodes have logged a block that the others refuse,
 | Yield to a block that `f + 1` nodes have logged | Not built. Two forks with two and one holders leave four acceptable reports |
 | Yield while `f + 1` nodes hold any such block (B6) | Chosen. One bit per announcement, which faulty nodes alone cannot set. It replaces the backoff level for useless batches too |
 
-The cost: if at most `f` nodes hold such a block and the quorum needs one of them, appends wait for the nodes that are down. That state
-cannot be told from `f` faulty nodes beside slow honest ones. It needs more than `f` wrong clocks, or an upgrade from 0.1.0 with such
-a block in flight.
+### Few holders, and nodes that are down
+
+If at most `f` nodes held such a block and the quorum needed one of them, appends waited for the nodes that were down or wiped. The first
+guess was that this state cannot be told from `f` faulty nodes beside slow honest ones. That is true, and shows only that the block must not
+be accepted. It can still be discarded unless it may have committed, and the nodes often know more than the holders' requests.
+
+| Option | Outcome |
+|---|---|
+| V4 keeps only a block that `fast_quorum + quorum - n - f` reports contain, and the leader validates only the base | Chosen. At 7 nodes it ends every stall but that of 2 holders and 2 nodes down, and at 9 nodes all. At 4 nodes the count is 1, so it gains nothing. The model forks with a count that is one higher |
+| A node that has lost its last vote requests a waiver | Chosen. R4 counts it as a fault already. It ends every stall in which no node is down |
+| Let B3 allow the highest time that the node has had | Not built. It misses a common case: the leader proposes, one follower logs the block, and the leader stops |
+| Count the block's proposer, and clocks that were heard far ahead, with the holders | Chosen. It covers both. Clocks that were behind do not count, because a delay looks the same |
+| Request a waiver for a block that is 4 s ahead, not 10 s | Chosen where the own clock agrees, because delayed announcements lower only the median. A block that was 9.6 s ahead had stopped a simulated cluster for 9 s |
+| One count over holders, lost state and wrong clocks | Not built. One Byzantine node, one wiped node and one wrong clock are three faults, but they misdate nothing with separate counts |
+| Commit in one round only with all votes | Not built. It would end the last stall, and cost every commit a second round while any node is slow |
+
+The earlier argument for the remaining stall compared two runs at the three other nodes. That was wrong, because two of the three are
+faulty in one of those runs. The threat model now compares each run with the one without a faulty node, at different honest nodes.
+
+### Other limits of the logging rules
 
 A fixed allowance for an epoch's first block would be a permanent stall without the backoff level, because nodes end an epoch with
 different certificates and a faulty leader can aim between their limits. So the allowance grows with the clock.

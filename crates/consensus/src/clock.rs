@@ -18,28 +18,40 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(3500);
 const SAMPLE_COUNT: usize = 8;
 /// B1: a clock within this distance of the median is correct.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 500;
+/// B6: the 2 s of B3, plus the most by which two honest nodes' times differ.
+const MAX_PLAUSIBLE_LEAD_MS: u64 = 4_000;
 
 /// How many milliseconds each known voter's clock is ahead of their median.
 pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
+
+/// B6: why a node requests a waiver of the logging rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WaiverRequest {
+    /// It has logged a block that it would refuse now.
+    LoggedBlock,
+    /// It cannot give the report that would replace a holder's, and counts as a fault itself (R4).
+    LostVote,
+}
 
 /// B1: the sender's clock is the sum of `monotonic_ms` and `offset_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnnouncement {
     pub monotonic_ms: i64,
     pub offset_ms: i64,
-    /// B6: the sender has logged a block that it would refuse now.
-    pub requests_waiver: bool,
+    pub waiver_request: Option<WaiverRequest>,
 }
 
 /// Every offset is a wall-clock time minus a monotonic one.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ClusterClock {
     own_offset_ms: i64,
-    requests_waiver: bool,
+    waiver_request: Option<WaiverRequest>,
     peers: BTreeMap<NodeId, PeerClock>,
     /// From when this node last knew `2f + 1` clocks.
     adopted_offset_ms: Option<i64>,
     offsets_from_median: ClockOffsets,
+    /// B6: the highest time that each node has announced or proposed, and when it last did.
+    highest_times_ms: BTreeMap<NodeId, (u64, Timestamp)>,
     has_waiver: bool,
     announce_at: Timestamp,
 }
@@ -50,7 +62,7 @@ struct PeerClock {
     correction_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
-    requests_waiver: bool,
+    waiver_request: Option<WaiverRequest>,
     expires_at: Timestamp,
 }
 
@@ -61,14 +73,39 @@ impl ClusterClock {
             .saturating_add_signed(self.adopted_offset_ms.unwrap_or(self.own_offset_ms))
     }
 
+    fn get_own_time_ms(&self, now: Timestamp) -> u64 {
+        (now.as_millis() as u64).saturating_add_signed(self.own_offset_ms)
+    }
+
+    /// B6: only a fault or a wrong clock explains a later time. Delayed announcements can lower the
+    /// median, but not the own clock.
+    pub fn get_max_plausible_time_ms(&self, now: Timestamp) -> u64 {
+        self.get_own_time_ms(now).max(self.get_time_ms(now)).saturating_add(MAX_PLAUSIBLE_LEAD_MS)
+    }
+
     /// Whether the time rests on more than this node's own clock.
     pub fn is_synchronized(&self) -> bool {
         self.adopted_offset_ms.is_some()
     }
 
-    /// B6: whether more than `f` voters request a waiver of the logging rules.
+    /// B6: whether the logging rules are waived.
     pub fn has_waiver(&self) -> bool {
         self.has_waiver
+    }
+
+    pub fn waiver_request(&self) -> Option<WaiverRequest> {
+        self.waiver_request
+    }
+
+    /// `node_id` has announced `time_ms`, or signed a proposal with it.
+    pub fn record_time(&mut self, node_id: NodeId, time_ms: u64, now: Timestamp) {
+        let highest = self.highest_times_ms.entry(node_id).or_default();
+        *highest = (time_ms, now).max(*highest);
+    }
+
+    /// A commit shows that no block stalls the ledger, once every node has heard of a correction.
+    pub fn record_commit(&mut self, now: Timestamp) {
+        self.highest_times_ms.retain(|_, (_, seen_at)| now < *seen_at + ANNOUNCEMENT_LIFETIME);
     }
 
     pub fn get_offsets(&self) -> ClockOffsets {
@@ -88,11 +125,11 @@ impl ClusterClock {
     /// Returns the announcement for all peers, and schedules the next one.
     pub fn renew_announcement(
         &mut self,
-        requests_waiver: bool,
+        waiver_request: Option<WaiverRequest>,
         config: &EpochConfig,
         now: Timestamp,
     ) -> ClockAnnouncement {
-        (self.requests_waiver, self.announce_at) = (requests_waiver, now + ANNOUNCEMENT_INTERVAL);
+        (self.waiver_request, self.announce_at) = (waiver_request, now + ANNOUNCEMENT_INTERVAL);
         self.evaluate_announcements(config, now);
         self.build_announcement(now)
     }
@@ -101,14 +138,14 @@ impl ClusterClock {
         ClockAnnouncement {
             monotonic_ms: now.as_millis() as i64,
             offset_ms: self.own_offset_ms,
-            requests_waiver: self.requests_waiver,
+            waiver_request: self.waiver_request,
         }
     }
 
     pub fn handle_announcement(
         &mut self,
         sender: NodeId,
-        ClockAnnouncement { monotonic_ms, offset_ms, requests_waiver }: ClockAnnouncement,
+        ClockAnnouncement { monotonic_ms, offset_ms, waiver_request }: ClockAnnouncement,
         config: &EpochConfig,
         now: Timestamp,
     ) {
@@ -121,23 +158,46 @@ impl ClusterClock {
         let wall_time_ms = monotonic_ms.saturating_add(offset_ms);
         peer.offsets_ms.push_front(wall_time_ms.saturating_sub(now.as_millis() as i64));
         peer.offsets_ms.truncate(SAMPLE_COUNT);
-        (peer.requests_waiver, peer.expires_at) = (requests_waiver, now + ANNOUNCEMENT_LIFETIME);
+        (peer.waiver_request, peer.expires_at) = (waiver_request, now + ANNOUNCEMENT_LIFETIME);
+        self.record_time(sender, wall_time_ms.max(0) as u64, now);
         self.evaluate_announcements(config, now);
     }
 
-    /// The median of `2f + 1` or more clocks lies between two correct ones.
     fn evaluate_announcements(&mut self, config: &EpochConfig, now: Timestamp) {
         self.peers.retain(|node_id, _| config.committee.find_node(*node_id).is_some());
+        self.adopt_median(config, now);
+        self.evaluate_waiver(config, now);
+    }
+
+    /// B6: each voter that counts is faulty, has a wrong clock or has lost state, unless more than
+    /// `f` are or were.
+    fn evaluate_waiver(&mut self, config: &EpochConfig, now: Timestamp) {
+        self.record_time(config.node_id, self.get_own_time_ms(now), now);
+        let max_plausible_ms = self.get_max_plausible_time_ms(now);
+        let (mut request_count, mut misdated_count) = (0, 0);
+        for node in &config.committee.configuration().nodes {
+            let request = match self.peers.get(&node.id) {
+                _ if node.id == config.node_id => self.waiver_request,
+                peer => peer.filter(|it| now < it.expires_at).and_then(|it| it.waiver_request),
+            };
+            let highest = self.highest_times_ms.get(&node.id).filter(|_| self.is_synchronized());
+            let was_ahead = highest.is_some_and(|(time_ms, _)| *time_ms > max_plausible_ms);
+            request_count += usize::from(request.is_some());
+            misdated_count += usize::from(was_ahead || request == Some(WaiverRequest::LoggedBlock));
+        }
+        self.has_waiver =
+            request_count > 0 && request_count.max(misdated_count) > config.quorums().max_faulty;
+    }
+
+    /// The median of `2f + 1` or more clocks lies between two correct ones.
+    fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
         let peers = self.peers.iter().filter(|(_, peer)| now < peer.expires_at);
         let mut voters: Vec<_> = peers
-            .filter_map(|(id, it)| Some((*it.offsets_ms.iter().max()?, *id, it.requests_waiver)))
-            .chain([(self.own_offset_ms, config.node_id, self.requests_waiver)])
-            .filter(|(_, node_id, _)| config.committee.get_voter(*node_id).is_ok())
+            .filter_map(|(id, it)| Some((*it.offsets_ms.iter().max()?, *id)))
+            .chain([(self.own_offset_ms, config.node_id)])
+            .filter(|(_, node_id)| config.committee.get_voter(*node_id).is_ok())
             .collect();
-        let max_faulty = config.quorums().max_faulty;
-        self.has_waiver =
-            voters.iter().filter(|(.., requests_waiver)| *requests_waiver).count() > max_faulty;
-        if voters.len() <= 2 * max_faulty {
+        if voters.len() <= 2 * config.quorums().max_faulty {
             self.offsets_from_median = ClockOffsets::default();
             return;
         }
@@ -147,7 +207,7 @@ impl ClusterClock {
         let is_own_correct = self.own_offset_ms.abs_diff(median_ms) <= MAX_CLOCK_OFFSET_MS;
         self.adopted_offset_ms = Some(if is_own_correct { self.own_offset_ms } else { median_ms });
         let offsets = (voters.into_iter())
-            .map(|(offset_ms, node_id, _)| (node_id, offset_ms.saturating_sub(median_ms)));
+            .map(|(offset_ms, node_id)| (node_id, offset_ms.saturating_sub(median_ms)));
         self.offsets_from_median = Arc::new(offsets.collect());
     }
 }
@@ -161,7 +221,7 @@ mod tests {
 
     fn announce_clock(clock: &mut ClusterClock, peer: u16, times_ms: (i64, i64), now: Timestamp) {
         let (monotonic_ms, offset_ms) = times_ms;
-        let announcement = ClockAnnouncement { monotonic_ms, offset_ms, requests_waiver: false };
+        let announcement = ClockAnnouncement { monotonic_ms, offset_ms, waiver_request: None };
         clock.handle_announcement(NodeId(peer), announcement, &build_config(NodeId(0)), now);
     }
 
@@ -180,7 +240,7 @@ mod tests {
     #[test]
     fn the_clock_is_announced_once_per_interval_and_after_a_correction() {
         let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
-        clock.renew_announcement(false, &config, NOW);
+        clock.renew_announcement(None, &config, NOW);
         assert!(!clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL / 2));
         assert!(clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL));
         clock.set_own_offset(1000, &config, NOW);
@@ -214,7 +274,7 @@ mod tests {
     fn silent_peers_stop_counting_and_an_isolated_node_keeps_the_adopted_time() {
         let mut clock = build_clock(50_000, &[9_000, 9_000, 0, 0, 0, 0]);
         let later = NOW + ANNOUNCEMENT_LIFETIME;
-        clock.renew_announcement(false, &build_config(NodeId(0)), later);
+        clock.renew_announcement(None, &build_config(NodeId(0)), later);
         assert_eq!(clock.get_time_ms(NOW), 100_000);
         for (peer, offset_ms) in (1..).zip([9_000, 9_000, 0, 0]) {
             announce_clock(&mut clock, peer, (later.as_millis() as i64, offset_ms), later);
@@ -225,12 +285,40 @@ mod tests {
     #[test]
     fn a_waiver_needs_more_requests_than_there_are_faulty_nodes() {
         let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
-        let request = ClockAnnouncement { monotonic_ms: 0, offset_ms: 0, requests_waiver: true };
+        let request = ClockAnnouncement {
+            monotonic_ms: 0,
+            offset_ms: 0,
+            waiver_request: Some(WaiverRequest::LoggedBlock),
+        };
         for peer in [1, 2, 2, 99] {
             clock.handle_announcement(NodeId(peer), request, &config, NOW);
         }
         assert!(!clock.has_waiver());
-        clock.renew_announcement(true, &config, NOW);
+        clock.renew_announcement(Some(WaiverRequest::LoggedBlock), &config, NOW);
         assert!(clock.has_waiver());
+    }
+
+    #[test]
+    fn a_time_far_ahead_counts_with_the_holders_until_a_later_commit() {
+        let (mut clock, config) = (build_clock(0, &[0; 4]), build_config(NodeId(0)));
+        clock.record_commit(NOW + ANNOUNCEMENT_LIFETIME);
+        let request_waiver = |clock: &mut ClusterClock, request| {
+            clock.renew_announcement(request, &config, NOW);
+            clock.has_waiver()
+        };
+        for (peer, time_ms) in [(0, u64::MAX), (1, 104_001), (2, 104_000), (99, u64::MAX)] {
+            clock.record_time(NodeId(peer), time_ms, NOW);
+        }
+        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
+        clock.record_time(NodeId(3), 104_001, NOW);
+        clock.record_commit(NOW);
+        assert!(!request_waiver(&mut clock, None));
+        assert!(request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
+
+        clock.record_commit(NOW + ANNOUNCEMENT_LIFETIME);
+        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
+        (1..3).for_each(|peer| clock.record_time(NodeId(peer), 104_001, NOW));
+        assert!(!request_waiver(&mut clock, Some(WaiverRequest::LostVote)));
+        assert!(request_waiver(&mut clock, Some(WaiverRequest::LoggedBlock)));
     }
 }

@@ -33,7 +33,7 @@ mod timers;
 mod transfer;
 
 pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
-pub use clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS};
+pub use clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS, WaiverRequest};
 pub use evidence::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,
     StatementRecord, StoreRequest, StoreResponse, handle_store_request, load_statement_store,

@@ -1,6 +1,7 @@
 //! Rule V4 with 7 nodes, whose quorum is 5.
 
 use nuvale_consensus::{BlockKey, ReportedChain, Selection, select_base};
+use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Digest, Height, NodeId, View};
 
 /// The leader of every view.
@@ -18,7 +19,9 @@ fn select_from(reports: [(u16, u64, &str); 5]) -> Selection {
         view: View(view),
         blocks: names.split(' ').map(parse_block).collect(),
     });
-    select_base(&chains.each_ref(), |_| NodeId(LEADER))
+    select_base(&chains.each_ref(), build_committee(7, 1).get_min_report_count(), |_| {
+        NodeId(LEADER)
+    })
 }
 
 #[track_caller]
@@ -32,23 +35,26 @@ fn genesis_is_the_base_if_nobody_has_voted() {
 }
 
 #[test]
-fn one_report_suffices_for_the_longest_of_one_chain() {
-    assert_base(
-        [(LEADER, 1, "p1 a2 a3 a4"), (1, 1, "p1 a2"), (2, 1, "g0 p1"), (3, 0, "g0"), (4, 0, "g0")],
-        "a4",
-    );
+fn on_one_chain_the_highest_block_in_two_reports_is_the_base() {
+    for (second, expected) in [("p1 a2 a3 a4", "a4"), ("p1 a2", "a2"), ("g0 p1", "p1")] {
+        let longest = (LEADER, 1, "p1 a2 a3 a4");
+        assert_base(
+            [longest, (1, 1, second), (2, 1, "g0 p1"), (3, 0, "g0"), (4, 0, "g0")],
+            expected,
+        );
+    }
 }
 
 #[test]
 fn a_higher_view_outranks_a_longer_chain() {
     let old = "p1 a2 a3 a4";
-    assert_base([(1, 1, old), (2, 1, old), (3, 1, old), (4, 1, old), (5, 2, "p1 b2")], "b2");
+    assert_base([(1, 1, old), (2, 1, old), (3, 1, old), (4, 1, old), (5, 2, "b2 b3")], "b2");
 }
 
 #[test]
 fn chains_without_the_highest_prepared_block_are_ignored() {
     let fork = "p1 b2 b3 b4";
-    assert_base([(1, 1, fork), (2, 1, fork), (3, 1, fork), (4, 1, fork), (5, 1, "a2 a3")], "a3");
+    assert_base([(1, 1, fork), (2, 1, fork), (3, 1, fork), (4, 1, fork), (5, 1, "a2 a3")], "a2");
 }
 
 #[test]

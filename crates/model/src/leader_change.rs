@@ -35,24 +35,33 @@ impl Scope {
         let contains = |vote: BlockIndex, block| state.get_block(vote).chain.contains(block);
         let candidates: BlockSet =
             in_highest_view().filter(|vote| contains(*vote, prepared)).collect();
-        if state.is_one_chain(candidates) || self.has(Mutation::AlwaysLongestChain) {
+        let has_fork = !state.is_one_chain(candidates);
+        if self.has(Mutation::AlwaysLongestChain) {
             return Selection::Base(candidates.iter().max_by_key(get_height).unwrap_or(prepared));
         }
         let leader_index = self.get_leader_index(newest.leader);
-        if reports.iter().any(|report| report.node_index == leader_index)
+        if has_fork
+            && reports.iter().any(|report| report.node_index == leader_index)
             && !self.has(Mutation::KeepLeaderReport)
         {
             return Selection::ReplaceLeader;
         }
-        let has_majority = |block: &BlockIndex| {
+        let has_enough_reports = |block: &BlockIndex| {
             let votes = reports.iter().map(|report| report.last_vote);
             let support =
                 votes.filter(|vote| candidates.contains(*vote) && contains(*vote, *block));
-            2 * support.count() > self.quorums.quorum
+            match has_fork {
+                true => 2 * support.count() > self.quorums.quorum,
+                false => support.count() >= self.get_min_report_count(),
+            }
         };
         let descendants = state.find_blocks(|block| block.chain.contains(prepared));
         Selection::Base(
-            descendants.iter().filter(has_majority).max_by_key(get_height).unwrap_or(prepared),
+            descendants
+                .iter()
+                .filter(has_enough_reports)
+                .max_by_key(get_height)
+                .unwrap_or(prepared),
         )
     }
 

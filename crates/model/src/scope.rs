@@ -13,6 +13,8 @@ pub enum Mutation {
     IgnorePrepared,
     /// V4: the longest candidate wins even if the candidates conflict.
     AlwaysLongestChain,
+    /// V4: without a conflict, a block must be in one more report.
+    LargerReportCount,
     /// S2 and E1: `prepared` may be lower than the parent's and the last vote's.
     PreparedMayDecrease,
     /// V2: a node's report for view 1 counts in every view.
@@ -69,6 +71,13 @@ impl Scope {
 
     pub(crate) fn get_fast_quorum(&self) -> usize {
         self.quorums.fast_quorum - usize::from(self.has(Mutation::SmallerFastQuorum))
+    }
+
+    /// V4.
+    pub(crate) fn get_min_report_count(&self) -> usize {
+        let Quorums { node_count, max_faulty, quorum, fast_quorum, .. } = self.quorums;
+        fast_quorum + quorum - node_count - max_faulty
+            + usize::from(self.has(Mutation::LargerReportCount))
     }
 
     pub(crate) fn get_broken_count(&self) -> usize {

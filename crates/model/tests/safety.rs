@@ -67,6 +67,7 @@ fn each_mutation_forks_seven_nodes() {
         (KeepLeaderReport, 3),
         (IgnorePrepared, 4),
         (AlwaysLongestChain, 3),
+        (LargerReportCount, 2),
         (PreparedMayDecrease, 5),
         (AcceptStaleReport, 2),
         (AcceptOtherViewCertificate, 3),

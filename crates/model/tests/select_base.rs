@@ -2,7 +2,8 @@
 
 use nuvale_consensus::{BlockKey, ReportedChain, Selection, select_base};
 use nuvale_model::{Action, BlockIndex, Report, Scope, State};
-use nuvale_types::{Digest, Height, NodeId, View};
+use nuvale_types::fixtures::build_committee;
+use nuvale_types::{Committee, Digest, Height, NodeId, View};
 use stateright::{Checker, Model, Property};
 
 fn build_key(state: &State, block: BlockIndex) -> BlockKey {
@@ -23,7 +24,11 @@ fn build_chain(state: &State, report: &Report) -> ReportedChain {
     }
 }
 
-fn is_selection_equal(scope: &Scope, state: &State, reports: &[Report]) -> bool {
+fn is_selection_equal(
+    Comparison(scope, committee): &Comparison,
+    state: &State,
+    reports: &[Report],
+) -> bool {
     let get_leader = |view: View| {
         let block = state.blocks.iter().find(|block| u64::from(block.view) == view.0).unwrap();
         NodeId(scope.get_leader_index(block.leader) as u16)
@@ -34,11 +39,12 @@ fn is_selection_equal(scope: &Scope, state: &State, reports: &[Report]) -> bool 
         // Only a broken leader signs two chains.
         nuvale_model::Selection::ReplaceLeader => Selection::ReplaceReport(NodeId(0)),
     };
-    select_base(&chains.iter().collect::<Vec<_>>(), get_leader) == expected
+    select_base(&chains.iter().collect::<Vec<_>>(), committee.get_min_report_count(), get_leader)
+        == expected
 }
 
 /// The transitions of a scope, with the comparison as the only property.
-struct Comparison(Scope);
+struct Comparison(Scope, Committee);
 
 impl Model for Comparison {
     type State = State;
@@ -57,10 +63,10 @@ impl Model for Comparison {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("both select the same base", |Self(scope), state| {
+        vec![Property::always("both select the same base", |comparison: &Self, state| {
             let mut is_equal = true;
-            scope.visit_report_sets(state, |reports| {
-                is_equal &= is_selection_equal(scope, state, reports);
+            comparison.0.visit_report_sets(state, |reports| {
+                is_equal &= is_selection_equal(comparison, state, reports);
             });
             is_equal
         })]
@@ -69,7 +75,9 @@ impl Model for Comparison {
 
 fn compare_in_scope(scope: Scope, thread_count: usize) {
     let scope = scope.reduce();
-    let checker = Comparison(scope).checker().threads(thread_count).spawn_dfs().join();
+    let committee = build_committee(scope.quorums.node_count as u16, 1);
+    assert_eq!(committee.quorums(), scope.quorums);
+    let checker = Comparison(scope, committee).checker().threads(thread_count).spawn_dfs().join();
     println!("{scope:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }

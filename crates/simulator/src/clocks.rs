@@ -21,8 +21,7 @@ impl Simulation {
         self.hosts[index].schedule_event(self.environment.now, Event::Input(Input::RequestBlock));
     }
 
-    /// Any clocks may be wrong, unless a node is Byzantine, or has lost state and not voted since (R4).
-    /// They then count toward `f`.
+    /// Any clocks may be wrong, unless a node is Byzantine. They then count toward `f`.
     pub(crate) fn set_random_clock_errors(&mut self, target: HostIndex) {
         let (mut hosts, mut error_ms) = (self.choose_hosts(), self.draw_clock_error_ms());
         hosts.remove(&target);
@@ -31,9 +30,7 @@ impl Simulation {
             let scenario = &self.environment.scenario;
             let fault_count = scenario.byzantine_count
                 + self.environment.checker.clocks.count_other_wrong_clocks(index);
-            let has_faulty_nodes = scenario.byzantine_count > 0
-                || self.environment.checker.count_rejoining_nodes() > 0;
-            if !has_faulty_nodes || fault_count < scenario.get_max_faulty() {
+            if scenario.byzantine_count == 0 || fault_count < scenario.get_max_faulty() {
                 self.set_clock_error(index, error_ms);
             }
             if !is_error_shared {

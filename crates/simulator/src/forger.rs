@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_consensus::{Envelope, Message, Report, Vote};
+use nuvale_consensus::{Envelope, Message, Report, Vote, WaiverRequest};
 use nuvale_types::{
     Block, BlockId, Certificate, Committee, Digest, Header, Justification, Signature,
     SignedStatement, Statement, Timeout, View,
@@ -126,7 +126,7 @@ impl Forgery<'_> {
             },
             Message::Clock(announcement) => {
                 announcement.offset_ms = i64::from_le_bytes(self.random.draw_bytes());
-                announcement.requests_waiver = true;
+                announcement.waiver_request = Some(WaiverRequest::LoggedBlock);
             }
             Message::HaveStatements(cursor) => alter_number(&mut cursor.record_count, self.random),
             Message::FetchBlocks { height, .. } => {

@@ -87,7 +87,6 @@ impl Simulation {
         let mut next = current.configuration().clone();
         next.nodes.append(&mut next.standby_nodes);
         scenario.byzantine_count + checker.count_rejoining_nodes() <= scenario.get_max_faulty()
-            && !checker.clocks.has_exceeded_fault_model
             || find_reference_size(current, &statuses)
                 .is_some_and(|size| check_readiness(current, &next, &statuses, size).is_ok())
     }

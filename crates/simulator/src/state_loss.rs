@@ -55,7 +55,6 @@ impl Simulation {
     }
 
     /// R4: the node counts as a fault until it votes in a view above all in which it has signed.
-    /// B6 allows for no fault after more than `f` wrong clocks.
     pub(crate) fn lose_state(
         &mut self,
         index: HostIndex,
@@ -65,7 +64,6 @@ impl Simulation {
         let faulty_count =
             environment.scenario.byzantine_count + environment.checker.count_rejoining_nodes();
         if faulty_count >= environment.scenario.get_max_faulty()
-            || environment.checker.clocks.has_exceeded_fault_model
             || !self.may_lose_disk(self.hosts[index].identity.node_id())
         {
             return Ok(());
@@ -78,6 +76,9 @@ impl Simulation {
         tracing::debug!(?part, is_wipe, "lost state");
         let manner = if is_wipe { "wiped" } else { "rolled back" };
         self.environment.coverage.record_event(format!("state loss: {part:?} {manner}"));
+        if self.environment.checker.clocks.has_exceeded_fault_model {
+            self.environment.coverage.record_event("state loss: after more than f wrong clocks");
+        }
         self.restore_backup(index, backup.unwrap_or_else(build_empty_backup), part, downtime);
         self.check_durability()
     }

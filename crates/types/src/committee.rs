@@ -95,6 +95,12 @@ impl Committee {
         }
     }
 
+    /// V4: among any `quorum` reports, this many contain each block that has committed in one round.
+    pub fn get_min_report_count(&self) -> usize {
+        let Quorums { node_count, max_faulty, quorum, .. } = self.quorums;
+        (self.get_one_round_threshold() + quorum).saturating_sub(node_count + max_faulty).max(1)
+    }
+
     /// S1: voting nodes lead in turn.
     pub fn get_leader(&self, view: View) -> NodeId {
         let nodes = &self.configuration.nodes;

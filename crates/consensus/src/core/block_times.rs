@@ -50,8 +50,8 @@ impl Chain {
     }
 
     /// B6: whether the log has a block that the logging rules refuse, although no difference between
-    /// correct clocks explains that.
-    pub fn needs_waiver(&self, clock_ms: u64) -> bool {
+    /// correct clocks explains that. They explain no time above `max_plausible_ms`.
+    pub fn needs_waiver(&self, clock_ms: u64, max_plausible_ms: u64) -> bool {
         let mut uncertified = (self.iter_validated())
             .filter(|block| block.full_block.id.height > self.get_certified_height());
         is_far_ahead(self.get_block_time(get_ref_key(self.state().tip())), clock_ms)
@@ -60,6 +60,7 @@ impl Chain {
                 let allowed = self.get_allowed_times(get_parent_key(header), clock_ms);
                 header.timestamp_ms < *allowed.start()
                     || is_far_ahead(header.timestamp_ms, clock_ms)
+                    || header.timestamp_ms > max_plausible_ms.max(*allowed.end())
                     || block.execution.useless_batch_index.is_some()
             })
     }
@@ -97,7 +98,7 @@ mod tests {
         ] {
             assert_eq!(chain.get_allowed_times(parent, clock_ms), allowed);
             assert_eq!(chain.choose_block_time(parent, clock_ms), chosen_ms);
-            assert_eq!(chain.needs_waiver(clock_ms), needs_waiver);
+            assert_eq!(chain.needs_waiver(clock_ms, clock_ms), needs_waiver);
         }
     }
 

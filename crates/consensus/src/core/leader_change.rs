@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use nuvale_enclave::Request;
 use nuvale_types::{
-    BlockId, BlockRef, Justification, NodeId, NodeSignature, SignedStatement, Statement,
+    BlockId, BlockRef, Committee, Justification, NodeId, NodeSignature, SignedStatement, Statement,
     VerifyError, View, VoteProof,
 };
 
 use super::report::{ReportVerifier, VerifiedReport, compact_reports};
-use super::{BlockKey, Chain, Core, Report, Selection, SigningPermission, select_base};
+use super::{
+    BlockKey, Chain, Core, Report, ReportedChain, Selection, SigningPermission, select_base,
+};
 use crate::Message;
 
 #[derive(Clone, Debug, Default)]
@@ -30,7 +32,7 @@ pub(super) struct LeaderChange {
 
 /// V3: whether the report's chain is validated, or cannot contribute to the base because the base
 /// extends every commit.
-fn is_report_countable(report: &VerifiedReport, chain: &Chain) -> bool {
+fn is_report_validated(report: &VerifiedReport, chain: &Chain) -> bool {
     let (reported, tip) = (&report.chain, chain.state().tip());
     // Every quorum of reports has a vote of this view or a later one, so V4 ignores earlier votes.
     let certified_view = chain.highest_certificate().map(|highest| highest.header.view);
@@ -41,6 +43,10 @@ fn is_report_countable(report: &VerifiedReport, chain: &Chain) -> bool {
             .blocks
             .iter()
             .any(|&(height, digest)| height == tip.height && digest != tip.digest)
+}
+
+fn select_committee_base(chains: &[&ReportedChain], committee: &Committee) -> Selection {
+    select_base(chains, committee.get_min_report_count(), |view| committee.get_leader(view))
 }
 
 impl Core {
@@ -73,10 +79,14 @@ impl Core {
 
     /// V2, E2.
     fn can_report(&self) -> bool {
-        !self.counter().has_lost_state
-            && self.get_last_vote().is_none_or(|vote| {
-                vote.view < self.view.number && self.find_vote_proof(vote).is_some()
-            })
+        !self.has_lost_last_vote()
+            && self.get_last_vote().is_none_or(|vote| vote.view < self.view.number)
+    }
+
+    /// Whether the counter or the log lacks the last vote. The node then counts as a fault (R4).
+    pub fn has_lost_last_vote(&self) -> bool {
+        self.counter().has_lost_state
+            || self.get_last_vote().is_some_and(|vote| self.find_vote_proof(vote).is_none())
     }
 
     fn find_vote_proof(&self, vote: BlockId) -> Option<VoteProof> {
@@ -155,26 +165,25 @@ impl Core {
                 let waiting = change
                     .reports
                     .iter()
-                    .filter(|report| !is_report_countable(report, &self.chain));
+                    .filter(|report| !is_report_validated(report, &self.chain));
                 waiting.map(|report| (report.chain.vote(), report.chain.node_id)).collect()
             }
         }
     }
 
-    /// V4 on the first `quorum` countable reports. Returns whether it has selected the base.
+    /// V3, V4: selects the base from `quorum` reports, the validated ones first, once this node has
+    /// validated that base. Returns whether it has.
     pub fn try_select_base(&mut self) -> bool {
         let (committee, change) = (&self.config.committee, &mut self.view.change);
-        let mut countable: Vec<_> = change
-            .reports
-            .iter()
-            .filter(|report| is_report_countable(report, &self.chain))
-            .collect();
-        while let Some(selected) = countable.get(..committee.quorums().quorum) {
+        let mut reports: Vec<_> = change.reports.iter().collect();
+        reports.sort_by_cached_key(|report| !is_report_validated(report, &self.chain));
+        while let Some(selected) = reports.get(..committee.quorums().quorum) {
             let chains: Vec<_> = selected.iter().map(|report| &report.chain).collect();
-            match select_base(&chains, |view| committee.get_leader(view)) {
+            match select_committee_base(&chains, committee) {
                 Selection::ReplaceReport(node_id) => {
-                    countable.retain(|report| report.chain.node_id != node_id)
+                    reports.retain(|report| report.chain.node_id != node_id)
                 }
+                Selection::Base(base) if self.chain.find_extendable(base).is_none() => break,
                 Selection::Base(base) => {
                     change.selected_reports = compact_reports(selected, &change.reports);
                     change.base = Some(base);
@@ -214,7 +223,7 @@ impl Core {
                 ));
             }
         }
-        match select_base(&chains.values().collect::<Vec<_>>(), |view| committee.get_leader(view)) {
+        match select_committee_base(&chains.values().collect::<Vec<_>>(), committee) {
             Selection::Base(base) => Ok(Some(base)),
             Selection::ReplaceReport(_) => {
                 Err(VerifyError::InvalidReport("it is by a leader that signed two chains"))

@@ -40,27 +40,29 @@ pub enum Selection {
 }
 
 /// V4: selects the block that the next view extends, from exactly `quorum` reports of distinct nodes.
-pub fn select_base(reports: &[&ReportedChain], get_leader: impl Fn(View) -> NodeId) -> Selection {
+/// `min_report_count` is that of `Committee::get_min_report_count`.
+pub fn select_base(
+    reports: &[&ReportedChain],
+    min_report_count: usize,
+    get_leader: impl Fn(View) -> NodeId,
+) -> Selection {
     let view = reports.iter().map(|report| report.view).max().expect("a quorum is not empty");
     let newest = || reports.iter().filter(|report| report.view == view);
     let prepared = newest().map(|report| report.prepared()).max().expect("a report has that view");
     let candidates: Vec<_> = newest().filter_map(|report| report.find_suffix(prepared)).collect();
 
-    // The crash-tolerant rule.
     let longest =
         candidates.iter().max_by_key(|chain| chain.len()).expect("a report has that block");
-    if candidates.iter().all(|chain| longest.starts_with(chain)) {
-        return Selection::Base(longest[longest.len() - 1]);
+    let has_fork = candidates.iter().any(|chain| !longest.starts_with(chain));
+    if has_fork && reports.iter().any(|report| report.node_id == get_leader(view)) {
+        return Selection::ReplaceReport(get_leader(view));
     }
 
-    let leader = get_leader(view);
-    if reports.iter().any(|report| report.node_id == leader) {
-        return Selection::ReplaceReport(leader);
-    }
+    let required_count = if has_fork { reports.len() / 2 + 1 } else { min_report_count };
     let mut counts = BTreeMap::<BlockKey, usize>::new();
     for block in candidates.iter().copied().flatten() {
         *counts.entry(*block).or_default() += 1;
     }
-    let highest = counts.into_iter().rfind(|(_, count)| 2 * count > reports.len());
+    let highest = counts.into_iter().rfind(|(_, count)| *count >= required_count);
     Selection::Base(highest.map_or(prepared, |(block, _)| block))
 }

@@ -89,6 +89,7 @@ impl Replica {
         block: Arc<Block>,
         origins: Vec<NodeId>,
     ) {
+        self.record_proposed_time(&block.header);
         let received_at = self.environment.now();
         self.core.insert_pending_block(PendingBlock {
             id,
@@ -233,6 +234,7 @@ impl Replica {
             return self.enter_epoch();
         }
         self.measure_commit(&commit);
+        self.environment.clock.record_commit(now);
         if let Some(proposer) = &mut self.proposer {
             proposer.record_commit(&commit);
         }

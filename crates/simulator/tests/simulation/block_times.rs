@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use nuvale_consensus::{Envelope, Message};
+use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
-use nuvale_simulator::{Fault, Packet, Scenario, Simulation, Violation};
+use nuvale_simulator::{Fault, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{Block, Header, Statement, VerifiedCertificate};
 
@@ -251,21 +251,26 @@ fn an_idle_ledger_stops_repeating_the_votes_for_an_empty_block() -> Result<(), V
     simulation.run_liveness_phase()
 }
 
-/// Sets all clocks a month ahead, and corrects them. Only `hosts` hear the error. They hear its
-/// correction, and the other hosts get blocks, only once the packet filter is replaced.
+/// Only `hosts` hear that all clocks are a month ahead. They hear the correction, and the other hosts
+/// get blocks, only once the packet filter is replaced.
 fn move_median_ahead(simulation: &mut Simulation, hosts: &[usize]) -> Result<(), Violation> {
-    for error_ms in [MONTH_MS, 0] {
-        let hosts = hosts.to_vec();
-        simulation.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
-            Some(Message::Clock(_)) => hosts.contains(&recipient) == (error_ms != 0),
-            Some(Message::Proposal { .. } | Message::Blocks(_)) => hosts.contains(&recipient),
-            _ => true,
-        });
-        let node_count = simulation.get_committee().quorums().node_count;
-        (0..node_count).for_each(|host| simulation.set_clock_error(host, error_ms));
-        simulation.run_for(Duration::from_millis(5))?;
+    let misled = hosts.to_vec();
+    simulation.set_packet_filter(move |_, recipient, packet| match packet.find_message() {
+        Some(Message::Clock(_)) => !misled.contains(&recipient),
+        Some(Message::Proposal { .. } | Message::Blocks(_)) => misled.contains(&recipient),
+        _ => true,
+    });
+    simulation.run_for(Duration::from_millis(2))?;
+    let offset_ms = simulation.get_wall_time_ms() as i64 + MONTH_MS;
+    let message =
+        Message::Clock(ClockAnnouncement { monotonic_ms: 0, offset_ms, waiver_request: None });
+    let packet = Packet::Message(Envelope { epoch: simulation.get_committee().epoch(), message });
+    for sender in 0..simulation.get_committee().quorums().node_count {
+        // The checker counts this error, and B6 does not.
+        simulation.set_clock_error(sender, 600);
+        hosts.iter().for_each(|host| simulation.deliver_packet(sender, *host, packet.clone()));
     }
-    Ok(())
+    simulation.run_for(Duration::from_millis(2))
 }
 
 #[test]
@@ -290,4 +295,110 @@ fn an_idle_ledger_stops_fetching_a_refused_block() -> Result<(), Violation> {
     simulation.run_for(Duration::from_secs(2))?;
     assert_eq!((fetch_count.load(Ordering::Relaxed), simulation.get_status(host).view), (0, view));
     simulation.run_liveness_phase()
+}
+
+/// Only the first `holder_count` hosts log a block with one entry, dated a month ahead. Returns all
+/// hosts in the order in which they lead.
+fn hold_misdated_block(
+    node_count: usize,
+    holder_count: usize,
+    prepare_cluster: impl Fn(&mut Simulation, &[usize]) -> Result<(), Violation>,
+) -> Result<(Simulation, Vec<usize>), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(node_count as u16, 0));
+    simulation.run_for(Duration::from_secs(3))?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let hosts: Vec<_> = (0..node_count).map(|offset| (leader + offset) % node_count).collect();
+    prepare_cluster(&mut simulation, &hosts)?;
+    move_median_ahead(&mut simulation, &hosts[..holder_count])?;
+    simulation.submit_entries(0, leader, 1);
+    simulation.run_for(Duration::from_millis(20))?;
+    let is_holder = |host: &&usize| simulation.get_status(**host).uncommitted_entry_count == 1;
+    assert_eq!(hosts.iter().filter(is_holder).count(), holder_count);
+    simulation.set_packet_filter(|_, _, _| true);
+    Ok((simulation, hosts))
+}
+
+fn wait_for_first_entry(simulation: &mut Simulation, host: usize) -> Result<bool, Violation> {
+    let is_committed = |it: &Simulation| it.get_status(host).committed_size == 1;
+    simulation.run_until(Duration::from_millis(10), Duration::from_secs(10), is_committed)
+}
+
+#[test]
+fn a_quorum_discards_a_misdated_block_that_cannot_have_committed() -> Result<(), Violation> {
+    for (node_count, holder_count, stopped_count) in [(7, 1, 2), (7, 2, 1), (9, 2, 3), (10, 2, 3)] {
+        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count, |_, _| Ok(()))?;
+        hosts.iter().rev().take(stopped_count).for_each(|host| simulation.stop_host(*host));
+        let host = hosts[holder_count];
+        assert!(wait_for_first_entry(&mut simulation, host)?, "{holder_count} of {node_count}");
+        let max_ms = simulation.get_wall_time_ms() + 1000;
+        let is_misdated = |record: &LogRecord| matches!(record, LogRecord::Block(it) if it.block.header.timestamp_ms > max_ms);
+        assert!(!simulation.get_log_records(host).iter().any(is_misdated));
+    }
+    Ok(())
+}
+
+#[test]
+fn one_node_that_heard_the_wrong_clocks_gets_a_misdated_block_accepted() -> Result<(), Violation> {
+    let (mut simulation, hosts) =
+        hold_misdated_block(7, 2, |simulation, hosts| move_median_ahead(simulation, &hosts[2..3]))?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
+    Ok(())
+}
+
+#[test]
+fn appends_do_not_wait_for_a_block_that_is_9_s_ahead_after_a_correction() -> Result<(), Violation> {
+    let (mut simulation, holders) = start_cluster()?;
+    simulation.run_for(Duration::from_secs(1))?;
+    (0..7).for_each(|host| simulation.set_clock_error(host, 9_000));
+    simulation.set_packet_filter(move |_, recipient, packet| {
+        holders.contains(&recipient)
+            || !matches!(packet.find_message(), Some(Message::Proposal { .. } | Message::Blocks(_)))
+    });
+    simulation.run_for(Duration::from_millis(10))?;
+    simulation.submit_entries(0, holders[0], 1);
+    simulation.run_for(Duration::from_millis(20))?;
+    (0..7).for_each(|host| simulation.set_clock_error(host, 0));
+    simulation.run_for(Duration::from_millis(10))?;
+    assert_eq!(simulation.get_status(holders[2]).uncommitted_entry_count, 1);
+    simulation.set_packet_filter(|_, _, _| true);
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(simulation.get_status(holders[2]).committed_size, 1);
+    Ok(())
+}
+
+#[test]
+fn the_proposal_of_a_stopped_leader_counts_toward_a_waiver() -> Result<(), Violation> {
+    let (mut simulation, hosts) = hold_misdated_block(4, 2, |_, _| Ok(()))?;
+    simulation.stop_host(hosts[0]);
+    assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
+    Ok(())
+}
+
+#[test]
+fn nodes_that_lost_state_do_not_stop_appends_after_wrong_clocks() -> Result<(), Violation> {
+    // In the last case a holder keeps its counter, whose last vote is for the misdated block.
+    for (node_count, holder_count, wiped, part) in [
+        (4, 1, 3..4, StatePart::Both),
+        (7, 2, 5..7, StatePart::Counter),
+        (4, 2, 1..2, StatePart::Data),
+    ] {
+        let (mut simulation, hosts) = hold_misdated_block(node_count, holder_count, |_, _| Ok(()))?;
+        hosts[wiped].iter().for_each(|host| simulation.wipe_host(*host, part));
+        assert!(wait_for_first_entry(&mut simulation, hosts[0])?, "{part:?}");
+        simulation.run_liveness_phase()?;
+    }
+    Ok(())
+}
+
+/// The other three nodes cannot tell this from two faulty nodes that misdate a block.
+#[test]
+fn two_holders_and_two_stopped_nodes_commit_only_once_one_returns() -> Result<(), Violation> {
+    let (mut simulation, hosts) = hold_misdated_block(7, 2, |_, _| Ok(()))?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    assert!(!wait_for_first_entry(&mut simulation, hosts[2])?);
+    simulation.restart_host(hosts[5]);
+    simulation.run_for(Duration::from_secs(10))?;
+    assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
+    Ok(())
 }

@@ -36,6 +36,7 @@ fn four_nodes_keep_every_invariant() {
         "sent: FetchCommitted",
         "sent: Statements",
         "sent: forwarded Timeouts",
+        "state loss: after more than f wrong clocks",
     ];
     for event in expected_events {
         assert!(coverage.get_count(event) > 0, "no run reached {event:?}");
