@@ -11,8 +11,8 @@ use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, SegmentDirectory};
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
-use crate::snapshot::{Snapshot, SnapshotBounds};
-use crate::{Damage, LogItem, LogOffset, LogScanner, ReplayProgress, StorageError};
+use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
+use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError, StorageOptions};
 
 pub(crate) struct Recovery {
     pub recovered: Recovered,
@@ -24,7 +24,7 @@ pub(crate) struct Recovery {
     pub index: Index,
     pub index_files: IndexFiles,
     pub replay_cost: u64,
-    /// Of the snapshot at which the replay started.
+    /// Of the snapshot at which the next start would replay.
     pub snapshot_bounds: SnapshotBounds,
 }
 
@@ -33,17 +33,18 @@ struct CompleteReplay {
     replayer: Replayer,
     damage: Vec<Damage>,
     log_end: LogOffset,
+    snapshot_bounds: SnapshotBounds,
 }
 
 /// The log continues `initial_state`.
 pub(crate) fn recover(
     segments: &SegmentDirectory,
     initial_state: &CommittedState,
-    progress: &ReplayProgress,
+    options: &StorageOptions,
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
-    let (CompleteReplay { replayer, damage, log_end }, snapshot_bounds) = loop {
+    let CompleteReplay { replayer, damage, log_end, snapshot_bounds } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
         if let Some(loaded) = &snapshot
             && !loaded.matches_log(segments)?
@@ -52,13 +53,14 @@ pub(crate) fn recover(
             (snapshot, has_lost_records) = (None, true);
         }
         let snapshot = snapshot.map_or_else(|| clear_index(&index_files, initial_state), Ok)?;
-        let bounds = snapshot.get_bounds();
-        let mut share =
-            progress.start_replay(segments.estimate_bytes_from(snapshot.replay_offset)?);
-        let tip = initial_state.tip();
-        if let Some(replay) = replay_log(snapshot, tip, segments, &index_files, &mut share)? {
+        let total_bytes = segments.estimate_bytes_from(snapshot.replay_offset)?;
+        let (mut share, tip) =
+            (options.replay_progress.start_replay(total_bytes), initial_state.tip());
+        if let Some(replay) =
+            replay_log(snapshot, tip, segments, &index_files, options, &mut share)?
+        {
             share.finish_replay();
-            break (replay, bounds);
+            break replay;
         }
         share.cancel_replay();
         has_lost_records = true;
@@ -120,15 +122,26 @@ fn replay_log(
     initial_tip: BlockRef,
     segments: &SegmentDirectory,
     files: &IndexFiles,
+    options: &StorageOptions,
     progress: &mut ReplayShare<'_>,
 ) -> Result<Option<CompleteReplay>, StorageError> {
-    let expected_end = snapshot.log_end;
+    let (expected_end, mut snapshot_bounds) = (snapshot.log_end, snapshot.get_bounds());
+    let mut snapshot_writer = SnapshotWriter::new(files, segments.log_id);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     let mut replayer = Replayer::new(snapshot, initial_tip);
     let mut damage = Vec::new();
     for item in &mut scanner {
         match item? {
             LogItem::Record(record) => {
+                // A start that is killed continues from here. A later segment shows that the earlier
+                // ones are durable, and the next start must find any damage or short log again.
+                if replayer.replay_cost > options.snapshot_interval_bytes
+                    && record.extent.offset.segment > replayer.catalog.log_end.segment
+                    && replayer.catalog.log_end >= expected_end
+                    && damage.is_empty()
+                {
+                    snapshot_bounds = replayer.write_snapshot(files, &mut snapshot_writer)?;
+                }
                 progress.add_bytes(record.extent.length.into());
                 if let Err(error) = replayer.push_record(&record) {
                     let offset = record.extent.offset;
@@ -155,7 +168,7 @@ fn replay_log(
         Snapshot::remove(files)?;
         return Ok(None);
     }
-    Ok(Some(CompleteReplay { replayer, damage, log_end }))
+    Ok(Some(CompleteReplay { replayer, damage, log_end, snapshot_bounds }))
 }
 
 /// Removes the local segment with `damage` if the archive has it intact, and returns whether so.

@@ -9,7 +9,7 @@ use nuvale_types::{Committee, EpochProof, Height, VoteProof};
 
 use crate::file_id::FileId;
 use crate::index::{IndexFiles, IndexState, TableId};
-use crate::log::{LogId, SegmentDirectory};
+use crate::log::{Catalog, LogId, SegmentDirectory};
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock, file};
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSN2";
@@ -48,6 +48,14 @@ pub(crate) struct Snapshot<State = CommittedState> {
 }
 
 impl Snapshot {
+    /// `index` and `catalog` must have the commits of `state`.
+    pub fn new(index: IndexState, catalog: &Catalog, state: CommittedState) -> Self {
+        let replay_offset =
+            catalog.get_lowest_offset().unwrap_or(index.committed_end).min(index.committed_end);
+        let log_end = catalog.log_end.max(index.committed_end);
+        Self { replay_offset, log_end, last_vote: catalog.last_vote.clone(), index, state }
+    }
+
     /// The snapshot from which the whole log is replayed.
     pub fn from_initial_state(state: &CommittedState) -> Self {
         Self {

@@ -42,7 +42,7 @@ impl ReplayedStore {
         let ledger_id = initial_state.epochs().ledger_id();
         let (segments, archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
-        let recovery = recovery::recover(&segments, initial_state, &options.replay_progress)?;
+        let recovery = recovery::recover(&segments, initial_state, &options)?;
         if let Some(writer) = &archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
         }

@@ -136,13 +136,9 @@ impl LedgerWriter {
     fn capture_snapshot(&mut self) -> Snapshot {
         self.replay_cost = 0;
         let (index, state) = (self.ledger.index.read().capture_state(), self.state.clone());
-        let catalog = self.ledger.log.catalog.lock();
-        let replay_offset =
-            catalog.get_lowest_offset().unwrap_or(index.committed_end).min(index.committed_end);
-        let (log_end, last_vote) =
-            (catalog.log_end.max(index.committed_end), catalog.last_vote.clone());
-        self.replay_segment = replay_offset.segment;
-        Snapshot { replay_offset, log_end, last_vote, index, state }
+        let snapshot = Snapshot::new(index, &self.ledger.log.catalog.lock(), state);
+        self.replay_segment = snapshot.replay_offset.segment;
+        snapshot
     }
 }
 

@@ -71,3 +71,31 @@ fn transfers_that_take_longer_than_the_timeout_succeed() {
     let _node = tiers.open(tiers.change_options(|archive| archive.timeout = timeout));
     tiers.wait_until_evicted(&[SEGMENT]);
 }
+
+#[test]
+fn a_replay_from_the_archive_that_is_killed_continues_where_it_stopped() {
+    let tiers = Tiers::with_history();
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    let options = StorageOptions { snapshot_interval_bytes: 1, ..tiers.build_options() };
+    let (directory, copies) = (tiers.get_data_path(""), Arc::new(Mutex::new(Vec::new())));
+    let (hook_copies, mut indexes) = (copies.clone(), vec![45, 40, 35]);
+    tiers.store.set_hook(move |_, path| {
+        if indexes.pop_if(|index| path.ends_with(&format!("log/{index:010}.segment"))).is_some() {
+            hook_copies.lock().push(copy_directory(&directory));
+        }
+        Response::Normal
+    });
+    drop(tiers.open(options.clone()));
+
+    assert_eq!(copies.lock().len(), 3);
+    for copy in copies.lock().iter() {
+        tiers.store.set_hook(|_, path| match path.ends_with(SEGMENT) {
+            true => Response::Error("403 Forbidden"),
+            false => Response::Normal,
+        });
+        let node = TestNode::open(copy.path(), options.clone());
+        assert!(!node.storage.has_lost_records);
+        tiers.store.set_hook(|_, _| Response::Normal);
+        HISTORY.assert_matches(&node.storage.ledger);
+    }
+}
