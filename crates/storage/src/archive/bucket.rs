@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
@@ -134,18 +134,24 @@ impl Bucket {
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, ArchiveError> {
-        self.run_request_within(self.timeout, name, request).await
+        let timer = tokio::time::sleep(self.timeout).map(|()| self.timeout);
+        self.run_request_until(timer, name, request).await
     }
 
-    pub async fn run_request_within<T>(
+    /// `timer` yields how long `request` has made no progress.
+    pub async fn run_request_until<T>(
         &self,
-        timeout: Duration,
+        timer: impl Future<Output = Duration>,
         name: &str,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, ArchiveError> {
-        let Ok(result) = tokio::time::timeout(timeout, request).await else {
-            let detail = format!("no progress within {timeout:?}");
-            return Err(self.build_error(ArchiveFault::Slow, name, detail));
+        let result = tokio::select! {
+            biased;
+            result = request => result,
+            timeout = timer => {
+                let detail = format!("no progress within {timeout:?}");
+                return Err(self.build_error(ArchiveFault::Slow, name, detail));
+            }
         };
         result.map_err(|error| {
             let detail = describe_error(&error);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{MultipartId, MultipartUpload, ObjectStoreExt, PutPayloadMut};
+use object_store::{MultipartId, MultipartUpload, ObjectStoreExt, PutPayload, PutPayloadMut};
 use tokio::task::JoinSet;
 
 use super::bucket::retry_request;
@@ -18,6 +18,7 @@ const PART_BYTES: usize = 8 << 20;
 const MAX_PENDING_PARTS: usize = 4;
 /// After a request has failed for this long, the upload is aborted, and the archiver starts again.
 const RETRY_DURATION: Duration = Duration::from_secs(60);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
 const RAISED_TIMEOUT_DURATION: Duration = Duration::from_secs(3600);
 
@@ -61,15 +62,15 @@ impl ObjectUpload {
         match &mut self.multipart {
             None => {
                 let payload = std::mem::take(&mut self.buffer).freeze();
-                archive.retry_write(name, || store.put(&path, payload.clone())).await?
+                archive.retry_write(name, &payload, || store.put(&path, payload.clone())).await?
             }
             Some(Multipart::S3(store, id)) => {
                 let parts: Vec<_> = self.part_ids.drain(..).flatten().collect();
                 let complete = || store.complete_multipart(&path, id, parts.clone());
-                archive.retry_write(name, complete).await?
+                archive.retry_write(name, &PutPayload::new(), complete).await?
             }
             Some(Multipart::Directory(upload)) => {
-                archive.run_write(name, upload.complete()).await?
+                archive.run_write(name, &PutPayload::new(), upload.complete()).await?
             }
         };
         self.multipart = None;
@@ -89,12 +90,13 @@ impl ObjectUpload {
                 let (store, id, path) = (store.clone(), id.clone(), archive.bucket.get_path(&name));
                 Box::pin(async move {
                     let put_part = || store.put_part(&path, &id, index, payload.clone());
-                    archive.retry_write(&name, put_part).await.map(Some)
+                    archive.retry_write(&name, &payload, put_part).await.map(Some)
                 })
             }
             Multipart::Directory(upload) => {
-                let request = upload.put_part(payload);
-                async move { archive.run_write(&name, request).await.map(|()| None) }.boxed()
+                let request = upload.put_part(payload.clone());
+                async move { archive.run_write(&name, &payload, request).await.map(|()| None) }
+                    .boxed()
             }
         };
         self.pending_parts.spawn(async move { (index, request.await) });
@@ -125,10 +127,12 @@ impl Archive {
     async fn start_multipart(&self, name: &str) -> Result<Multipart, ArchiveError> {
         let (store, path) = (self.bucket.get_store()?, self.bucket.get_path(name));
         let Some(store) = self.bucket.find_s3_store() else {
-            let upload = self.retry_write(name, || store.put_multipart(&path)).await?;
+            let upload =
+                self.retry_write(name, &PutPayload::new(), || store.put_multipart(&path)).await?;
             return Ok(Multipart::Directory(upload));
         };
-        let id = self.retry_write(name, || store.create_multipart(&path)).await?;
+        let id =
+            self.retry_write(name, &PutPayload::new(), || store.create_multipart(&path)).await?;
         Ok(Multipart::S3(store.clone(), id))
     }
 
@@ -148,30 +152,100 @@ impl Archive {
     async fn retry_write<T, Request: Future<Output = object_store::Result<T>>>(
         &self,
         name: &str,
+        payload: &PutPayload,
         send: impl Fn() -> Request,
     ) -> Result<T, ArchiveError> {
         let report_error = |error: &ArchiveError| {
             self.report_retry(error);
             self.status.lock().is_failing = true;
         };
-        retry_request(RETRY_DURATION, || self.run_write(name, send()), report_error).await
+        retry_request(RETRY_DURATION, || self.run_write(name, payload, send()), report_error).await
     }
 
-    /// The library does not show how much of a request it has sent. So that no link is too slow, the
-    /// timeout doubles when it expires.
+    /// The timeout applies to each step of sending `payload`, and then to the response. The buffers of
+    /// a socket, a proxy or a directory hide their progress, so it also doubles when it expires.
     async fn run_write<T>(
         &self,
         name: &str,
+        payload: &PutPayload,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, ArchiveError> {
         let raised = self.raised_write_timeout.lock().filter(|(_, end)| Instant::now() < *end);
         let timeout = raised.map_or(self.bucket.timeout, |(timeout, _)| timeout);
-        let result = self.bucket.run_request_within(timeout, name, request).await;
+        let result =
+            self.bucket.run_request_until(wait_for_stall(payload, timeout), name, request).await;
         if result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Slow) {
             let doubled = (2 * timeout).min(MAX_TIMEOUT_FACTOR * self.bucket.timeout);
             let end = Instant::now() + RAISED_TIMEOUT_DURATION;
             *self.raised_write_timeout.lock() = Some((doubled, end));
         }
         result
+    }
+}
+
+/// Returns `timeout` once the upload of `payload` has not advanced for that long. The library has no
+/// callback for progress, but its connection holds a reference to just the chunks that it is sending.
+async fn wait_for_stall(payload: &PutPayload, timeout: Duration) -> Duration {
+    let (mut last_index, mut last_progress_time) = (None, Instant::now());
+    while last_progress_time.elapsed() < timeout {
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL.min(timeout)).await;
+        let index = payload.iter().position(|chunk| !chunk.is_unique());
+        if index != last_index {
+            (last_index, last_progress_time) = (index, Instant::now());
+        }
+    }
+    timeout
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+    use std::thread;
+
+    use super::*;
+    use crate::archive::{Bucket, CHUNK_BYTES, FileSet, s3};
+
+    /// Much more than the buffers of two sockets hold.
+    const CHUNK_COUNT: usize = 1500;
+    const READ_INTERVAL: Duration = Duration::from_millis(3);
+    const TIMEOUT: Duration = Duration::from_secs(3);
+
+    /// Sends one request to a server that reads `read_chunk_count` chunks, and responds if that is all.
+    fn upload_to_slow_server(read_chunk_count: usize) -> Result<(), ArchiveFault> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let _server = thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            for _ in 0..read_chunk_count {
+                thread::sleep(READ_INTERVAL);
+                socket.read_exact(&mut [0; CHUNK_BYTES]).unwrap();
+            }
+            if read_chunk_count == CHUNK_COUNT {
+                socket
+                    .write_all(b"HTTP/1.1 200 OK\r\netag: 1\r\ncontent-length: 0\r\n\r\n")
+                    .unwrap();
+            }
+            socket
+        });
+        let variables = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+        let store = s3::build_s3_store("s3://b", variables.map(|it| (it.into(), endpoint.clone())));
+        let (store, bucket) = (store.unwrap(), Bucket::new("s3://b", TIMEOUT, None).unwrap());
+        let archive = Archive::new(bucket.clone(), String::new(), FileSet::default(), None);
+        let payload =
+            PutPayload::from_iter((0..CHUNK_COUNT).map(|_| Bytes::from(vec![0; CHUNK_BYTES])));
+        let path = bucket.get_path("object");
+        let request = archive.run_write("object", &payload, store.put(&path, payload.clone()));
+        bucket.get_runtime().block_on(request).map(drop).map_err(|error| error.fault)
+    }
+
+    #[test]
+    fn an_upload_that_advances_outlasts_the_timeout() {
+        assert_eq!(upload_to_slow_server(CHUNK_COUNT), Ok(()));
+    }
+
+    #[test]
+    fn an_upload_that_stalls_times_out() {
+        assert_eq!(upload_to_slow_server(10), Err(ArchiveFault::Slow));
     }
 }
