@@ -15,6 +15,9 @@ use curve25519_dalek::scalar::Scalar;
 /// no sequence of keys can make verification more than twice as expensive as without tables.
 pub const MIN_USE_COUNT: u32 = 8;
 
+/// A call with this many equations, as in an audit, uses larger tables: see `journal/audit.md`.
+pub const MIN_BULK_EQUATION_COUNT: usize = 640;
+
 /// The terms of `[s]B - [k]A = R`, where `A` is the key.
 #[derive(Clone, Copy, Debug)]
 pub struct Equation {

@@ -3,7 +3,9 @@
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
-use nuvale_ed25519::{Equation, MIN_USE_COUNT, confirm_equations, is_supported};
+use nuvale_ed25519::{
+    Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT, confirm_equations, is_supported,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -55,6 +57,17 @@ proptest! {
             cases.into_iter().map(|(equation, holds)| (equation, holds && is_supported())).unzip();
         confirm_equations(&equations.repeat(MIN_USE_COUNT as usize));
         prop_assert_eq!(confirm_equations(&equations), expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4))]
+    #[test]
+    fn exactly_the_true_equations_of_a_bulk_call_are_confirmed(cases in vec(generate_equation(), 100..108)) {
+        let (equations, expected): (Vec<_>, Vec<_>) =
+            cases.into_iter().map(|(equation, holds)| (equation, holds && is_supported())).unzip();
+        let copy_count = 4 * MIN_BULK_EQUATION_COUNT / equations.len();
+        prop_assert_eq!(confirm_equations(&equations.repeat(copy_count)), expected.repeat(copy_count));
     }
 }
 

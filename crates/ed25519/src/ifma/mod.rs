@@ -13,59 +13,143 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::sync::Cache;
 
 use self::point::Points;
-use self::table::{BasepointTable, KeyTable, PASS_COUNT, Term, convert_to_signs, load_addends};
-use crate::{Equation, MIN_USE_COUNT};
+use self::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
+use crate::{Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT};
 
 const LANE_COUNT: usize = 8;
-/// A multiple of 4, the most lanes that one equation gets.
-const TERMS_PER_PASS: usize = KeyTable::COMB_COUNT + BasepointTable::COMB_COUNT;
-const TERMS_PER_EQUATION: usize = PASS_COUNT * TERMS_PER_PASS;
-/// Limits the key tables of a process to 48 MiB.
-const MAX_KEY_COUNT: usize = 8192;
 
-#[derive(Default)]
-struct CachedKey {
-    use_count: AtomicU32,
-    /// Of `-A`. Holds `None` if the key is not a point of prime order.
-    table: OnceLock<Option<KeyTable>>,
+/// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint. In short calls with hundreds of
+/// keys, more teeth cost more in cache misses than they save in additions.
+static SMALL_TABLES: LazyLock<Tables<4, 8>> = LazyLock::new(|| Tables::new(8192, MIN_USE_COUNT));
+/// 48 KiB per key and 48 MiB at most, and 288 KiB for the basepoint. They take 56 additions, not 96.
+static LARGE_TABLES: LazyLock<Tables<8, 11>> = LazyLock::new(|| Tables::new(1024, 256));
+
+/// The tables with these numbers of teeth per comb.
+struct Tables<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> {
+    basepoint: OnceLock<Table<BASEPOINT_TEETH>>,
+    keys: Cache<[u8; 32], Arc<CachedKey<KEY_TEETH>>>,
+    /// A key gets its table at this use.
+    min_use_count: u32,
 }
 
-static BASEPOINT_TABLE: OnceLock<BasepointTable> = OnceLock::new();
-static KEYS: LazyLock<Cache<[u8; 32], Arc<CachedKey>>> =
-    LazyLock::new(|| Cache::new(MAX_KEY_COUNT));
+#[derive(Default)]
+struct CachedKey<const TOOTH_COUNT: usize> {
+    use_count: AtomicU32,
+    /// Of `-A`. Holds `None` if the key is not a point of prime order.
+    table: OnceLock<Option<Table<TOOTH_COUNT>>>,
+}
 
 #[target_feature(enable = "avx512ifma")]
 pub fn confirm_equations(equations: &[Equation]) -> Vec<bool> {
-    // Each key is looked up once. Threads that verify the same keys would contend for its cache entry.
-    let mut indexes: Vec<_> = (0..equations.len()).collect();
-    indexes.sort_unstable_by_key(|index| &equations[*index].key.0);
-    let groups = indexes.chunk_by(|left, right| equations[*left].key.0 == equations[*right].key.0);
-    let keys: Vec<_> = groups
-        .map(|group| (group, record_key_uses(&equations[group[0]].key, group.len())))
-        .collect();
-    let mut tables = Vec::with_capacity(equations.len());
-    for (group, key) in &keys {
-        if let Some(Some(table)) = key.table.get() {
-            tables.extend(group.iter().map(|index| (*index, table)));
-        }
-    }
-    let chunks = split_into_chunks(&tables);
-    let mut terms = Vec::with_capacity(LANE_COUNT * TERMS_PER_EQUATION);
-    let mut evaluate_chunk = |chunk: &[(usize, _)]| {
-        terms.clear();
-        for &(index, table) in chunk {
-            push_terms(&equations[index], table, &mut terms);
-        }
-        sum_terms(terms.as_chunks().0)
-    };
-    let points: Vec<_> = chunks.iter().map(|chunk| evaluate_chunk(chunk)).collect();
     let mut results = vec![false; equations.len()];
-    for (chunk, encodings) in chunks.iter().zip(Points::compress_all(&points)) {
-        for (&(index, _), actual) in chunk.iter().zip(encodings) {
-            results[index] = actual == equations[index].r.0;
+    if equations.len() >= MIN_BULK_EQUATION_COUNT {
+        LARGE_TABLES.confirm_equations(equations, &mut results);
+    }
+    SMALL_TABLES.confirm_equations(equations, &mut results);
+    results
+}
+
+impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BASEPOINT_TEETH> {
+    const TERMS_PER_PASS: usize =
+        Table::<KEY_TEETH>::COMB_COUNT + Table::<BASEPOINT_TEETH>::COMB_COUNT;
+
+    fn new(max_key_count: usize, min_use_count: u32) -> Self {
+        Self { basepoint: OnceLock::new(), keys: Cache::new(max_key_count), min_use_count }
+    }
+
+    /// Evaluates each equation whose item of `results` is false, if its key has a table.
+    #[target_feature(enable = "avx512ifma")]
+    fn confirm_equations(&self, equations: &[Equation], results: &mut [bool]) {
+        // Each key is looked up once. Threads that verify the same keys would contend for its cache entry.
+        let mut indexes: Vec<_> = (0..equations.len()).filter(|index| !results[*index]).collect();
+        let get_key = |index: &usize| -> [u64; 4] { bytemuck::must_cast(equations[*index].key.0) };
+        indexes.sort_unstable_by_key(|index| get_key(index)[0]);
+        let keys: Vec<_> = (indexes.chunk_by(|left, right| get_key(left) == get_key(right)))
+            .map(|group| (group, self.record_key_uses(&equations[group[0]].key, group.len())))
+            .collect();
+        let mut tables = Vec::with_capacity(indexes.len());
+        for (group, key) in &keys {
+            if let Some(Some(table)) = key.table.get() {
+                tables.extend(group.iter().map(|index| (*index, table)));
+            }
+        }
+        let chunks = split_into_chunks(&tables);
+        let mut terms = Vec::with_capacity(LANE_COUNT * PASS_COUNT * Self::TERMS_PER_PASS);
+        let mut evaluate_chunk = |chunk: &[(usize, _)]| {
+            terms.clear();
+            for &(index, table) in chunk {
+                self.push_terms(&equations[index], table, &mut terms);
+            }
+            Self::sum_terms(&terms)
+        };
+        let points: Vec<_> = chunks.iter().map(|chunk| evaluate_chunk(chunk)).collect();
+        for (chunk, encodings) in chunks.iter().zip(Points::compress_all(&points)) {
+            for (&(index, _), actual) in chunk.iter().zip(encodings) {
+                results[index] = actual == equations[index].r.0;
+            }
         }
     }
-    results
+
+    #[target_feature(enable = "avx512ifma")]
+    fn record_key_uses(
+        &self,
+        key: &CompressedEdwardsY,
+        use_count: usize,
+    ) -> Arc<CachedKey<KEY_TEETH>> {
+        let Ok(cached) =
+            self.keys.get_or_insert_with(&key.0, || Ok::<_, Infallible>(Arc::default()));
+        let record_use =
+            |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == self.min_use_count;
+        if cached.table.get().is_none() && (0..use_count).any(record_use) {
+            cached.table.get_or_init(|| Table::new(-key.decompress()?));
+        }
+        cached
+    }
+
+    /// Appends the terms of `[s]B - [k]A`, by pass.
+    #[target_feature(enable = "avx512ifma")]
+    fn push_terms<'table>(
+        &'table self,
+        equation: &Equation,
+        key_table: &'table Table<KEY_TEETH>,
+        terms: &mut Vec<Term<'table>>,
+    ) {
+        let basepoint_table = self.basepoint.get_or_init(|| {
+            Table::new(ED25519_BASEPOINT_POINT).expect("the basepoint is of prime order")
+        });
+        for (k, s) in convert_to_signs(&equation.k).into_iter().zip(convert_to_signs(&equation.s)) {
+            key_table.push_terms(k, terms);
+            basepoint_table.push_terms(s, terms);
+        }
+    }
+
+    /// Lane `i` of the result is the sum of the terms of equation `i`, in which pass `j` counts `2^j`
+    /// times. Fewer than five equations each spread over several lanes, if those divide a pass.
+    #[target_feature(enable = "avx512ifma")]
+    fn sum_terms(terms: &[Term]) -> Points {
+        let terms_per_equation = PASS_COUNT * Self::TERMS_PER_PASS;
+        let equation_count = terms.len() / terms_per_equation;
+        let lanes_per_equation = (LANE_COUNT / equation_count.next_power_of_two().max(2))
+            .min(1 << Self::TERMS_PER_PASS.trailing_zeros());
+        let terms_by_lane: [_; LANE_COUNT] = std::array::from_fn(|lane| {
+            let equation_index = lane / lanes_per_equation % equation_count;
+            &terms[equation_index * terms_per_equation + lane % lanes_per_equation..]
+        });
+        let mut sums = Points::build_identity();
+        for pass_index in (0..PASS_COUNT).rev() {
+            for offset in (0..Self::TERMS_PER_PASS).step_by(lanes_per_equation) {
+                let index = pass_index * Self::TERMS_PER_PASS + offset;
+                sums.add_affine(&load_addends(&terms_by_lane, index));
+            }
+            if pass_index > 0 {
+                sums = sums.double();
+            }
+        }
+        for _ in 0..lanes_per_equation.ilog2() {
+            sums = sums.add_adjacent_lanes();
+        }
+        sums
+    }
 }
 
 /// A chunk costs as much as one of 2, 4 or 8 equations, so each is at most one short of those.
@@ -76,55 +160,4 @@ fn split_into_chunks<T>(mut items: &[T]) -> Vec<&[T]> {
         chunks.extend(items.split_off(..capacity.min(items.len())));
     }
     chunks
-}
-
-/// Builds the key's table at its `MIN_USE_COUNT`-th use.
-#[target_feature(enable = "avx512ifma")]
-fn record_key_uses(key: &CompressedEdwardsY, use_count: usize) -> Arc<CachedKey> {
-    let Ok(cached) = KEYS.get_or_insert_with(&key.0, || Ok::<_, Infallible>(Arc::default()));
-    let record_use = |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == MIN_USE_COUNT;
-    if cached.table.get().is_none() && (0..use_count).any(record_use) {
-        cached.table.get_or_init(|| KeyTable::new(-key.decompress()?));
-    }
-    cached
-}
-
-/// Appends the terms of `[s]B - [k]A`, by pass.
-#[target_feature(enable = "avx512ifma")]
-fn push_terms<'table>(
-    equation: &Equation,
-    key_table: &'table KeyTable,
-    terms: &mut Vec<Term<'table>>,
-) {
-    let basepoint_table = BASEPOINT_TABLE.get_or_init(|| {
-        BasepointTable::new(ED25519_BASEPOINT_POINT).expect("the basepoint is of prime order")
-    });
-    for (k, s) in convert_to_signs(&equation.k).into_iter().zip(convert_to_signs(&equation.s)) {
-        terms.extend(key_table.select_terms(k));
-        terms.extend(basepoint_table.select_terms(s));
-    }
-}
-
-/// Lane `i` of the result is the sum of `equations[i]`, in which pass `j` counts `2^j` times. Fewer
-/// than five equations each spread over several lanes.
-#[target_feature(enable = "avx512ifma")]
-fn sum_terms(equations: &[[Term; TERMS_PER_EQUATION]]) -> Points {
-    let lanes_per_equation = LANE_COUNT / equations.len().next_power_of_two().max(2);
-    let terms_by_lane: [_; LANE_COUNT] = std::array::from_fn(|lane| {
-        &equations[lane / lanes_per_equation % equations.len()][lane % lanes_per_equation..]
-    });
-    let mut sums = Points::build_identity();
-    for pass_index in (0..PASS_COUNT).rev() {
-        for offset in (0..TERMS_PER_PASS).step_by(lanes_per_equation) {
-            let terms = terms_by_lane.map(|terms| terms[pass_index * TERMS_PER_PASS + offset]);
-            sums = sums.add_affine(&load_addends(terms));
-        }
-        if pass_index > 0 {
-            sums = sums.double();
-        }
-    }
-    for _ in 0..lanes_per_equation.ilog2() {
-        sums = sums.add_adjacent_lanes();
-    }
-    sums
 }

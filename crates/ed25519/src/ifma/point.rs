@@ -44,13 +44,14 @@ impl Points {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn add_affine(&self, addends: &Addends) -> Self {
+    #[inline]
+    pub fn add_affine(&mut self, addends: &Addends) {
         let a = self.y.subtract(&self.x).multiply(&addends.y_minus_x);
         let b = self.y.add(&self.x).multiply(&addends.y_plus_x);
         let c = self.t.multiply(&addends.twice_dxy);
         let d = self.z.add(&self.z);
         let (e, f, g, h) = (b.subtract(&a), d.subtract(&c), d.add(&c), b.add(&a));
-        Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) }
+        *self = Self { x: e.multiply(&f), y: g.multiply(&h), z: f.multiply(&g), t: e.multiply(&h) };
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -66,7 +67,9 @@ impl Points {
     #[target_feature(enable = "avx512ifma")]
     fn add(&self, other: &Self) -> Self {
         let addends = Addends::from_coordinates(&other.x, &other.y, &other.t);
-        Self { z: self.z.multiply(&other.z), ..*self }.add_affine(&addends)
+        let mut sum = Self { z: self.z.multiply(&other.z), ..*self };
+        sum.add_affine(&addends);
+        sum
     }
 
     /// Lane `i` of the result is the sum of lanes `2i` and `2i + 1`, for `i` below 4.

@@ -29,18 +29,17 @@ const SQRT_MINUS_ONE: Encoding = bytemuck::must_cast([
 pub const PASS_COUNT: usize = 8;
 const TEETH_PER_PASS: usize = 256 / PASS_COUNT;
 
-/// 6 KiB. With hundreds of keys, more teeth cost more in cache misses than they save in additions.
-pub type KeyTable = Table<4>;
-/// 48 KiB.
-pub type BasepointTable = Table<8>;
-
 /// Returns the signs of the powers of two whose sum is `scalar`, by pass. A set bit stands for `+`.
 #[target_feature(enable = "avx512ifma")]
 pub fn convert_to_signs(scalar: &Scalar) -> [u32; PASS_COUNT] {
     /// `(2^256 - 1) / 2`.
     static OFFSET: LazyLock<Scalar> =
         LazyLock::new(|| Scalar::from_bytes_mod_order([u8::MAX; 32]).div_by_2());
-    let bytes: __m256i = bytemuck::must_cast((scalar + *OFFSET).to_bytes());
+    let [left, right] =
+        [scalar, &OFFSET].map(|it| bytemuck::must_cast::<_, [u128; 2]>(it.to_bytes()));
+    // Both are below 2^253, so the sum needs no reduction.
+    let (low, has_carry) = left[0].overflowing_add(right[0]);
+    let bytes: __m256i = bytemuck::must_cast([low, left[1] + right[1] + u128::from(has_carry)]);
     // Pass `i` has bit `i` of each byte.
     std::array::from_fn(|index| {
         _mm256_movemask_epi8(_mm256_sllv_epi32(bytes, _mm256_set1_epi32(7 - index as i32))) as u32
@@ -66,7 +65,7 @@ pub struct Term<'table> {
 pub struct Table<const TOOTH_COUNT: usize>(Vec<Entry>);
 
 impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
-    pub const COMB_COUNT: usize = TEETH_PER_PASS / TOOTH_COUNT;
+    pub const COMB_COUNT: usize = TEETH_PER_PASS.div_ceil(TOOTH_COUNT);
     const ENTRIES_PER_COMB: usize = 1 << (TOOTH_COUNT - 1);
 
     /// Returns `None` unless `point` is of prime order, because the signs are modulo that order.
@@ -77,7 +76,9 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
         }
         let half = point * Scalar::ONE.div_by_2();
         let powers = std::iter::successors(Some(half), |power| Some(power + power));
-        let teeth: Vec<_> = powers.take(256).step_by(PASS_COUNT).collect();
+        let mut teeth: Vec<_> = powers.take(256).step_by(PASS_COUNT).collect();
+        // The identity completes the last comb, since its sign does not matter.
+        teeth.resize(Self::COMB_COUNT * TOOTH_COUNT, EdwardsPoint::default());
         let mut sums = Vec::with_capacity(Self::COMB_COUNT * Self::ENTRIES_PER_COMB);
         for (highest, others) in teeth.chunks(TOOTH_COUNT).filter_map(<[_]>::split_last) {
             let first_index = sums.len();
@@ -92,28 +93,31 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
         Some(Self(convert_to_entries(&sums)))
     }
 
-    /// One term per comb, for the `signs` of one pass. Each entry is prefetched, because a table is
+    /// Appends one term per comb, for the `signs` of one pass. Each entry is prefetched, because a table is
     /// rarely in the processor's cache.
     #[target_feature(enable = "avx512ifma")]
-    pub fn select_terms(&self, signs: u32) -> impl Iterator<Item = Term<'_>> {
-        (0..Self::COMB_COUNT).map(move |comb_index| {
+    #[inline]
+    pub fn push_terms<'table>(&'table self, signs: u32, terms: &mut Vec<Term<'table>>) {
+        for comb_index in 0..Self::COMB_COUNT {
             let signs = signs as usize >> (comb_index * TOOTH_COUNT);
             let is_negative = signs & Self::ENTRIES_PER_COMB == 0;
             let index = select_unpredictable(is_negative, !signs, signs) % Self::ENTRIES_PER_COMB;
             let entry = &self.0[comb_index * Self::ENTRIES_PER_COMB + index];
             _mm_prefetch::<_MM_HINT_T1>(entry.sum_and_difference.as_ptr().cast());
             _mm_prefetch::<_MM_HINT_T1>(entry.twice_dxy.as_ptr().cast());
-            Term { entry, is_negative }
-        })
+            terms.push(Term { entry, is_negative });
+        }
     }
 }
 
+/// Loads the term at `index` of each lane.
 #[target_feature(enable = "avx512ifma")]
 #[inline]
-pub fn load_addends(terms: [Term; LANE_COUNT]) -> Addends {
+pub fn load_addends(terms_by_lane: &[&[Term]; LANE_COUNT], index: usize) -> Addends {
     let [mut y_plus_x, mut y_minus_x, mut twice_dxy] = [[[0; 32]; LANE_COUNT]; 3];
     let mut negation_mask = 0;
-    for (lane, Term { entry, is_negative }) in terms.into_iter().enumerate() {
+    for (lane, terms) in terms_by_lane.iter().enumerate() {
+        let Term { entry, is_negative } = terms[index];
         y_plus_x[lane] = entry.sum_and_difference[usize::from(is_negative)];
         y_minus_x[lane] = entry.sum_and_difference[usize::from(!is_negative)];
         twice_dxy[lane] = entry.twice_dxy;
