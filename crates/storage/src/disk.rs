@@ -1,5 +1,7 @@
 //! Reads and writes of whole pages, on disks that lose sectors or refuse direct I/O.
 
+mod read_buffer;
+
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
+use self::read_buffer::fill_buffer;
 use crate::error::IoContext;
 use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, is_media_error};
 use crate::{DiskUsage, StorageError, StorageOptions};
@@ -96,9 +99,9 @@ impl PagedFile {
     /// Reads `length` bytes at any offset, or fewer at the end of the file.
     pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StorageError> {
         let skipped = (offset - align_down(offset)) as usize;
-        let mut buffer = AlignedBuffer::from_zeros((skipped + length).next_multiple_of(PAGE_BYTES));
-        let end = self.read_pages(align_down(offset), &mut buffer)?.min(skipped + length);
-        Ok(buffer.into_bytes().slice(skipped.min(end)..end))
+        let buffer_bytes = (skipped + length).next_multiple_of(PAGE_BYTES);
+        let bytes = fill_buffer(buffer_bytes, |pages| self.read_pages(align_down(offset), pages))?;
+        Ok(bytes.slice(skipped.min(bytes.len())..(skipped + length).min(bytes.len())))
     }
 
     /// A page that the disk cannot read is filled with bytes that fail every checksum, so it is
