@@ -10,6 +10,7 @@ use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Committee, Epoch, EpochChain, Height};
 
+use crate::chunk::CommittedBlock;
 use crate::copy::{Interruption, LedgerCopy};
 use crate::evidence::find_evidence;
 use crate::expectations::{Contradiction, list_leaf_hashes};
@@ -194,15 +195,13 @@ impl Comparison {
     fn run(&mut self, mut show_progress: impl FnMut(Progress)) -> Result<(), Interruption> {
         let highest = self.expectations.find_highest();
         self.expectations.start_at(self.copies[0].state().tip().checkpoint);
-        while let Some(block) = self.take_agreed_block()? {
+        while let Some(CommittedBlock { block, payload_bytes }) = self.take_agreed_block()? {
             if let Err(contradiction) =
                 self.expectations.check_block(&block, self.totals.checkpoint.size)
             {
                 return Err(self.report_contradiction(contradiction).into());
             }
-            let payload_bytes =
-                block.iter_appended().map(|(_, entries)| entries.get_payload_bytes());
-            self.totals.payload_byte_count += payload_bytes.sum::<usize>() as u64;
+            self.totals.payload_byte_count += payload_bytes as u64;
             self.check_time(&block.full_block.block.header);
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
@@ -229,7 +228,7 @@ impl Comparison {
     }
 
     /// Takes the lowest block that any copy has left, from every copy that has its slot.
-    fn take_agreed_block(&mut self) -> Result<Option<Arc<ExecutedBlock>>, Interruption> {
+    fn take_agreed_block(&mut self) -> Result<Option<CommittedBlock>, Interruption> {
         let mut next_blocks = Vec::with_capacity(self.copies.len());
         for (index, copy) in self.copies.iter_mut().enumerate() {
             if copy.peek_block()?.is_none() {
@@ -241,7 +240,7 @@ impl Comparison {
             return Ok(None);
         };
         next_blocks.retain(|(_, block)| get_slot(block) == slot);
-        let (first_index, first) = &next_blocks[0];
+        let ((first_index, first), mut agreed_block) = (&next_blocks[0], None);
         for (index, block) in &next_blocks {
             if block.full_block.id != first.full_block.id {
                 let [left, right] = [first, block].map(|block| list_leaf_hashes(block));
@@ -254,9 +253,9 @@ impl Comparison {
                 let position = self.totals.checkpoint.size + equal_count as u64;
                 return Err(self.report_fork(position, description, slot).into());
             }
-            self.copies[*index].skip_block();
+            agreed_block = self.copies[*index].take_block();
         }
-        Ok(Some(first.clone()))
+        Ok(agreed_block)
     }
 
     fn report_contradiction(&mut self, contradiction: Contradiction) -> Finding {
@@ -280,7 +279,7 @@ impl Comparison {
         for copy in &mut self.copies {
             while copy.peek_block().is_ok_and(|next| next.is_some_and(|next| get_slot(next) <= end))
             {
-                copy.skip_block();
+                copy.take_block();
             }
         }
         let logged = self.copies.iter().flat_map(LedgerCopy::iter_recent_records).cloned();

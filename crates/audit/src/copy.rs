@@ -9,7 +9,7 @@ use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
-use crate::chunk::{Chunk, ReplayedPart};
+use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
@@ -40,9 +40,9 @@ pub(crate) struct LedgerCopy {
     /// The rest of a chunk that no worker has replayed.
     pending_items: std::vec::IntoIter<CheckedItem>,
     /// The last references to the blocks of the last replayed chunk, which a worker frees.
-    retained_blocks: Vec<Arc<ExecutedBlock>>,
+    retained_blocks: Vec<CommittedBlock>,
     /// Verified blocks that the audit has not taken yet.
-    committed_blocks: VecDeque<Arc<ExecutedBlock>>,
+    committed_blocks: VecDeque<CommittedBlock>,
     recent_records: VecDeque<(LogRecord, Option<LogOffset>)>,
     uncommitted_bytes: usize,
     has_torn_tail: bool,
@@ -93,7 +93,7 @@ impl LedgerCopy {
                 }
             }
         }
-        Ok(self.committed_blocks.front())
+        Ok(self.committed_blocks.front().map(|committed| &committed.block))
     }
 
     /// Returns false at the end of the copy.
@@ -189,7 +189,7 @@ impl LedgerCopy {
             if tail_sizes.contains(&certificate.checkpoint().size)
                 && let Ok(Some(commit)) = self.replay.push_record(record)
             {
-                self.committed_blocks.extend(commit.blocks);
+                self.committed_blocks.extend(commit.blocks.into_iter().map(CommittedBlock::new));
             }
         }
     }
@@ -198,8 +198,8 @@ impl LedgerCopy {
         !self.committed_blocks.is_empty()
     }
 
-    pub fn skip_block(&mut self) {
-        self.committed_blocks.pop_front();
+    pub fn take_block(&mut self) -> Option<CommittedBlock> {
+        self.committed_blocks.pop_front()
     }
 
     pub fn iter_recent_records(&self) -> impl Iterator<Item = &LogRecord> {
@@ -270,7 +270,7 @@ impl LedgerCopy {
 
         match self.replay.push_record_with(record, votes) {
             Ok(Some(commit)) => {
-                self.committed_blocks.extend(commit.blocks);
+                self.committed_blocks.extend(commit.blocks.into_iter().map(CommittedBlock::new));
                 self.uncommitted_bytes = 0;
                 Ok(())
             }

@@ -3,7 +3,7 @@
 //! | Stage | Runs on |
 //! |---|---|
 //! | Read and form chunks | `audit-reader` |
-//! | Decode and hash | Workers |
+//! | Decode, hash and forecast the execution | Workers |
 //! | Compute the state before each chunk | `audit-splitter` |
 //! | Verify signatures and replay | Workers |
 
@@ -20,8 +20,8 @@ use crate::chunk::{Chunk, HashedChunk};
 use crate::source::{Content, Item, Items};
 use crate::throttle::Throttle;
 
-/// The records of one job. At peak load that is about 1,500 signatures to verify together.
-const CHUNK_BYTES: usize = 2 << 20;
+/// The records of one job. At peak load that is about 900 signatures to verify together.
+const CHUNK_BYTES: usize = 1280 << 10;
 /// What a record costs besides its batches, as bytes.
 const RECORD_OVERHEAD_BYTES: usize = 2048;
 /// How many chunks per thread may be past the splitter. One more may precede it.
@@ -148,9 +148,9 @@ fn split_replay(
     for job in hashed_chunks {
         let mut has_failed = false;
         let spawn_verification = |job: Receiver<HashedChunk>| {
-            let chunk = job.recv().expect("a worker thread has panicked");
-            let part = replay.extract_part(&chunk.records);
-            has_failed = replay.skip_records(&chunk.records).is_err();
+            let mut chunk = job.recv().expect("a worker thread has panicked");
+            let (part, result) = replay.split_part(&chunk.records, chunk.forecast.take());
+            has_failed = result.is_err();
             let epochs = replay.state().epochs().clone();
             spawn_job(pool, move || chunk.verify_items(part, &epochs))
         };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_storage::StoredBlock;
 use nuvale_types::{
@@ -23,6 +24,8 @@ pub(crate) struct CheckedItem {
 
 pub(crate) fn hash_item(mut item: Item) -> CheckedItem {
     if let Content::EncodedBlock(body) = item.content {
+        // Its slices then count their references apart from those of other threads' blocks.
+        let body = Bytes::from_owner(body);
         item.content = StoredBlock::decode(body).map_or_else(Content::Malformed, Content::Block);
     }
     CheckedItem {

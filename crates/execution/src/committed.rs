@@ -11,7 +11,7 @@ use nuvale_types::{
     StreamKey, VerifiedCertificate, VerifyError,
 };
 
-use crate::{ExecutedBlock, Execution};
+use crate::ExecutedBlock;
 
 /// Blocks that one certificate newly commits, lowest first. `blocks` is empty only for the first
 /// certificate of an epoch, if that commits the genesis block.
@@ -176,22 +176,28 @@ impl CommittedState {
         Self { certificate: None, ..self }
     }
 
-    /// Applies the combined execution of the blocks that `certificate` newly commits.
-    pub(crate) fn apply_execution(
+    /// Applies the combined execution of the blocks up to `tip`.
+    pub(crate) fn advance_tip(
         &mut self,
-        execution: Execution,
-        certificate: VerifiedCertificate,
+        changed_heads: impl IntoIterator<Item = (StreamKey, StreamHead)>,
+        frontier: Frontier,
+        tip: BlockRef,
+        certificate: Option<VerifiedCertificate>,
     ) {
-        for (stream, head) in execution.changed_heads {
+        for (stream, head) in changed_heads {
             self.streams.set_head(stream, head);
         }
-        (self.tip, self.frontier) = (certificate.committed_block(), execution.frontier);
-        self.certificate = Some(certificate);
+        (self.tip, self.frontier, self.certificate) = (tip, frontier, certificate);
     }
 
-    /// A copy with only the heads of `streams`, and the stream counts of their members.
-    pub(crate) fn extract_part(&self, streams: impl Iterator<Item = StreamKey>) -> Self {
-        let mut table = StreamTable::default();
+    /// A copy with only the heads of `streams`, the stream counts of their members, and the other
+    /// streams of `heads`.
+    pub(crate) fn extract_part(
+        &self,
+        heads: HashMap<StreamKey, StreamHead>,
+        streams: impl Iterator<Item = StreamKey>,
+    ) -> Self {
+        let mut table = StreamTable { heads, ..StreamTable::default() };
         for stream @ StreamKey { member_id, .. } in streams {
             table.heads.extend(self.streams.heads.get_key_value(&stream));
             table.stream_counts.extend(self.streams.stream_counts.get_key_value(&member_id));

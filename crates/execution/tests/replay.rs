@@ -166,8 +166,17 @@ fn parts_of_any_length_give_the_state_of_a_serial_replay() {
         let repeated = chain.commit_batches(commit.blocks[0].full_block.batches.clone());
         records.extend([log_block(&commit), log_block(&repeated), log_last_vote(&commit)]);
     }
+    // The skipped submission has the leaves of the appended one, and another previous hash.
+    let head = chain.state.streams().get_head(STREAM);
+    let submissions = [StreamHead { last_leaf_hash: Digest::ZERO, ..head }, head]
+        .map(|head| sign_submission(chain.state.committee(), STREAM, head, &["d"; 11]));
+    let batch = chain.build_batch(submissions.into(), Vec::new());
+    records.push(log_block(&chain.commit_batches(vec![batch])));
+    let other_stream = StreamKey { stream_id: StreamId(1), ..STREAM };
+    records.extend((0..4).map(|_| log_block(&chain.commit_entries(other_stream, &["e"; 3]))));
     records.extend(log_commits(&[commit_epoch_change(&mut chain)]));
     records.extend(log_commits(&commit_blocks(&mut chain, 5, "c")));
+    assert!(records.chunks(9).filter_map(Forecast::from_records).count() > 1);
 
     let describe = |replay: &Replay| {
         let Recovered { state, recent_blocks, uncommitted_blocks, last_vote } =
@@ -178,8 +187,8 @@ fn parts_of_any_length_give_the_state_of_a_serial_replay() {
         let [mut serial, mut skipping, mut merged] =
             [(); 3].map(|()| Replay::new(start_chain().state));
         for records in records.chunks(part_length) {
-            let mut part = skipping.extract_part(records);
-            skipping.skip_records(records).unwrap();
+            let (mut part, result) = skipping.split_part(records, Forecast::from_records(records));
+            result.unwrap();
             for record in records {
                 serial.push_record(record.clone()).unwrap();
                 part.push_record(record.clone()).unwrap();

@@ -1,5 +1,6 @@
 //! What a node logs, and how it rebuilds its state from that log.
 
+mod forecast;
 mod parts;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use nuvale_types::{
     VerifiedCertificate, VerifiedVotes, VerifyError, VoteProof,
 };
 
+pub use self::forecast::Forecast;
 use crate::{
     Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, validate_block,
 };
@@ -30,6 +32,10 @@ pub enum LogRecord {
 }
 
 impl LogRecord {
+    fn as_block(&self) -> Option<&Arc<FullBlock>> {
+        if let Self::Block(block) = self { Some(block) } else { None }
+    }
+
     pub fn find_epoch(&self) -> Option<Epoch> {
         match self {
             Self::Block(full_block) => Some(full_block.block.header.epoch),

@@ -1,24 +1,44 @@
 //! Splits a replay into parts that can run on different threads.
 //!
-//! Only the stream heads and the Merkle frontier carry over from one block to the next. Computing
-//! those alone takes a quarter of the time of a replay of short blocks: see `journal/audit.md`.
+//! Only the stream heads and the Merkle frontier carry over from one block to the next, and a
+//! [`Forecast`] has most of their changes ready: see `journal/audit.md`.
 
-use nuvale_types::{Certificate, Height, VerifyError};
+use std::sync::Arc;
 
-use super::{LogRecord, Replay};
+use foldhash::HashMap;
+use nuvale_types::{Certificate, Height, StreamHead, StreamKey, VerifyError};
+
+use super::{Forecast, LogRecord, Replay};
+use crate::{Execution, FullBlock};
 
 impl Replay {
-    /// A copy that can replay `records`. It has only the streams that they and the uncommitted
-    /// blocks write, so its size does not depend on the number of streams.
-    pub fn extract_part(&self, records: &[LogRecord]) -> Self {
-        let new_blocks = records.iter().filter_map(|record| match record {
-            LogRecord::Block(block) => Some(block),
-            _ => None,
-        });
+    /// Returns a copy that can replay `records`, and reaches the state that this gives if it succeeds.
+    /// It may accept invalid records, so the caller must push them to the copy. `forecast` is theirs.
+    pub fn split_part(
+        &mut self,
+        records: &[LogRecord],
+        forecast: Option<Forecast>,
+    ) -> (Self, Result<(), VerifyError>) {
+        let (skipped_count, part) = forecast
+            .and_then(|it| Some(it.record_count).zip(self.apply_forecast(records, it)))
+            .unwrap_or_else(|| (0, self.extract_part(HashMap::default(), records)));
+        (part, self.skip_records(&records[skipped_count..]))
+    }
+
+    /// A copy with `heads`, and the streams that `records` and the uncommitted blocks write. So its
+    /// size does not depend on the number of streams.
+    pub(super) fn extract_part(
+        &self,
+        heads: HashMap<StreamKey, StreamHead>,
+        records: &[LogRecord],
+    ) -> Self {
+        let new_blocks = records.iter().filter_map(LogRecord::as_block);
         let blocks = self.uncommitted_blocks.values().chain(new_blocks);
         let submissions = blocks.flat_map(|block| &block.batches).flat_map(|it| it.submissions());
         Self {
-            state: self.state.extract_part(submissions.map(|submission| submission.stream())),
+            state: self
+                .state
+                .extract_part(heads, submissions.map(|submission| submission.stream())),
             recent_blocks: self.recent_blocks.clone(),
             uncommitted_blocks: self.uncommitted_blocks.clone(),
             last_vote: self.last_vote.clone(),
@@ -33,10 +53,8 @@ impl Replay {
         self.last_vote = last_vote;
     }
 
-    /// Reaches the state that pushing `records` gives, provided that pushing them succeeds. It may
-    /// accept invalid records, so the caller must also push them to an extracted part.
-    pub fn skip_records(&mut self, records: &[LogRecord]) -> Result<(), VerifyError> {
-        let start = self.extract_part(&[]);
+    fn skip_records(&mut self, records: &[LogRecord]) -> Result<(), VerifyError> {
+        let start = self.extract_part(HashMap::default(), &[]);
         if self.skip_within_epoch(records).is_some() {
             return Ok(());
         }
@@ -58,16 +76,25 @@ impl Replay {
         let Some((_, certificate)) = highest else { return Some(()) };
         let certificate = certificate.verify(self.state.committee()).ok()?;
         let target = certificate.committed_block();
-        let mut builder = self.state.start_block(&[]);
-        for block in self.find_chain(target.height, target.digest).ok()? {
-            for batch in &block.batches {
-                builder.try_add_batch(batch, |_| true);
-            }
+        let execution = self.execute_as_one(&self.find_chain(target.height, target.digest).ok()?);
+        if execution.seal.is_some() || execution.checkpoint != target.checkpoint {
+            return None;
         }
-        let execution = Some(builder.finish())
-            .filter(|it| it.seal.is_none() && it.checkpoint == target.checkpoint)?;
-        self.state.apply_execution(execution, certificate);
+        self.state.advance_tip(
+            execution.changed_heads,
+            execution.frontier,
+            target,
+            Some(certificate),
+        );
         self.prune_blocks(false);
         Some(())
+    }
+
+    pub(super) fn execute_as_one(&self, blocks: &[&Arc<FullBlock>]) -> Execution {
+        let mut builder = self.state.start_block(&[]);
+        for batch in blocks.iter().flat_map(|block| &block.batches) {
+            builder.try_add_batch(batch, |_| true);
+        }
+        builder.finish()
     }
 }
