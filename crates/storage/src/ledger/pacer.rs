@@ -41,7 +41,7 @@ impl StopSignal {
 }
 
 pub(super) struct Pacer {
-    bytes_per_second: u64,
+    pub bytes_per_second: u64,
     pub total_bytes: u64,
     bytes_since_sleep: usize,
     sleep_end: Instant,

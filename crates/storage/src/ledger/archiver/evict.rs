@@ -1,10 +1,12 @@
 //! Deletes local files whose archived copy it has read back.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use super::{MAX_FILES_PER_ROUND, verify_archived_file};
+use super::unlinked::free_in_steps;
+use super::{MAX_FILES_PER_ROUND, RateLimit, verify_archived_file};
 use crate::archive::Archive;
 use crate::file_id::FileId;
 use crate::index::TableId;
@@ -15,11 +17,14 @@ use crate::{ArchiveFault, ArchiveOptions, Ledger, StorageError, file};
 const HEADROOM_SEGMENT_COUNT: u64 = 2;
 /// Whatever `max_local_bytes` says, files are evicted to keep this many of the disk's reserves free.
 const FREE_RESERVE_COUNT: u64 = 4;
+/// Frees at most 500 MB/s, six times what the peak rate writes.
+const FREE_STEP_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(super) struct Evictor {
     archive: Arc<Archive>,
     stop: StopSignal,
-    pacer: Pacer,
+    pub pacer: Pacer,
+    rate_limit: RateLimit,
     /// Files are evicted down to this size.
     target_local_bytes: u64,
 }
@@ -29,13 +34,14 @@ impl Evictor {
         archive: Arc<Archive>,
         stop: StopSignal,
         options: &ArchiveOptions,
-        segment_bytes: u32,
+        rate_limit: RateLimit,
     ) -> Self {
-        let headroom_bytes = HEADROOM_SEGMENT_COUNT * u64::from(segment_bytes);
+        let headroom_bytes = HEADROOM_SEGMENT_COUNT * rate_limit.segment_bytes;
         Self {
             archive,
             stop,
             pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
+            rate_limit,
             target_local_bytes: options.max_local_bytes.saturating_sub(headroom_bytes),
         }
     }
@@ -51,6 +57,8 @@ impl Evictor {
         let shortfall_bytes = spare_bytes.min(0).unsigned_abs();
         let target_bytes = self.target_local_bytes.min(local_bytes.saturating_sub(shortfall_bytes));
         let excess_bytes = local_bytes.saturating_sub(target_bytes);
+        // Twice the rate of uploads leaves time for the deletions.
+        self.pacer.bytes_per_second = self.rate_limit.compute_rate(2 * excess_bytes);
         // Retention takes at most half of the room, and leaves the rest for an outage of the archive.
         let max_retained_bytes =
             u64::try_from(spare_bytes).map_or(0, |it| it.midpoint(excess_bytes));
@@ -88,7 +96,12 @@ impl Evictor {
 
     /// [`Self::find_fault`] must just have found no fault.
     pub fn remove_local_file(&self, ledger: &Ledger, file: FileId) -> Result<(), StorageError> {
-        file::remove_file(&ledger.tiers().get_path(file))?;
+        let path = ledger.tiers().get_path(file);
+        let unlinked = File::options().write(true).open(&path);
+        file::remove_file(&path)?;
+        if let Ok(unlinked) = unlinked {
+            free_in_steps(&unlinked, || self.stop.sleep(FREE_STEP_INTERVAL).is_ok());
+        }
         self.archive.status.lock().evicted_file_total += 1;
         Ok(())
     }

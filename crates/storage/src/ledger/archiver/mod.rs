@@ -5,6 +5,7 @@
 
 mod evict;
 mod restore;
+mod unlinked;
 mod verify;
 
 use std::convert::Infallible;
@@ -28,6 +29,24 @@ use crate::{StorageError, StorageOptions};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
+const BYTES_PER_SECOND_PER_WAITING_SEGMENT: u64 = 32_000_000;
+/// The backlog at which uploads keep up with the peak rate.
+const PEAK_BACKLOG_SEGMENT_COUNT: u64 = 3;
+
+/// A transfer at the full rate delays appends while it lasts, so the rate follows the backlog.
+#[derive(Clone, Copy)]
+struct RateLimit {
+    max_bytes_per_second: u64,
+    segment_bytes: u64,
+}
+
+impl RateLimit {
+    fn compute_rate(self, backlog_bytes: u64) -> u64 {
+        let segment_count = (backlog_bytes / self.segment_bytes).max(1);
+        let rate = segment_count.saturating_mul(BYTES_PER_SECOND_PER_WAITING_SEGMENT);
+        rate.min(self.max_bytes_per_second)
+    }
+}
 
 pub(super) struct Archiver {
     ledger: Arc<Ledger>,
@@ -35,6 +54,7 @@ pub(super) struct Archiver {
     writer: ArchiveWriter,
     stop: StopSignal,
     pacer: Pacer,
+    rate_limit: RateLimit,
     retry_interval: Duration,
     /// Of a snapshot whose rows all refer to archived segments. Later rows would get other offsets
     /// if the end of the log were lost and fetched again.
@@ -60,20 +80,23 @@ impl Archiver {
         mut writer: ArchiveWriter,
         options: &StorageOptions,
     ) -> Worker<Infallible> {
-        let segment_bytes = options.segment_bytes;
+        let segment_bytes = options.segment_bytes.into();
         let options = options.archive.clone().expect("an archive writer has options");
+        let rate_limit =
+            RateLimit { max_bytes_per_second: options.max_bytes_per_second, segment_bytes };
         let next_bounds = ledger.snapshot_bounds.lock().clone();
         Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
             lower_thread_priority();
             writer.stop = stop.clone();
             let (archive, stop) = (writer.archive.clone(), StopSignal(stop));
-            let mut evictor = Evictor::new(archive.clone(), stop.clone(), &options, segment_bytes);
+            let mut evictor = Evictor::new(archive.clone(), stop.clone(), &options, rate_limit);
             let mut archiver = Self {
                 ledger,
                 archive,
                 writer,
                 stop,
                 pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
+                rate_limit,
                 retry_interval: options.retry_interval,
                 final_bounds: None,
                 next_bounds,
@@ -126,10 +149,14 @@ impl Archiver {
         let (archived, mut backlog): (Vec<_>, Vec<_>) =
             local_files.into_iter().partition(|(file, _)| self.archive.contains(*file));
         backlog.retain(|(file, _)| self.is_final(*file, bounds));
+        let backlog_bytes = backlog.iter().map(|(_, bytes)| bytes).sum();
         let mut status = self.archive.status.lock();
-        status.local_bytes = local_bytes;
-        status.backlog_bytes = backlog.iter().map(|(_, bytes)| bytes).sum();
+        (status.local_bytes, status.backlog_bytes) = (local_bytes, backlog_bytes);
         drop(status);
+        self.pacer.bytes_per_second = self.rate_limit.compute_rate(backlog_bytes);
+        // The log grows during this round by about as much as during the last.
+        let local_bytes = local_bytes
+            + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
         self.confirm_identity()?;
         // The two concern different files. A restoration may concern any, so it follows both.
@@ -140,6 +167,9 @@ impl Archiver {
         });
         // A step that fails on one object must not keep the others from running.
         let snapshot_result = self.upload_snapshot(bounds);
+        // A restoration is urgent.
+        self.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
+        evictor.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
         let has_restored = self.restore_files(evictor, &archived);
         snapshot_result.and(Ok(has_uploaded? | has_evicted? | has_restored?))
     }
@@ -282,5 +312,17 @@ impl Archiver {
         upload.write(&snapshot.encode(log_id))?;
         let Some(file_bytes) = upload.finish()? else { return Ok(()) };
         Ok(self.record_upload(file, file_bytes)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_follows_the_backlog_up_to_the_setting() {
+        let limit = RateLimit { max_bytes_per_second: 250_000_000, segment_bytes: 100 };
+        let rates = [0, 199, 300, u64::MAX].map(|bytes| limit.compute_rate(bytes) / 1_000_000);
+        assert_eq!(rates, [32, 32, 96, 250]);
     }
 }
