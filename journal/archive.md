@@ -48,7 +48,11 @@ Timeouts first covered a whole request, and the library had another of 30 s. Dow
 |---|---|
 | An HTTP client of our own that reports each sent buffer | Loses the library's proxy and TLS settings, and still cannot see the socket's buffer drain. Not built |
 | Parts short enough for any link | S3 requires 5 MiB |
-| Repeat the one part, with twice the timeout | **Chosen.** It wastes less than one final timeout, at most once an hour. The library's `BufWriter` can neither repeat a part nor abort after a failed last one, so the parts are ours |
+| Repeat the one part, with twice the timeout | **Kept** for buffers that hide progress. It wastes less than one final timeout, at most once an hour. The library's `BufWriter` can neither repeat a part nor abort after a failed last one, so the parts are ours |
+| Observe which chunks of the payload the connection holds a reference to | **Chosen.** Each change restarts the timeout. It needs no client of our own, and a test fails if the library stops sending chunk by chunk |
+
+A start that rebuilt `index/` began again after a kill, because only a running node wrote snapshots. The replay now writes them at segment boundaries, until it meets
+damage, which the next start must find again.
 
 Appends depended on the archive in four places: the last entry of an idle stream, the hashes at an old checkpoint, the binary search for a
 receipt's block, and a voter's catch-up. Keeping each stream's last entry local would also need its proof, and nothing local can prove every old checkpoint. So the
@@ -68,7 +72,7 @@ made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more t
   Uploading and reading back then ran in series. They now overlap. Four nodes at 75,000/s keep up, and one node uploads a backlog at 167 MB/s.
 - The guess was that MinIO's use of the nodes' disk caused the rest. With MinIO on tmpfs at idle priority, p99 still rose from 27.5 to 42.8 ms, and at
   50,000/s from 16.8 to 22.8 ms. An earlier 29.4 to 33.3 ms at that rate had a slower baseline. The median rises too, and p99 in every second, so
-  rare stalls do not explain it. The cause is not isolated. Each archived or evicted file costs four or one syncs, and seven nodes share the disk.
+  rare stalls do not explain it. The next section has the cause. Each archived or evicted file costs four or one syncs, and seven nodes share the disk.
 - A file under 8 MiB is now one request instead of three, and reading back uses 4 MiB instead of 1 MiB. Their gain was not measured
   apart from a change of machine.
 - Deleting a file delays the log. On ext4 mounted with `discard`, the slowest synchronous write of 64 KiB during an unlink took 4 to 8 ms for an
@@ -78,6 +82,41 @@ made segments 6 to 16 MB long, so the costs per file count 16 to 40 times more t
 - A stream page of 8,192 entries would have taken up to 24,000 requests in series. It now ends after about 16 submissions.
 - Listing 16 archived receipts took up to 315 round trips, because each group read every header of the next 250 ms. Comparing only the entries' own
   blocks, finding those through the index, and reading the records between blocks through the chunk cache left 92.
+
+## The cost in latency
+
+The goal is a p99 within 10% of a run without archiving. **It is missed** with seven archivers on one disk. These runs put MinIO on tmpfs at idle priority. Each is a single
+run of 5 to 11 s, while the host withheld 0 to 3.5 cores, so differences below about a third mean little.
+
+The virtual disk serves one request at a time, and ext4 without a journal discards blocks as it frees them. On the idle disk:
+
+| Operation | Time |
+|---|---|
+| A synchronous write of 64 KiB | 0.2 ms |
+| A direct read of 256 KiB; of 1 MiB; of 1 MiB into huge pages | 0.18; 0.68; 0.32 ms |
+| Deleting a file of 4 KiB; 8 MiB; 64 MiB | 1.0; 2.0; 13 ms |
+| Replacing a small file atomically | 0.7 ms |
+
+So at the peak, reading and discarding seven logs takes at least 30% of that disk's time, whatever the schedule.
+
+| Design | Load and segments | p99 without, and with it (ms) | Kept |
+|---|---|---|---|
+| Archiving as it was | 50,000/s, 2.6 MB | 14.3, 27.1. Uploads without eviction: 19.7 | |
+| The same | 150,000/s, 8 MB | 17.9, 59.5. Uploads without eviction: 40.2 | |
+| 1. A rate that follows the backlog, instead of bursts of 250 MB/s that all nodes start together | 50,000/s, 64 MB | 70, 53. In the median second: 42, 24. With no archive: 19 | Yes |
+| 2. Free a deleted segment in steps of 4 MiB | The same, without design 1 | 58, 70 | Yes, for the table above: 256 MiB at once would block the disk for 50 ms. These runs show no clear gain |
+| The same, on one node | 150,000/s, 256 MB | 102 while 3.5 cores were withheld, 42 | |
+| 3. One manifest per round, and no directory sync after a deletion | 50,000/s, 2.6 and 16 MB | 27, 29 and 51, 34 | No: no consistent gain, and it only matters for short segments |
+| 4. Reads of 1 MiB into reused buffers | The same | 35, 41 and 46, 51, with 40% fewer reads | No |
+| 5. `SCHED_IDLE` for the archiver's threads | The same | 35, 36 and 51, 33 | No: no consistent gain, and they take locks that commits need |
+
+Design 2 was rejected earlier for the sake of backups. It now unlinks first, and shortens the file only while it has no link and a write lease shows that no other descriptor is open.
+
+The remaining bottleneck, from a trace of the block device at 50,000/s with segments of 2.6 MB and designs 1, 2 and 4: the disk is never idle. A discard is in progress for 31% of the time,
+and otherwise a read of an archiver for 12%. Most of the 575 discards a second come from the costs per file, which the default segments divide by 100. MinIO also takes 3.2 cores and the archivers 1.9, and with the
+nodes' data on tmpfs p99 still rose from 13.9 to 19.3 ms. With one archiver on the disk, as on a machine per node, most of the cost disappears: `docs/performance.md` has both.
+
+Not built: uploading from memory, which would save the reads and tie the archive to the log's writer.
 
 ## Mistakes
 

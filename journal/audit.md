@@ -64,6 +64,36 @@ Two later attempts, on 0.2 GB of short blocks with AVX-512 IFMA, alternating on 
 of processor time, so those 32 cores allow 0.53 GB/s at best. Point additions, doublings and table selections are 43% of the profile. Six signatures
 of nine are by seven keys, so the next step is a larger table without doublings for those keys and the basepoint, with one signature per lane.
 
+### The forecast
+
+That guess was wrong about the order. A profile by thread showed the splitter busy all the time, at 4 to 5 µs per block, and 11 to 22 of 32 cores in use.
+Everything that it reads was written by another core.
+
+| The splitter | Its processor time for 0.2 GB |
+|---|---|
+| As above | 0.58 s, extrapolated from 0.1 GB |
+| Prefetches blocks, batches and submissions, one level of pointers at a time | 0.52 s |
+| Gets the stream heads and the Merkle subtrees from the hashing worker | 0.36 s, on a slower host |
+| Also gets the recent blocks, and never reads the records that this `Forecast` covers (chosen) | 0.12 s |
+
+A forecast assumes that each stream's first submission in the chunk continues it, and the splitter checks that against its table. A new stream, a leader change,
+a control record or a wrong assumption takes the earlier path. The forecast only chooses a chunk's starting state: a worker still replays every record.
+
+Each gain by itself, on 0.2 GB of short blocks read from the disk, in alternating runs. The host was slower than above, and the builds had no link-time optimization.
+
+| Build | MB/s | User processor time of three runs, s |
+|---|---|---|
+| Before | 254, 222, 280 | 31.9 |
+| All three changes, twice | 388, 572, 523 and 516, 512, 507 | 24.3 and 28.3 |
+| Without the forecast | 371, 352, 251 | 25.5 |
+| Without reused read buffers of huge pages | 326, 320, 324 | 25.4 |
+| Without the larger tables, which take 56 additions per signature instead of 96 | 499, 466, 431 | 29.6 |
+| Also chunks of 1.2 MB instead of 2 MiB (kept, as 1.25 MiB) | 623, 560, 539 | 27.4 |
+| Also huge pages for the whole heap (rejected: the allocator has no option for one command, and the first run waits for the host) | 303, 607, 632 | 22.9 |
+
+The workers are now the limit: about 35% of their time is point arithmetic, 8% SHA-256 and 7% SHA-512, which eight lanes could shorten. A block costs six
+signatures whatever it holds, so a ledger with one entry per block is audited at 0.29 to 0.32 GB/s.
+
 ## Reading from nodes
 
 The height after a page is known only when the page arrives, so the first version fetched one page of 8 MiB at a time.
