@@ -199,3 +199,26 @@ fn parts_of_any_length_give_the_state_of_a_serial_replay() {
         }
     }
 }
+
+#[test]
+fn a_part_refuses_a_block_that_appends_a_submission_with_another_previous_hash() {
+    let mut chain = start_chain();
+    commit_blocks(&mut chain, 2, "a");
+    let (mut replay, head) =
+        (Replay::new(chain.state.clone()), chain.state.streams().get_head(STREAM));
+    let [valid, invalid] =
+        [head, StreamHead { last_leaf_hash: Digest::ZERO, ..head }].map(|head| {
+            let submission = sign_submission(chain.state.committee(), STREAM, head, &["b"]);
+            vec![chain.build_batch(vec![submission], Vec::new())]
+        });
+    let mut commits = vec![chain.commit_execution(invalid, chain.state.execute(&[], &valid))];
+    let other_stream = StreamKey { stream_id: StreamId(1), ..STREAM };
+    commits.extend((0..2).map(|_| chain.commit_entries(other_stream, &["c"])));
+    let records: Vec<_> = commits.iter().map(log_block).collect();
+    let forecast = Forecast::from_records(&records).unwrap();
+    let (mut part, _) = replay.split_part(&records, Some(forecast));
+    assert_eq!(
+        records.into_iter().find_map(|record| part.push_record(record).err()),
+        Some(VerifyError::InvalidBlock("execution does not give the header's checkpoint"))
+    );
+}
