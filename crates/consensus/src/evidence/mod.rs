@@ -69,7 +69,7 @@ pub(crate) struct Witness {
     /// No queue is empty. Each store request takes the first page of each.
     received_pages: BTreeMap<NodeId, VecDeque<StatementPage>>,
     is_store_busy: bool,
-    has_pending_searches: bool,
+    next_search_at: Option<Timestamp>,
     /// When to consider a request or, while the store is busy, to compact the queues.
     next_step_at: Timestamp,
     is_shutting_down: bool,
@@ -92,7 +92,7 @@ impl Witness {
             sharing: Sharing::new(),
             received_pages: BTreeMap::new(),
             is_store_busy: false,
-            has_pending_searches: false,
+            next_search_at: None,
             next_step_at: Timestamp::ZERO,
             is_shutting_down: false,
             events: VecDeque::new(),
@@ -246,7 +246,7 @@ impl Witness {
     pub fn handle_store_response(&mut self, now: Timestamp, response: StoreResponse) {
         (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
         self.sharing.end = response.shared_end;
-        self.has_pending_searches = response.has_pending_searches;
+        self.next_search_at = response.search_delay.map(|delay| now + delay);
         if response.is_store_reset {
             // A connected peer sends no page while its cursor for this node is at its list's end.
             let message = Message::HaveStatements(ShareCursor::START);
@@ -294,7 +294,7 @@ impl Witness {
         let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
         let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
         if is_page_due
-            || self.has_pending_searches
+            || self.next_search_at.is_some_and(|time| time <= now)
             || !self.received_pages.is_empty()
             || self.inbox.is_request_due(context)
         {

@@ -17,11 +17,15 @@ const PEER_ID: NodeId = NodeId(3);
 /// Its scalar is out of range, so it is refused without curve arithmetic.
 const INVALID_SIGNATURE: Signature = Signature([u8::MAX; 64]);
 
-struct Ledger(Vec<Arc<Block>>);
+/// The committed blocks, and the heights of those that are unreadable.
+struct Ledger(Vec<Arc<Block>>, std::ops::Range<u64>);
 
 impl CommittedBlocks for Ledger {
     fn find_block(&self, _epoch: Epoch, height: Height) -> Option<Arc<Block>> {
-        self.0.get(height.0.checked_sub(1)? as usize).cloned()
+        self.0
+            .get(height.0.checked_sub(1)? as usize)
+            .filter(|_| !self.1.contains(&height.0))
+            .cloned()
     }
 }
 
@@ -80,7 +84,7 @@ impl Node {
         Self {
             witness: Witness::new(&[]),
             store: MemoryStore::new(),
-            ledger: Ledger(build_chain(&committee, None, committed_count, 0)),
+            ledger: Ledger(build_chain(&committee, None, committed_count, 0), 0..0),
             epochs: EpochChain::from_committee(committee),
             now: Timestamp::ZERO,
             evidence: Vec::new(),
@@ -223,7 +227,7 @@ fn the_sample_keeps_every_conflict_within_the_header_limit() {
     for (invented_height, is_provable) in
         [(75, false), (76, true), (1100, true), (1500, true), (2100, true), (2101, false)]
     {
-        let mut node = Node { ledger: Ledger(committed.clone()), ..Node::new(0) };
+        let mut node = Node { ledger: Ledger(committed.clone(), 0..0), ..Node::new(0) };
         for height in [1500, 1100, 2000, 1800, 2100] {
             node.receive_vote(node.get_committed_id(height));
             node.store_statements();
@@ -322,7 +326,7 @@ fn one_request_searches_the_log_for_neighboring_heights() {
     let mut node = Node::new(100);
     (10..20).for_each(|height| node.receive_vote(invent_block(1, height)));
     assert!(node.run_interval(Duration::from_secs(2)));
-    assert!(!node.witness.has_pending_searches);
+    assert_eq!(node.witness.next_search_at, None);
 }
 
 #[test]
@@ -621,15 +625,67 @@ fn statements_with_the_lowest_and_highest_numbers_are_compared_like_any_others()
     }
 }
 
+/// Only its log has the signer's vote for the block at `height`.
+fn build_node_with_logged_vote(height: u64) -> Node {
+    let mut node = Node::new(600);
+    let signed = node.sign_statement(Statement::Vote(node.get_committed_id(height)));
+    let vote = NodeSignature { node_id: SIGNER_ID, signature: signed.signature };
+    Arc::make_mut(&mut node.ledger.0[height as usize]).justification =
+        Some(Justification::Votes(vec![vote]));
+    node
+}
+
 #[test]
 fn a_vote_that_only_the_log_has_is_found_beyond_the_pipeline_window() {
     for distance in [0, 64, 100, 400] {
-        let mut node = Node::new(600);
-        let signed = node.sign_statement(Statement::Vote(node.get_committed_id(500)));
-        let vote = NodeSignature { node_id: SIGNER_ID, signature: signed.signature };
-        Arc::make_mut(&mut node.ledger.0[500]).justification =
-            Some(Justification::Votes(vec![vote]));
+        let mut node = build_node_with_logged_vote(500);
         node.receive_vote(invent_block(1, 500 - distance));
         assert_eq!(node.store_statements(), CONFLICTING_VOTES, "distance {distance}");
+    }
+}
+
+#[test]
+fn a_search_outlasts_unreadable_blocks_a_restart_and_a_vote_of_another_view() {
+    for unreadable_heights in [1..601, 200..201, 201..202] {
+        let mut node = build_node_with_logged_vote(200);
+        node.ledger.1 = unreadable_heights;
+        node.receive_vote(invent_block(1, 200));
+        node.receive_vote(invent_block(0, 200));
+        assert_eq!(node.store_statements(), []);
+        node.restart();
+        assert_eq!(node.store_statements(), []);
+        node.ledger.1 = 0..0;
+        node.now += Duration::from_secs(5);
+        assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+    }
+}
+
+#[test]
+fn a_failing_search_holds_up_no_other() {
+    let mut node = build_node_with_logged_vote(500);
+    node.ledger.1 = 1..300;
+    [10, 500].into_iter().for_each(|height| node.receive_vote(invent_block(1, height)));
+    node.store_statements();
+    node.now += Duration::from_secs(5);
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn neither_a_future_epoch_nor_a_gap_hides_a_record_of_a_page() {
+    for has_gap in [false, true] {
+        let mut node = Node::new(5);
+        node.receive_vote(node.get_committed_id(5));
+        let Message::Statements(mut page) =
+            build_page(&node, [invent_block(7, 1), invent_block(1, 5)])
+        else {
+            unreachable!()
+        };
+        match has_gap {
+            true => page.start.record_count = 3,
+            false => page.records[0].epoch = Epoch(9),
+        }
+        node.receive_message(PEER_ID, Message::Statements(page));
+        assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+        assert!(node.sent.contains(&Message::HaveStatements(ShareCursor::START)));
     }
 }

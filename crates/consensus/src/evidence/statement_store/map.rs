@@ -81,6 +81,8 @@ pub(super) enum Table {
     Evidence = 9,
     /// Signer, epoch, kind, height: the epoch and a statement for which the log is not searched yet.
     PendingSearches = 10,
+    /// Signer: the key of its last search that could not read a block.
+    FailedSearches = 11,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

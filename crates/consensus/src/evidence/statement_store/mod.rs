@@ -7,16 +7,15 @@ mod compare;
 mod map;
 mod pages;
 pub(super) mod quota;
+mod search;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
-use nuvale_types::limits::{MAX_EVIDENCE_HEADERS, PIPELINE_WINDOW};
 use nuvale_types::{
-    Block, Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement,
-    VerifiedEvidence,
+    Digest, Epoch, EpochChain, Evidence, Header, Height, NodeId, SignedStatement, VerifiedEvidence,
 };
 
 use self::compare::get_view_key;
@@ -24,8 +23,8 @@ pub use self::map::{CommittedBlocks, KeyValue, MemoryStore, OrderedMap};
 use self::map::{Key, Table, Tables};
 use self::quota::QuotaExceeded;
 use super::record::{
-    Extractor, MAX_RECORD_HEADERS, StatementKind, StatementRecord, find_signed_block, get_kind,
-    get_slot, is_committed_statement, is_valid,
+    MAX_RECORD_HEADERS, StatementKind, StatementRecord, find_signed_block, get_kind, get_slot,
+    is_committed_statement, is_valid,
 };
 use super::sample::{ReceivedStatement, SAMPLE_WINDOW, select_samples};
 use super::sharing::{Progress, ShareCursor, StatementPage};
@@ -51,8 +50,8 @@ pub struct StoreResponse {
     pub(super) shared_end: ShareCursor,
     /// Whether the store has lost its content since the previous response.
     pub(super) is_store_reset: bool,
-    /// Whether the store needs another request although no statement arrives.
-    pub(super) has_pending_searches: bool,
+    /// After this time the store needs another request, although no statement arrives.
+    pub(super) search_delay: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -61,12 +60,6 @@ struct StoredStatement {
     /// Whether it was stored as a committed statement.
     is_committed: bool,
 }
-
-/// A request runs the searches for this many heights above a signer's first.
-const MAX_SEARCH_DISTANCE: u64 = PIPELINE_WINDOW / 2;
-
-/// The value of `Table::PendingSearches`.
-type PendingSearch = (Epoch, SignedStatement);
 
 /// The handling of one request.
 struct StatementStore<'request> {
@@ -134,17 +127,8 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
-        has_pending_searches: has_pending_searches(tables),
+        search_delay: search::has_pending_searches(tables).then_some(Duration::ZERO),
     }
-}
-
-fn has_pending_searches(tables: &Tables) -> bool {
-    tables.find_first::<PendingSearch>(Key::new(Table::PendingSearches, &[]).get_range()).is_some()
-}
-
-fn get_search_key(epoch: Epoch, signed: &SignedStatement, height: Height) -> Key {
-    let kind = get_kind(&signed.statement);
-    Key::new(Table::PendingSearches, &[signed.node_id.0.into(), epoch.0, kind as u64, height.0])
 }
 
 fn get_kind_key(table: Table, epoch: Epoch, signer_id: NodeId, kind: StatementKind) -> Key {
@@ -301,74 +285,5 @@ impl StatementStore<'_> {
             && headers.last().map(Header::compute_id) == find_signed_block(&signed.statement)
             && headers.iter().any(is_missing)
             && Header::is_chain(headers)
-    }
-
-    /// If `signed` contradicts a committed block of its view, the blocks that follow may have a
-    /// statement that conflicts with it. The store lacks that if it is younger than the log.
-    fn queue_search(&mut self, epoch: Epoch, signed: SignedStatement) {
-        let Some(block) = find_signed_block(&signed.statement) else { return };
-        let committed = self.find_committed_header(epoch, block.height);
-        if committed.is_some_and(|header| header.view == block.view)
-            && !self.is_fork_proven(epoch, &signed)
-        {
-            self.tables
-                .insert_value(&get_search_key(epoch, &signed, block.height), &(epoch, signed));
-        }
-    }
-
-    /// A search reads many blocks, so a request runs only each signer's first, and those that read
-    /// mostly the same blocks.
-    fn run_pending_searches(&mut self) {
-        let mut keys = Key::new(Table::PendingSearches, &[]).get_range();
-        while let Some((_, (epoch, first))) = self.tables.find_first::<PendingSearch>(keys.clone())
-        {
-            let (_, Height(height)) = get_slot(&first.statement);
-            let last_key = get_search_key(epoch, &first, Height(height + MAX_SEARCH_DISTANCE));
-            let (near_keys, mut blocks) = (keys.start..last_key.get_end(), BTreeMap::new());
-            while let Some((key, (_, signed))) =
-                self.tables.find_first::<PendingSearch>(near_keys.clone())
-            {
-                self.tables.remove_value(&key);
-                if !self.is_fork_proven(epoch, &signed) {
-                    self.search_log(epoch, &signed, &mut blocks);
-                }
-            }
-            keys.start = Key::new(Table::PendingSearches, &[first.node_id.0.into()]).get_end();
-        }
-        self.response.has_pending_searches = has_pending_searches(&self.tables);
-    }
-
-    /// Samples the signer's statements from the blocks that follow the height of `signed`, up to its
-    /// next one that headers can link. `blocks` caches them.
-    fn search_log(
-        &mut self,
-        epoch: Epoch,
-        signed: &SignedStatement,
-        blocks: &mut BTreeMap<u64, Option<Arc<Block>>>,
-    ) {
-        let ((_, first_height), mut found) = (get_slot(&signed.statement), Vec::new());
-        let committee = self.epochs.get_committee(epoch).ok().map(AsRef::as_ref);
-        let window_end = first_height.0 + PIPELINE_WINDOW;
-        let is_successor = |it: &ReceivedStatement| {
-            get_slot(&it.record.signed.statement) >= get_slot(&signed.statement)
-        };
-        for height in first_height.0..=window_end + MAX_EVIDENCE_HEADERS as u64 {
-            if height > window_end && found.iter().any(is_successor) {
-                break;
-            }
-            let read_block = || self.ledger.find_block(epoch, Height(height));
-            let Some(logged) = blocks.entry(height).or_insert_with(read_block) else { break };
-            let accept_record = |record: StatementRecord| {
-                if record.signed.node_id == signed.node_id {
-                    found.push(ReceivedStatement {
-                        record,
-                        is_committed: true,
-                        is_verified: false,
-                    });
-                }
-            };
-            Extractor { epoch, committee, accept_record }.extract_from_block(logged);
-        }
-        self.insert_statements(found);
     }
 }

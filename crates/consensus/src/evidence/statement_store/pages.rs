@@ -31,22 +31,19 @@ impl StatementStore<'_> {
         self.response.shared_end = end;
     }
 
-    /// Stores the page if it continues what this node has of the peer's list. Stops at a record that
-    /// the node may be able to store once it has caught up. Answers with the resulting cursor.
+    /// Stores every record that it can, because a faulty peer sends none again. The cursor in the answer
+    /// stops at a gap, and before a record that the node may be able to store once it has caught up.
     pub(super) fn accept_page(&mut self, peer: NodeId, page: StatementPage) {
         let key = Key::new(Table::PeerCursors, &[peer.0.into()]);
         let stored = self.tables.get_value(&key).unwrap_or(ShareCursor::START);
-        let mut cursor = stored;
-        if [stored, ShareCursor::START].contains(&page.start) {
-            let is_behind = self.progress.is_behind(page.sender_progress);
-            cursor = page.start;
-            for record in page.records {
-                let next_cursor = cursor.advance_past(&record);
-                if record.epoch > self.progress.epoch
-                    || self.insert_record(record).is_err() && is_behind
-                {
-                    break;
-                }
+        let is_behind = self.progress.is_behind(page.sender_progress);
+        let mut is_contiguous = [stored, ShareCursor::START].contains(&page.start);
+        let mut cursor = if is_contiguous { page.start } else { stored };
+        for record in page.records {
+            let next_cursor = cursor.advance_past(&record);
+            is_contiguous &= record.epoch <= self.progress.epoch
+                && (self.insert_record(record).is_ok() || !is_behind);
+            if is_contiguous {
                 cursor = next_cursor;
             }
         }
