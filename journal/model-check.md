@@ -129,3 +129,9 @@ a commit. Each of the five `EpochMutation`s breaks one of the two.
 
 Liveness, commits across epoch changes, evidence and data availability. The
 reductions are argued, not machine-checked. Apart from `select_base`, the model does not run production code.
+
+## The writes before a vote
+
+`attachments.rs` has one honest node with ten blocks, a ring of five, and a power loss or an enclave restart between any two steps, with or without a torn
+write. It checks the two facts that the other models assume of every node. Seven weakened rules each break one. One of them, counting a block as attached
+from its request on, needs an enclave restart and no power loss.

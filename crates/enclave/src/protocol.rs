@@ -6,7 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
 use nuvale_types::{BlockId, Digest, Epoch, Header, Height, Signature, Statement, View};
 
-pub const MAX_FRAME_BYTES: usize = 4 << 20;
+use crate::counter_record::{HEADER_BYTES, PAGE_BYTES};
+
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+pub const MAX_ATTACHMENT_BYTES: usize = 1 << 20;
+/// E8: the enclave keeps at least this many bytes of the newest attachments...
+pub const RETAINED_ATTACHMENT_BYTES: usize = 4 << 20;
+/// ...of which each counts for this many more than its length.
+pub const ATTACHMENT_OVERHEAD_BYTES: usize = HEADER_BYTES + PAGE_BYTES;
 
 /// The enclave's durable state. It only moves forward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -29,6 +36,11 @@ pub struct Counter {
 }
 
 impl Counter {
+    /// R2: stands for a missing counter.
+    pub(crate) fn from_lost_state() -> Self {
+        Self { has_lost_state: true, ..Self::default() }
+    }
+
     /// The view of the highest timeout, if that is of `epoch`.
     pub fn find_timeout_view(&self, epoch: Epoch) -> Option<View> {
         let (timeout_epoch, view) = self.timeout;
@@ -47,7 +59,7 @@ pub enum Request {
     GetCounter,
     Propose(Box<Header>),
     /// `headers` form a chain in one view. The enclave votes for the last `vote_count` of them. The
-    /// others link those to its last vote.
+    /// others link those to its last vote. The next frame is the attachment (E8), which may be empty.
     Vote {
         headers: Vec<Header>,
         vote_count: u32,
@@ -76,6 +88,8 @@ pub enum Request {
     ClearLostState {
         epoch: Epoch,
     },
+    /// E8.
+    GetAttachments,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,6 +102,8 @@ pub enum Response {
     /// Answers [`Request::SignAnything`].
     Signature(Signature),
     Refused(Refusal),
+    /// Oldest first.
+    Attachments(Vec<Vec<u8>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -115,15 +131,19 @@ pub fn write_frame(mut writer: impl Write, value: &impl BorshSerialize) -> io::R
     writer.write_all(&encode(&encode(value)))
 }
 
-/// The inverse of [`write_frame`].
-pub fn read_frame<T: BorshDeserialize>(mut reader: impl Read) -> io::Result<T> {
+pub(crate) fn read_frame_length(mut reader: impl Read, max_bytes: usize) -> io::Result<usize> {
     let mut length = [0; 4];
     reader.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;
-    if length > MAX_FRAME_BYTES {
-        return Err(io::Error::other(format!("frame length {length} exceeds {MAX_FRAME_BYTES}")));
+    if length > max_bytes {
+        return Err(io::Error::other(format!("frame length {length} exceeds {max_bytes}")));
     }
-    let mut bytes = vec![0; length];
+    Ok(length)
+}
+
+/// The inverse of [`write_frame`].
+pub fn read_frame<T: BorshDeserialize>(mut reader: impl Read) -> io::Result<T> {
+    let mut bytes = vec![0; read_frame_length(&mut reader, MAX_FRAME_BYTES)?];
     reader.read_exact(&mut bytes)?;
     borsh::from_slice(&bytes)
 }

@@ -1,20 +1,23 @@
 //! Serves the signing rules over sockets, and makes the counter durable before each response.
 
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Read};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use nuvale_types::{Digest, Epoch, LedgerId, SigningKey, View};
 use parking_lot::Mutex;
 
-use crate::counter_file::{CounterFile, FILE_NAME, Owner};
-use crate::{Counter, Request, Response, Signer, read_frame, write_frame};
+use crate::counter_file::{CounterFile, FILE_NAME};
+use crate::counter_record::Owner;
+use crate::protocol::read_frame_length;
+use crate::record_buffer::RecordBuffer;
+use crate::{Counter, MAX_ATTACHMENT_BYTES, Request, Response, Signer, read_frame, write_frame};
 
 /// Connections may be served concurrently, so that a proposal never waits for a vote's fsync.
 pub struct Enclave {
     signer: Mutex<Signer>,
-    /// The file and the counter in it. Locked before `signer`.
-    storage: Mutex<(CounterFile, Option<(Counter, Owner)>)>,
+    /// Locked before `signer`.
+    file: Mutex<CounterFile>,
     durable_view: Mutex<Option<(Epoch, View)>>,
     owner: Owner,
 }
@@ -27,16 +30,16 @@ impl Enclave {
         is_test_ledger: bool,
         counter_directory: &Path,
     ) -> io::Result<Self> {
-        let (file, stored) = CounterFile::open(counter_directory)?;
+        let file = CounterFile::open(counter_directory)?;
         let owner = Owner::new(key.public_key(), ledger_id);
-        if let Some(mismatch) = stored.and_then(|stored| describe_mismatch(stored, owner)) {
+        if let Some(mismatch) = file.stored.and_then(|stored| describe_mismatch(stored, owner)) {
             let message = format!("{} {mismatch}", counter_directory.join(FILE_NAME).display());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let stored_counter = stored.map(|(counter, _)| counter);
+        let stored_counter = file.stored.map(|(counter, _)| counter);
         Ok(Self {
             signer: Mutex::new(Signer::new(key, ledger_id, is_test_ledger, stored_counter)),
-            storage: Mutex::new((file, stored)),
+            file: Mutex::new(file),
             durable_view: Mutex::new(None),
             owner,
         })
@@ -44,28 +47,30 @@ impl Enclave {
 
     /// True for a counter of version 0.1.0 until it first moves.
     pub fn is_counter_unowned(&self) -> bool {
-        self.storage.lock().1.is_some_and(|(_, owner)| owner.key == Digest::ZERO)
+        self.file.lock().stored.is_some_and(|(_, owner)| owner.key == Digest::ZERO)
     }
 
     pub fn disable_direct_io(&self) -> io::Result<()> {
-        self.storage.lock().0.disable_direct_io()
+        self.file.lock().disable_direct_io()
     }
 
     /// Answers requests until the host disconnects or sends a malformed frame. An error is a failed
     /// write of the counter, after which the process must exit (R5).
     pub fn serve_connection(&self, stream: &UnixStream) -> io::Result<()> {
-        let mut reader = BufReader::new(stream);
-        while let Ok(request) = read_frame(&mut reader) {
-            if write_frame(stream, &self.handle_request(&request)?).is_err() {
+        let (mut reader, mut buffer) = (BufReader::new(stream), RecordBuffer::new()?);
+        while let Ok(request) = read_request(&mut reader, &mut buffer) {
+            if write_frame(stream, &self.handle_request(&request, &mut buffer)?).is_err() {
                 break;
             }
         }
         Ok(())
     }
 
-    fn handle_request(&self, request: &Request) -> io::Result<Response> {
-        let response = self.signer.lock().handle_request(request);
+    fn handle_request(&self, request: &Request, buffer: &mut RecordBuffer) -> io::Result<Response> {
         let is_covered = match request {
+            Request::GetAttachments => {
+                return self.file.lock().read_attachments().map(Response::Attachments);
+            }
             // E4: a proposal needs only its view on disk.
             Request::Propose(header) => {
                 *self.durable_view.lock() >= Some((header.epoch, header.view))
@@ -74,22 +79,31 @@ impl Enclave {
             Request::SignAnything(_) => true,
             _ => false,
         };
-        if !is_covered {
-            self.persist_counter()?;
+        if is_covered {
+            return Ok(self.signer.lock().handle_request(request));
         }
-        Ok(response)
-    }
-
-    fn persist_counter(&self) -> io::Result<()> {
-        let (file, stored) = &mut *self.storage.lock();
-        let counter = *self.signer.lock().counter();
-        if stored.is_none_or(|(stored_counter, _)| stored_counter != counter) {
-            file.write(&counter, &self.owner)?;
-            *stored = Some((counter, self.owner));
+        // E8: the lock keeps another request from storing a vote without its attachment.
+        let (mut file, mut signer) = (self.file.lock(), self.signer.lock());
+        let (response, counter) = (signer.handle_request(request), *signer.counter());
+        drop(signer);
+        if buffer.attachment_bytes > 0 && matches!(response, Response::Signed { .. }) {
+            file.write_ring((counter, self.owner), buffer)?;
+        } else if file.stored.is_none_or(|(stored_counter, _)| stored_counter != counter) {
+            file.write_slot((counter, self.owner))?;
         }
         *self.durable_view.lock() = Some((counter.epoch, counter.view));
-        Ok(())
+        Ok(response)
     }
+}
+
+/// Leaves the request's attachment in `buffer`.
+fn read_request(mut reader: impl Read, buffer: &mut RecordBuffer) -> io::Result<Request> {
+    let request = read_frame(&mut reader)?;
+    let length = match request {
+        Request::Vote { .. } => read_frame_length(&mut reader, MAX_ATTACHMENT_BYTES)?,
+        _ => 0,
+    };
+    reader.read_exact(buffer.resize_attachment(length)).map(|()| request)
 }
 
 /// A counter that has signed nothing may change its ledger, as after a correction of the genesis.

@@ -32,8 +32,7 @@ impl Signer {
         is_test_ledger: bool,
         stored_counter: Option<Counter>,
     ) -> Self {
-        let counter =
-            stored_counter.unwrap_or(Counter { has_lost_state: true, ..Counter::default() });
+        let counter = stored_counter.unwrap_or_else(Counter::from_lost_state);
         Self { key, ledger_id, is_test_ledger, counter, next_proposal: NextProposal::Forbidden }
     }
 
@@ -59,6 +58,8 @@ impl Signer {
                 )?]
             }
             Request::GetCounter => return Ok(self.get_counter_response()),
+            // Only a counter file has any.
+            Request::GetAttachments => return Ok(Response::Attachments(Vec::new())),
             Request::DeclareLostState => {
                 self.counter.has_lost_state = true;
                 return Ok(self.get_counter_response());

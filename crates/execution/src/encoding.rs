@@ -1,4 +1,4 @@
-//! A full block in recovery reports and plans: the block, then the list of its encoded batches.
+//! A full block in attachments, recovery reports and plans: the block, then the list of its encoded batches.
 
 use std::io;
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 //!
 //! Consensus, storage, the audit and the simulator all derive the ledger with this code.
 
+mod attachment;
 mod block_builder;
 mod committed;
 mod encoding;
@@ -12,6 +13,7 @@ mod join_snapshot;
 mod replay;
 mod validate;
 
+pub use attachment::Attachment;
 pub use block_builder::{BatchEffect, BlockBuilder};
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};

@@ -179,7 +179,7 @@ fn parts_of_any_length_give_the_state_of_a_serial_replay() {
     assert!(records.chunks(9).filter_map(Forecast::from_records).count() > 1);
 
     let describe = |replay: &Replay| {
-        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote } =
+        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote, .. } =
             replay.clone().finish();
         (state.encode(), state.streams().clone(), recent_blocks, uncommitted_blocks, last_vote)
     };

@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::SyncSender;
-use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use nuvale_api::event_loop::{EventLoop, LoopEvent, Readiness};
@@ -26,9 +25,6 @@ use crate::peer::{OpenConnection, PeerInputs, PeerReaders, Peers, QueuePermit};
 use crate::progress::{CommittedSize, SharedEvidence, SharedStatus};
 use crate::stored_blocks::StoredBlocks;
 use crate::timings::Timings;
-
-/// When the rest of a request is written that the enclave's socket has not accepted.
-const ENCLAVE_FLUSH_INTERVAL: Duration = Duration::from_millis(1);
 
 pub enum DriverMessage {
     Event(Event),
@@ -73,7 +69,6 @@ impl Driver {
             let deadlines = [
                 Some(clock.to_instant(self.stage.get_deadline(clock.read_time()))),
                 self.readers.get_deadline(),
-                self.host.enclave.flush_requests().then(|| Instant::now() + ENCLAVE_FLUSH_INTERVAL),
             ];
             self.event_loop.wait_for_events(deadlines.into_iter().flatten().min(), &mut events);
             for event in events.drain(..) {
@@ -186,7 +181,9 @@ impl ConsensusHost for Host {
             Output::Send(recipients, envelope) => self.peers.send_message(recipients, &envelope),
             Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
             Output::Append(record) => self.log.append(vec![record]),
-            Output::CallEnclave(channel, request) => self.enclave.send_request(channel, &request),
+            Output::CallEnclave(channel, request, attachment) => {
+                self.enclave.send_request(channel, &request, &attachment)
+            }
             // If the committer has stopped, its failure is already queued.
             Output::Commit(commit) => {
                 self.peers

@@ -10,6 +10,7 @@ use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::ClusterDirectory;
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::Counter;
+use nuvale_execution::Attachment;
 use nuvale_storage::{Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
@@ -80,7 +81,7 @@ impl Resources {
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 
         health.publish_start_step(StartStep::ReplayLog);
-        let storage = options.open_storage(events.clone(), health)?;
+        let mut storage = options.open_storage(events.clone(), health)?;
         let mut epochs = storage.recovered.state.epochs().clone();
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
@@ -90,8 +91,9 @@ impl Resources {
 
         health.publish_start_step(StartStep::ConnectEnclave);
         // The counter is read under the data directory's lock, so no other node moves it afterward.
-        let OpenedSession { session, identity, counter } =
+        let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, options.is_restored)?;
+        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments)?);
         if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
@@ -105,20 +107,21 @@ impl Resources {
     }
 }
 
-/// Returns the counter of the enclave that listens on `socket`, which must be that of `node_id`.
+/// Returns the counter and the attachments of the enclave at `socket`, which must be that of `node_id`.
 pub fn fetch_counter(
     socket: &Path,
     directory: &ClusterDirectory,
     node_id: NodeId,
     epochs: &EpochChain,
-) -> anyhow::Result<Counter> {
+) -> anyhow::Result<(Counter, Vec<Vec<u8>>)> {
     let check = IdentityCheck { directory, node_id, epochs };
     let options = SessionOptions {
         check_identity: &|identity| Ok(check.check_enclave(identity)?),
         declare_lost_state: false,
         timeout: Some(COUNTER_FETCH_TIMEOUT),
     };
-    Ok(EnclaveSession::open(&EnclaveSource::Socket(socket.into()), &options)?.counter)
+    let opened = EnclaveSession::open(&EnclaveSource::Socket(socket.into()), &options)?;
+    Ok((opened.counter, opened.attachments))
 }
 
 impl NodeOptions {

@@ -105,6 +105,10 @@ pub struct Tuning {
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,
     pub pipeline_depth: Option<NonZeroU64>,
+    /// At 0 every vote waits for the log, and then for the counter. That halves the written bytes. It is
+    /// off because it adds a synchronous write to each vote. Set it if the enclave's disk cannot carry the
+    /// ledger's bytes: see `journal/one-write.md`.
+    pub max_attachment_bytes: Option<usize>,
     pub min_view_timeout_ms: Option<std::num::NonZeroU32>,
     pub direct_io: Option<bool>,
     pub zero_fill_max_bytes_per_second: Option<u64>,
@@ -132,6 +136,7 @@ impl NodeSettings {
             block_interval: tuning
                 .block_interval_us
                 .map(|interval| Duration::from_micros(interval.into())),
+            max_attachment_bytes: tuning.max_attachment_bytes,
             pipeline_depth: tuning.pipeline_depth.map(u64::from),
             min_view_timeout: tuning
                 .min_view_timeout_ms
@@ -147,6 +152,8 @@ impl NodeSettings {
             self.storage;
         StorageOptions {
             segment_bytes: segment_bytes.unwrap_or(defaults.segment_bytes),
+            delayed_write_bytes: Settings::derive(1, &self.get_consensus_overrides())
+                .max_attachment_bytes as u32,
             scrub_bytes_per_second,
             scrub_pause: scrub_pause_ms
                 .map_or(defaults.scrub_pause, |pause| Duration::from_millis(pause.get())),

@@ -98,8 +98,8 @@ impl Timings {
                     }
                 }
             }
-            Output::CallEnclave(EnclaveChannel::Proposal, _) => self.proposal_request = now,
-            Output::CallEnclave(EnclaveChannel::Counter, _) => self.counter_request = now,
+            Output::CallEnclave(EnclaveChannel::Proposal, ..) => self.proposal_request = now,
+            Output::CallEnclave(EnclaveChannel::Counter, ..) => self.counter_request = now,
             _ => {}
         }
     }

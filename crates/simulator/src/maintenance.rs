@@ -67,16 +67,22 @@ impl Simulation {
         self.check_durability().map(|()| is_ready)
     }
 
-    /// P1: every acknowledged submission is in the log or the fetched history of an honest host. A
-    /// snapshot holds no entry.
+    /// P1: every acknowledged submission is in the log, the attachments or the fetched history of an
+    /// honest host. A snapshot holds no entry.
     pub(crate) fn check_durability(&self) -> Result<(), Violation> {
         let acknowledgements = self.get_acknowledgements().iter();
         let mut missing: BTreeMap<_, _> =
             acknowledgements.map(|it| (it.submission.digest(), it.first_position)).collect();
-        let disks = self.hosts.iter().filter(|host| !host.is_byzantine).map(|host| &host.disk);
-        for disk in disks {
-            for record in &disk.get_records()[..disk.durable_count()] {
-                let LogRecord::Block(block) = record else { continue };
+        for Host { disk, enclave, .. } in self.hosts.iter().filter(|host| !host.is_byzantine) {
+            let logged =
+                disk.get_records()[..disk.durable_count()].iter().filter_map(
+                    |record| match record {
+                        LogRecord::Block(block) => Some(block),
+                        _ => None,
+                    },
+                );
+            for block in logged.chain(enclave.attachments.iter_retained().flat_map(|it| &it.blocks))
+            {
                 for submission in block.batches.iter().flat_map(|batch| batch.submissions()) {
                     missing.remove(&submission.digest());
                 }

@@ -49,7 +49,8 @@ impl Simulation {
             host.disk = backup.disk;
         }
         if part != StatePart::Data {
-            host.enclave.stored_counter = backup.counter;
+            (host.enclave.stored_counter, host.enclave.attachments) =
+                (backup.counter, backup.attachments);
         }
         self.environment.checker.record_state_loss(&host.identity, part);
     }
@@ -131,5 +132,5 @@ impl Simulation {
 }
 
 fn build_empty_backup() -> Backup {
-    Backup { disk: Disk::default(), counter: None }
+    Backup { disk: Disk::default(), counter: None, attachments: Default::default() }
 }

@@ -4,6 +4,7 @@
 //! reads a directory without changing it. `docs/storage.md` specifies the files.
 
 mod archive;
+mod attachments;
 mod disk;
 mod error;
 mod evidence;
@@ -34,6 +35,7 @@ use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
 pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
+pub use attachments::read_unlogged_blocks;
 pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};

@@ -14,7 +14,7 @@ use crate::{AuditCheckpoint, AuditError};
 
 #[derive(Clone)]
 pub struct DirectorySource {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     log: LogReader,
     pub(crate) is_archive: bool,
     /// Continues `log`, if the node has joined from a snapshot.

@@ -10,7 +10,9 @@ use futures::future::join_all;
 use nuvale_api::files::{ClusterDirectory, read_key_file};
 use nuvale_client::{Client, ClientOptions, Cluster};
 use nuvale_execution::LogRecord;
-use nuvale_storage::{LogItem, LogOffset, LogReader, StoredBlock, read_stored_evidence};
+use nuvale_storage::{
+    LogItem, LogOffset, LogReader, StoredBlock, read_stored_evidence, read_unlogged_blocks,
+};
 use nuvale_types::{Committee, Evidence, Height, NodeId, Position, VerifiedCertificate};
 use rayon::prelude::*;
 
@@ -153,14 +155,24 @@ impl Sources<'_> {
         }
         let mut scan = LedgerScan::new(self.observations, self.genesis.clone());
         let mut items = logs.iter().flat_map(|log| log.scan(LogOffset::START));
+        let mut last_logged = None;
         let result = items.try_for_each(|item| -> Result<(), SourceError> {
             match item? {
                 LogItem::Record(raw) => {
-                    Ok(raw.decode()?.map_or(Ok(()), |record| scan.push_record(record))?)
+                    let Some(record) = raw.decode()? else { return Ok(()) };
+                    if let LogRecord::Block(block) = &record {
+                        last_logged = Some(block.block.header);
+                    }
+                    Ok(scan.push_record(record)?)
                 }
                 LogItem::Damage(damage) => Err(damage.to_string().into()),
                 LogItem::TornTail(_) => Ok(()),
             }
+        });
+        let result = result.and_then(|()| {
+            let mut blocks =
+                last_logged.into_iter().flat_map(|header| read_unlogged_blocks(path, &header));
+            Ok(blocks.try_for_each(|block| scan.push_record(LogRecord::Block(block)))?)
         });
         if let Err(error) = result {
             (self.show_progress)(&format!("{}: the replay ends early: {error}", path.display()));

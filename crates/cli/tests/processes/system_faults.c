@@ -4,7 +4,9 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <netdb.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -33,10 +35,22 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// No file longer than the enclave's counter is written while the file that TEST_FULL_DISK_FILE names exists.
+static int has_path_suffix(int descriptor, const char *suffix) {
+    char link[64], path[4096];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    ssize_t length = readlink(link, path, sizeof path), suffix_length = strlen(suffix);
+    return length >= suffix_length && memcmp(path + length - suffix_length, suffix, suffix_length) == 0;
+}
+
+// A write of the log blocks while the file that TEST_HUNG_LOG_FILE names exists. While that of
+// TEST_FULL_DISK_FILE exists, only short files are written, and the counter within its allocated space.
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    while (is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) {
+        usleep(10000);
+    }
     struct stat status;
-    if (is_fault_active("TEST_FULL_DISK_FILE") && fstat(descriptor, &status) == 0 && status.st_size > 65536) {
+    if (is_fault_active("TEST_FULL_DISK_FILE") && fstat(descriptor, &status) == 0 &&
+        (has_path_suffix(descriptor, "/counter") ? offset + (off64_t)length > status.st_blocks * 512 : status.st_size > 65536)) {
         errno = ENOSPC;
         return -1;
     }

@@ -172,3 +172,41 @@ async fn a_node_and_its_enclave_exit_while_nobody_reads_their_stderr() {
     let node = cluster.invoke_in_directory("node --node 0").with_stderr(writer).spawn();
     Outcome::collect(node).await.expect_exit_code(2);
 }
+
+#[tokio::test]
+async fn an_acknowledged_entry_that_no_log_has_is_found_by_the_audit_the_export_and_a_restart() {
+    let mut cluster = TestCluster::create(4).await;
+    let hung_log_file = cluster.get_directory().path().join("hung-log");
+    cluster.node_variables =
+        [("LD_PRELOAD", &build_fault_library(&cluster)), ("TEST_HUNG_LOG_FILE", &hung_log_file)]
+            .map(|(name, path)| (name.into(), Some(path.display().to_string())))
+            .into();
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    let mut receipts = cluster.append_lines(0, "logged").await;
+    let audit_copy = async |cluster: &TestCluster| {
+        cluster.invoke_offline_audit(NodeId(0)).read_json().await.remove(0)
+    };
+    wait_until("node 0 has logged the certificate", async || {
+        audit_copy(&cluster).await["entry_count"] == 1
+    })
+    .await;
+
+    fs::write(&hung_log_file, "").unwrap();
+    receipts.extend(cluster.append_lines(0, "only attached").await);
+    cluster.kill_all_nodes();
+    fs::remove_file(&hung_log_file).unwrap();
+    let audit = audit_copy(&cluster).await;
+    let counts =
+        ["entry_count", "uncertified_entry_count"].map(|field| audit[field].as_u64().unwrap());
+    assert_eq!(counts.iter().sum::<u64>(), 2, "{audit}");
+    let report_file = cluster.get_directory().path().join("0.report");
+    let export =
+        cluster.invoke_in_directory("recovery export --node 0").with_path("--output", &report_file);
+    export.run().await.expect_exit_code(0);
+    assert!(String::from_utf8_lossy(&fs::read(report_file).unwrap()).contains("only attached"));
+
+    (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    receipts.extend(cluster.append_lines(0, "after the restart").await);
+    cluster.assert_ledger_equals(&receipts).await;
+}

@@ -123,6 +123,11 @@ impl Core {
         Ok(ValidatedBlock { full_block, is_replayed, certificate })
     }
 
+    /// S3: logs a block that a restart has found only in the enclave's attachments.
+    pub fn log_attached_block(&mut self, block: Arc<FullBlock>, outbox: &mut Outbox) {
+        self.log.append_record(LogRecord::Block(block), outbox);
+    }
+
     /// Adds a valid block to the chain and the log.
     pub fn append_block(&mut self, block: Arc<ExecutedBlock>, outbox: &mut Outbox) {
         self.log.append_record(LogRecord::Block(block.full_block.clone()), outbox);

@@ -71,7 +71,8 @@ impl Replica {
         evidence: &[VerifiedEvidence],
         now: Timestamp,
     ) -> Self {
-        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote } = recovered;
+        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote, unlogged_blocks } =
+            recovered;
         let config = EpochConfig::new(state.committee().clone(), &options);
         let chain = Chain::new(state, recent_blocks.clone());
         let core = Core::new(config.clone(), chain, counter, last_vote);
@@ -94,6 +95,9 @@ impl Replica {
         };
         replica.update_excluded_leaders();
         replica.observe_replayed_blocks(&recent_blocks);
+        for block in unlogged_blocks {
+            replica.core.log_attached_block(block, &mut replica.environment.outbox);
+        }
         for block in uncommitted_blocks {
             replica.restore_block(block);
         }

@@ -64,6 +64,8 @@ pub struct Recovered {
     pub uncommitted_blocks: Vec<Arc<FullBlock>>,
     /// The last `LastVote` record of this epoch.
     pub last_vote: Option<Arc<VoteProof>>,
+    /// Those of `uncommitted_blocks` that only the enclave had (S3), each after its parent.
+    pub unlogged_blocks: Vec<Arc<FullBlock>>,
 }
 
 impl Recovered {
@@ -272,6 +274,7 @@ impl Replay {
             recent_blocks: self.recent_blocks.into_values().collect(),
             uncommitted_blocks: self.uncommitted_blocks.into_values().collect(),
             last_vote: self.last_vote,
+            unlogged_blocks: Vec::new(),
         }
     }
 }

@@ -5,11 +5,14 @@ use std::io::{self, ErrorKind, Read, Write};
 use mio::Interest;
 use mio::net::UnixStream;
 use nuvale_api::event_loop::{Registry, Token};
-use nuvale_enclave::{Request, Response, read_frame, write_frame};
+use nuvale_enclave::{MAX_ATTACHMENT_BYTES, Request, Response, read_frame, write_frame};
+use nuvale_execution::Attachment;
+use nuvale_types::encoding::encode_into;
 
 /// It has at most one request in flight. Dropping it closes the connection.
 pub struct Channel {
     stream: UnixStream,
+    registration: (Registry, Token),
     unwritten: Vec<u8>,
     received: Vec<u8>,
 }
@@ -28,28 +31,49 @@ impl Channel {
         token: Token,
     ) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        let mut stream = UnixStream::from_std(stream);
+        // The kernel may grant less, and a long request then takes several writes.
+        rustix::net::sockopt::set_socket_send_buffer_size(&stream, MAX_ATTACHMENT_BYTES)?;
+        let (mut stream, registry) = (UnixStream::from_std(stream), registry.try_clone()?);
         registry.register(&mut stream, token, Interest::READABLE)?;
-        Ok(Self { stream, unwritten: Vec::new(), received: Vec::new() })
+        Ok(Self {
+            stream,
+            registration: (registry, token),
+            unwritten: Vec::new(),
+            received: Vec::new(),
+        })
     }
 
-    pub fn send_request(&mut self, request: &Request) {
+    pub fn send_request(&mut self, request: &Request, attachment: &Attachment) {
         write_frame(&mut self.unwritten, request).expect("a vector accepts every write");
-        self.flush_request();
-    }
-
-    /// Returns whether a part of the request is still unwritten, which takes thousands of headers.
-    /// A failed write shows up as the end of the connection.
-    pub fn flush_request(&mut self) -> bool {
-        if !self.unwritten.is_empty() {
-            let written = ignore_would_block(self.stream.write(&self.unwritten));
-            self.unwritten.drain(..written.map_or(self.unwritten.len(), Option::unwrap_or_default));
+        if !attachment.blocks.is_empty() {
+            let length = borsh::object_length(attachment).expect("the blocks fit in memory");
+            encode_into(&mut self.unwritten, &(length as u32, attachment));
+        } else if matches!(request, Request::Vote { .. }) {
+            encode_into(&mut self.unwritten, &0u32);
         }
-        !self.unwritten.is_empty()
+        if !self.flush_request() {
+            self.set_interest(Interest::READABLE | Interest::WRITABLE);
+        }
     }
 
-    /// Fails once the connection has ended.
+    /// A Unix socket reports space whenever its peer has read, which would wake the loop for each request.
+    fn set_interest(&mut self, interest: Interest) {
+        let (registry, token) = &self.registration;
+        registry.reregister(&mut self.stream, *token, interest).expect("the stream is registered");
+    }
+
+    /// Returns whether the request is written. A failed write shows up as the end of the connection.
+    fn flush_request(&mut self) -> bool {
+        let written = ignore_would_block(self.stream.write(&self.unwritten));
+        self.unwritten.drain(..written.map_or(self.unwritten.len(), Option::unwrap_or_default));
+        self.unwritten.is_empty()
+    }
+
+    /// Continues the request, or reads its response. Fails once the connection has ended.
     pub fn poll_response(&mut self) -> io::Result<Option<Response>> {
+        if !self.unwritten.is_empty() && self.flush_request() {
+            self.set_interest(Interest::READABLE);
+        }
         if ignore_would_block(self.stream.read_to_end(&mut self.received))?.is_some() {
             return Err(ErrorKind::ConnectionAborted.into());
         }

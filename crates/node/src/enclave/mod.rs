@@ -10,6 +10,7 @@ use anyhow::ensure;
 use nuvale_api::event_loop::{Registry, Token};
 use nuvale_consensus::{EnclaveChannel, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response};
+use nuvale_execution::Attachment;
 use parking_lot::Mutex;
 
 use self::channel::Channel;
@@ -74,15 +75,15 @@ impl EnclaveClient {
     }
 
     /// A failed write shows up as the end of the session.
-    pub fn send_request(&mut self, channel: EnclaveChannel, request: &Request) {
+    pub fn send_request(
+        &mut self,
+        channel: EnclaveChannel,
+        request: &Request,
+        attachment: &Attachment,
+    ) {
         if let Some(channels) = &mut self.channels {
-            channels[channel as usize].send_request(request);
+            channels[channel as usize].send_request(request, attachment);
         }
-    }
-
-    /// Returns whether a part of a request is still unwritten.
-    pub fn flush_requests(&mut self) -> bool {
-        self.channels.iter_mut().flatten().any(Channel::flush_request)
     }
 
     /// Fails once the session has ended.

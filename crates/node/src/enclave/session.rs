@@ -78,6 +78,7 @@ pub struct OpenedSession {
     pub session: EnclaveSession,
     pub identity: Identity,
     pub counter: Counter,
+    pub attachments: Vec<Vec<u8>>,
 }
 
 impl EnclaveSession {
@@ -127,11 +128,15 @@ impl EnclaveSession {
             Response::Counter(counter) => *counter,
             response => bail!("it answered {request:?} with {response:?}"),
         };
+        let attachments = match control_stream.call_enclave(&Request::GetAttachments)? {
+            Response::Attachments(attachments) => attachments,
+            response => bail!("it answered GetAttachments with {response:?}"),
+        };
         for stream in [&proposal_stream, &counter_stream, &control_stream.0.lock()] {
             stream.set_read_timeout(None)?;
         }
         let session = Self { proposal_stream, counter_stream, control_stream, child: None };
-        Ok(OpenedSession { session, identity, counter })
+        Ok(OpenedSession { session, identity, counter, attachments })
     }
 
     pub fn get_stream(&self, channel: EnclaveChannel) -> &UnixStream {

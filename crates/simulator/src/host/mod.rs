@@ -83,6 +83,7 @@ pub(crate) struct Process {
 pub(crate) struct Backup {
     pub disk: Disk,
     pub counter: Option<Counter>,
+    pub attachments: enclave::Attachments,
 }
 
 #[derive(Clone)]
@@ -195,12 +196,13 @@ impl Host {
     }
 
     pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
-        let (recovered, index, commits) =
+        let (mut recovered, index, commits) =
             self.disk.replay_log(&environment.genesis).map_err(|error| {
                 Violation::UnreadableLog { node_id: self.identity.node_id(), error }
             })?;
         commits.iter().try_for_each(|commit| environment.checker.check_commit(commit))?;
         let counter = self.enclave.start_process(&self.identity, environment.genesis.ledger_id());
+        self.enclave.attachments.restore_blocks(&mut recovered);
         let overrides = SettingsOverrides {
             catch_up_bytes_per_second: (self.catch_up_bytes_per_second)
                 .or(environment.overrides.catch_up_bytes_per_second),
@@ -309,6 +311,10 @@ impl Host {
     pub fn take_backup(&self) -> Backup {
         let mut disk = self.disk.clone();
         disk.discard_unsynced();
-        Backup { disk, counter: self.enclave.stored_counter }
+        Backup {
+            disk,
+            counter: self.enclave.stored_counter,
+            attachments: self.enclave.attachments.clone(),
+        }
     }
 }

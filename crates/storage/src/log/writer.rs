@@ -1,14 +1,18 @@
 //! The queue from consensus to the log's thread.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Sender};
 use nuvale_execution::LogRecord;
 
 use super::preallocator::Preallocator;
 use super::{Extent, Log, LogOffset, RecordContent};
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
+
+/// See [`StorageOptions::delayed_write_bytes`].
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 
 /// The records of one call of [`LogWriter::append`], and the seals between them.
 type Append = Vec<(Extent, RecordContent)>;
@@ -18,6 +22,9 @@ pub struct LogWriter {
     log: Arc<Log>,
     end: LogOffset,
     segment_bytes: u32,
+    delayed_write_bytes: u32,
+    /// Ends the thread's delay. It is dropped before `worker`, which has the same effect.
+    flush_requests: Sender<()>,
     worker: Worker<Append>,
 }
 
@@ -28,20 +35,29 @@ impl LogWriter {
         mut on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
     ) -> Self {
         let preallocator = Preallocator::start(log.open_segments.clone(), options);
-        let thread_log = log.clone();
+        let (thread_log, (flush_requests, flushes)) = (log.clone(), crossbeam_channel::bounded(1));
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
-            if let Err(error) = write_appends(&thread_log, &appends, preallocator, &mut on_durable)
+            if let Err(error) =
+                write_appends(&thread_log, &appends, &flushes, preallocator, &mut on_durable)
             {
                 on_durable(Err(error));
             }
         });
-        Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker }
+        Self {
+            end: log.get_durable_end(),
+            log,
+            segment_bytes: options.segment_bytes,
+            delayed_write_bytes: options.delayed_write_bytes,
+            flush_requests,
+            worker,
+        }
     }
 
     /// Queues `records` without waiting for the disk. The caller bounds the queue, by appending
     /// only a limited amount beyond what `on_durable` has reported.
     pub fn append(&mut self, records: Vec<LogRecord>) {
-        let mut append = Append::with_capacity(records.len());
+        let (mut append, start) = (Append::with_capacity(records.len()), self.end);
+        let has_only_blocks = records.iter().all(|record| matches!(record, LogRecord::Block(_)));
         for record in records {
             self.assign_extent(RecordContent::Record(record), &mut append);
             if self.end.byte >= self.segment_bytes {
@@ -52,7 +68,16 @@ impl LogWriter {
         if !append.is_empty() {
             // The channel closes only after `on_durable` has reported the error.
             self.worker.sender.send(append).ok();
+            if !has_only_blocks || self.get_write_index(start) != self.get_write_index(self.end) {
+                self.flush_requests.try_send(()).ok();
+            }
         }
+    }
+
+    /// The boundaries between writes depend on the log ID, so that the nodes do not all write at once.
+    fn get_write_index(&self, offset: LogOffset) -> u32 {
+        offset.byte.wrapping_add(self.log.segments.log_id.0 as u32)
+            / self.delayed_write_bytes.max(1)
     }
 
     /// Ends the log with a segment that has only an empty padding record. Returns the log's end.
@@ -63,6 +88,7 @@ impl LogWriter {
             self.end = LogOffset::from_segment(self.end.segment + 1);
             self.assign_extent(padding, &mut append);
             self.worker.sender.send(append).ok();
+            self.flush_requests.try_send(()).ok();
         }
         self.end
     }
@@ -87,6 +113,7 @@ impl Drop for LogWriter {
 fn write_appends(
     log: &Log,
     appends: &Receiver<Append>,
+    flush_requests: &Receiver<()>,
     mut preallocator: Preallocator,
     on_durable: &mut impl FnMut(Result<u64, StorageError>),
 ) -> Result<(), StorageError> {
@@ -95,6 +122,7 @@ fn write_appends(
     loop {
         if pending.len() == 0 {
             let Ok(append) = appends.recv() else { return Ok(()) };
+            flush_requests.recv_timeout(MAX_WRITE_DELAY).ok();
             pending = append.into_iter();
         }
         log.space.wait_for_reserve()?;

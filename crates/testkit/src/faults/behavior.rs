@@ -46,7 +46,7 @@ impl DriverRequests {
     pub fn record_output(&mut self, output: &Output) {
         match output {
             Output::Append(_) => self.appended_record_count += 1,
-            Output::CallEnclave(channel, _) => self.is_channel_busy[*channel as usize] = true,
+            Output::CallEnclave(channel, ..) => self.is_channel_busy[*channel as usize] = true,
             _ => {}
         }
     }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
-use nuvale_execution::{CommittedState, FullBlock, RECENT_BLOCK_COUNT};
+use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, Height};
 
-use super::counter::find_counter;
+use super::counter::load_counter;
 use super::report::SurvivorReport;
 use crate::commands::node::NodeLocation;
 use crate::exit::ClassifyError;
@@ -44,10 +44,10 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
             .with_context(describe_refusal)?;
-    if !ignore_counter
-        && let Some(counter) =
-            find_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?
-    {
+    if !ignore_counter {
+        let (counter, attachments) =
+            load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
+        recovered.add_attached_blocks(&Attachment::decode_all(&attachments)?);
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
     if let Some(history) = ledger.find_history_status().filter(|history| !history.is_complete) {

@@ -24,7 +24,16 @@ pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
     let (content, ..): (Content, PublicKey, Signature) = decode(&fs::read(path).unwrap()).unwrap();
     let (_, _, node_id, state, recent_blocks, uncommitted_blocks) = content;
     let state = CommittedState::decode(genesis.clone(), &state).unwrap();
-    (node_id, Recovered { state, recent_blocks, uncommitted_blocks, last_vote: None })
+    (
+        node_id,
+        Recovered {
+            state,
+            recent_blocks,
+            uncommitted_blocks,
+            last_vote: None,
+            unlogged_blocks: Vec::new(),
+        },
+    )
 }
 
 pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {

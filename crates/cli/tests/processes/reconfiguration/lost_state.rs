@@ -80,7 +80,7 @@ async fn a_restored_log_gives_no_report_wherever_the_counter_is() {
         fs::remove_file(cluster.get_directory().get_enclave_key_file(node_id)).unwrap();
     }
     for (node_id, options, exit_code, message) in [
-        (intact, "", 0, "warning: without --enclave-socket"),
+        (intact, "", 1, "pass --enclave-socket"),
         (intact, "--enclave-socket 0.sock", 0, "certified entries"),
         (intact, "--enclave-socket 1.sock", 1, "It is the enclave key of node 1"),
         (restored, "--enclave-socket 1.sock", 1, "log was wiped or restored"),

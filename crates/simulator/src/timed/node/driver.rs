@@ -21,7 +21,6 @@ use crate::timed::protocol::{Freshness, get_encoded_length};
 use crate::{Packet, Violation};
 
 const MAX_OUTCOMES_PER_TURN: usize = 9;
-const COUNTER_BYTES: usize = 4096;
 /// One transaction of the statement store writes about this much.
 const TRANSACTION_BYTES: usize = 16 << 10;
 
@@ -163,7 +162,9 @@ impl Driver {
                 resources.host.logged_bytes.update(|logged_bytes| logged_bytes + bytes as u64);
                 (&resources.log, bytes)
             }
-            Job::EnclaveResponse(.., Some(_)) => (&resources.enclave, COUNTER_BYTES),
+            Job::EnclaveResponse(.., Some(index)) => {
+                (&resources.enclave, resources.host.node.borrow().enclave.get_write_bytes(*index))
+            }
             Job::EnclaveRequest(..) | Job::EnclaveResponse(..) => (&resources.enclave, 0),
             Job::StoreStatements(_) => (&resources.blocking, TRANSACTION_BYTES),
             Job::ServePage(recipient, envelope) => {
