@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nuvale_testkit::faults::iter_untimed_behavior_names;
+use nuvale_types::{Batch, BatchHeader, Submission};
 
 use crate::forger::Forger;
-use crate::{Fault, HostIndex, Simulation, Violation};
+use crate::host::Host;
+use crate::{Fault, HostIndex, Packet, Simulation, Violation};
 
 impl Simulation {
     /// Breaks the host's enclave. From then on the checker assumes that it votes for everything, and
@@ -68,6 +70,26 @@ impl Simulation {
             self.hosts[index].set_behaviors(names.join(","));
         }
         self.run_load(4)
+    }
+
+    /// S2: a forging host sometimes learns a new submission first, and sends the leader a batch that
+    /// appends too little of its bytes.
+    pub(crate) fn send_padded_batch(&mut self, submission: Submission) {
+        let is_forging = |host: &Host| host.forger.is_some() && host.is_serving();
+        if let Some(sender) = self.hosts.iter().position(is_forging)
+            && self.environment.random.draw_bool(0.2)
+            && let Some(leader) = self.find_leader()
+            && !self.hosts[leader].is_byzantine
+        {
+            let header = BatchHeader {
+                epoch: self.get_committee().epoch(),
+                origin: self.hosts[sender].identity.node_id(),
+                nonce: u64::from_le_bytes(self.environment.random.draw_bytes()),
+                control_records: Vec::new(),
+            };
+            let batch = Batch::new(header, vec![submission; 16]);
+            self.deliver_packet(sender, leader, Packet::Batch(batch.into()));
+        }
     }
 
     pub(crate) fn start_forging(&mut self) -> Result<(), Violation> {

@@ -222,12 +222,15 @@ impl Simulation {
         let (now, client) = (self.environment.now, self.clients.get_client(stream));
         client.health.set_committee(self.environment.checker.get_newest_committee().clone());
         client.writer.advance(now);
-        let genesis = &self.environment.genesis;
+        let (genesis, sealed_count) = (&self.environment.genesis, client.sealed.len());
         let mut sealer = RecordingSealer { genesis, stream, sealed: &mut client.sealed };
         let actions: Vec<_> =
             std::iter::from_fn(|| client.writer.poll_action(now, &mut sealer)).collect();
         let reply_time = client.replies.first_key_value().map(|((time, _), _)| *time);
         client.step_time = reply_time.into_iter().chain(client.writer.get_wake_time()).min();
+        if let Some(submission) = client.sealed.get(sealed_count).cloned() {
+            self.send_padded_batch(submission);
+        }
         actions.into_iter().for_each(|action| self.perform_action(stream, action));
     }
 
