@@ -62,6 +62,9 @@ in any tree, followed by one more leader change. Times are for 8 threads on a sh
 | 7 | 2 | 4 | reduced | 6 | up to 2 | 68,382,142 | 165 s |
 | 9 | 2 | 5 | reduced | 4 | up to 4 | 1,223,352 | 4 s |
 
+The rows for 7 and 9 nodes are of the V4 that kept a block of a single report. With the count `k`, which leaves 4 nodes unchanged, 4 blocks
+give 16,834,058 states at n = 7 (full) and 1,686,634 at n = 9 (reduced). Neither they nor the sampled executions have a violation.
+
 CI also covers 3 blocks at (n, f) = (5, 1), (6, 1), (7, 1), (8, 2), (9, 2) and (10, 3). At n = 7 each
 further block multiplies the states by about 23. Stateright stores 64-bit fingerprints, so a run of 10^8
 states skips one with a probability of about 0.03%.
