@@ -11,7 +11,7 @@
 //! | `committer` | Indexes commits and resolves the submissions that wait for them | `committer` |
 //! | `statements` | Compares and stores the statements of enclaves | `statements` |
 //! | `monitor` | Samples the node's health, and serves the HTTP endpoints | `health`, `monitor` |
-//! | `join` | Adopts an attested snapshot, or fetches the history that precedes it | `join` |
+//! | `join`, `history` | Adopt an attested snapshot, and fetch the history that precedes it | `join` |
 //!
 //! Storage, the enclave connections and the probes of both have threads of their own. `startup` gives
 //! each thread and task the handles that it uses, and no two modules import each other.

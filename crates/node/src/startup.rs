@@ -11,14 +11,16 @@ use futures::future::{BoxFuture, select_all};
 use nuvale_api::event_loop::{EventLoop, Mailbox};
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{
-    Input, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
+    Input, Joiner, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
 };
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::Channel;
 use nuvale_stages::{AppendStage, ConsensusStage};
-use nuvale_storage::{EvidenceStore, Ledger, LedgerWriter, LogWriter, StatementFile, Storage};
+use nuvale_storage::{
+    EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile, Storage,
+};
 use nuvale_types::{Committee, Digest};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -36,7 +38,7 @@ use crate::enclave::EnclaveClient;
 use crate::events::EventSender;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
-use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, JoinStep};
+use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, build_joiner};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -95,8 +97,7 @@ pub async fn run_node(
         intake.send_message(IntakeMessage::Wake)
     }));
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
-    let join_step =
-        JoinStep::select(&options, &epochs, &recovered, &counter, history, clock.read_time())?;
+    let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
     let replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
     let mut wiring = Wiring {
         membership: Membership::new(
@@ -134,7 +135,7 @@ pub async fn run_node(
         host: wiring.build_host(log, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
-    let joins = wiring.start_join(join_step);
+    let joins = wiring.start_join(joiner, history);
     wiring.start_peers(listeners.peers, listeners.limits, joins, driver)?;
     wiring.start_api(listeners.clients, listeners.limits, intake)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
@@ -296,9 +297,13 @@ impl Wiring {
         (0..thread_count).map(start_loop).collect()
     }
 
-    fn start_join(&mut self, step: Option<JoinStep>) -> Arc<JoinService> {
+    fn start_join(
+        &mut self,
+        joiner: Option<Joiner>,
+        history: Vec<HistoryWriter>,
+    ) -> Arc<JoinService> {
         let recorder = self.snapshot_recorder.clone();
-        let (service, [client, repair_client]) =
+        let (service, [client, history_client, repair_client]) =
             JoinService::start(self.clock, self.ledger.clone(), self.peers.clone(), recorder);
         let repairer = Repairer {
             client: repair_client,
@@ -306,31 +311,29 @@ impl Wiring {
             membership: self.membership.clone(),
         };
         self.start_worker("repair", move || repairer.run());
-        match step {
-            Some(JoinStep::Adopt(joiner)) => {
-                let adoption = Adoption {
-                    joiner: *joiner,
-                    client,
-                    min_lag_entries: self.settings.join.min_lag_entries.get(),
-                    membership: self.membership.clone(),
-                    status: self.status.clone(),
-                    events: self.events.clone(),
-                    adopted: self.adopted.clone(),
-                };
-                self.start_worker("join", move || {
-                    adoption.run();
-                    Ok(())
-                });
-            }
-            Some(JoinStep::Backfill(writer)) => {
-                let backfill = Backfill {
-                    client,
-                    bytes_per_second: self.settings.join.history_bytes_per_second.get(),
-                    fetched_bytes: self.metrics.history_fetched_bytes.clone(),
-                };
-                self.start_worker("join", move || backfill.run(*writer));
-            }
-            None => {}
+        if let Some(joiner) = joiner {
+            let adoption = Adoption {
+                joiner,
+                gap_count: history.iter().filter(|writer| writer.has_gap()).count() as u32,
+                client,
+                min_lag_entries: self.settings.join.min_lag_entries.get(),
+                membership: self.membership.clone(),
+                status: self.status.clone(),
+                events: self.events.clone(),
+                adopted: self.adopted.clone(),
+            };
+            self.start_worker("join", move || {
+                adoption.run();
+                Ok(())
+            });
+        }
+        if !history.is_empty() {
+            let backfill = Backfill {
+                client: history_client,
+                bytes_per_second: self.settings.join.history_bytes_per_second.get(),
+                fetched_bytes: self.metrics.history_fetched_bytes.clone(),
+            };
+            self.start_worker("history", move || backfill.run(history));
         }
         service
     }

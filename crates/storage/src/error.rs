@@ -30,7 +30,7 @@ pub enum StorageError {
     #[error("the node has not yet fetched this part of the history: read from another node")]
     MissingHistory,
     #[error(
-        "{0} has no intact join.snapshot of this ledger: \
+        "{0} lacks an intact join*.snapshot of this ledger: \
          restore one, or empty the data directory, so that the node joins again"
     )]
     UnusableJoinSnapshot(PathBuf),
@@ -40,7 +40,8 @@ pub enum StorageError {
     )]
     DuplicateJoinedLog(PathBuf),
     #[error(
-        "{0} has join.snapshot and no log/joined-*.segment: copy every file of the node's log/"
+        "{0} has a join*.snapshot without its log/joined*.segment: \
+         copy every file of the node's log/"
     )]
     MissingJoinedLog(PathBuf),
     #[error("the read needs the disk, which its caller does not allow")]

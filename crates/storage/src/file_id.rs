@@ -63,7 +63,7 @@ impl FileId {
             paths => paths?,
         };
         let prefix = part.get_name_prefix(directory);
-        let names = paths.iter().filter_map(|it| it.file_name()?.to_str()?.strip_prefix(prefix));
+        let names = paths.iter().filter_map(|it| it.file_name()?.to_str()?.strip_prefix(&prefix));
         let mut files: Vec<_> = names.filter_map(|name| Self::parse(directory, name)).collect();
         files.sort_unstable();
         Ok(files)

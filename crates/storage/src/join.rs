@@ -1,7 +1,8 @@
 //! The data directory of a node that has joined from a snapshot (J3).
 //!
-//! Its log has two parts of the same format. The joined part has the blocks after the snapshot. The
-//! first part keeps the *history*, which starts at genesis like any log, and grows up to the snapshot.
+//! Each join starts another part of the log, with the blocks after its snapshot. The node appends to the
+//! last part. The others are the *history*: the first starts at genesis, and each grows up to the next
+//! part's snapshot.
 
 mod copies;
 mod snapshot_file;
@@ -11,14 +12,14 @@ use std::sync::Arc;
 use std::thread;
 
 use crossbeam_channel::Receiver;
-use nuvale_execution::{Commit, CommittedState, Recovered, SnapshotId};
+use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::Committee;
 
 pub use snapshot_file::install_join_snapshot;
-use snapshot_file::{list_snapshot_paths, read_join_snapshot};
+use snapshot_file::{list_snapshot_paths, load_join_snapshots};
 
 use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
-use crate::layout::{JOINED_NAME_SUFFIX, LogPart};
+use crate::layout::LogPart;
 use crate::ledger::History;
 use crate::recovery::Recovery;
 use crate::store::{ReplayedStore, Store};
@@ -29,57 +30,78 @@ const HISTORY_SHARE_DIVISOR: u64 = 4;
 /// The history leaves this many times the log's reserve of disk space.
 const HISTORY_RESERVE_COUNT: u64 = 4;
 
-/// Returns the store that the node appends to, and the writer of its history if it has joined.
+/// Returns the store that the node appends to, and a writer for each part of its history.
 pub(crate) fn open_stores(
     data_directory: &Path,
     lock: Arc<file::DirectoryLock>,
     genesis: Committee,
     options: StorageOptions,
     on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
-) -> Result<(Store, Option<HistoryWriter>), StorageError> {
-    let replay_log = |part, state: &CommittedState, options| {
-        ReplayedStore::replay_log(data_directory, part, state, options)
-    };
+) -> Result<(Store, Vec<HistoryWriter>), StorageError> {
+    let snapshots = load_join_snapshots(data_directory, &genesis)?;
+    let mut stores = replay_parts(data_directory, &genesis, &snapshots, &options)?;
+    let last_store = stores.pop().expect("a log has a first part");
+    if let Some(&(last_part, _)) = snapshots.last()
+        && stores.iter().any(|it| has_overtaken(&it.recovery, &last_store.recovery.recovered))
+    {
+        tracing::warn!(?last_part, "the history is newer than the log's last part: removing that");
+        drop((stores, last_store));
+        remove_joined_part(data_directory, last_part)?;
+        return open_stores(data_directory, lock, genesis, options, on_durable);
+    }
+    let (mut history, mut writers) = (None, Vec::new());
+    for (replayed, (_, snapshot)) in stores.into_iter().zip(snapshots) {
+        let (sender, durable_counts) = crossbeam_channel::unbounded();
+        let send_count = move |count| drop(sender.send(count));
+        let store = replayed.start_threads(lock.clone(), history, send_count)?;
+        let target = snapshot.state().compute_snapshot_id();
+        history = Some(History { ledger: store.ledger.clone(), snapshot });
+        writers.push(HistoryWriter { store, target, durable_counts, record_count: 0 });
+    }
+    Ok((last_store.start_threads(lock, history, on_durable)?, writers))
+}
+
+/// Replays the first part and that of each of `snapshots`, in parallel.
+fn replay_parts(
+    data_directory: &Path,
+    genesis: &Committee,
+    snapshots: &[(LogPart, JoinSnapshot)],
+    options: &StorageOptions,
+) -> Result<Vec<ReplayedStore>, StorageError> {
     let empty_state = CommittedState::new(genesis.clone());
-    if let Some(snapshot) = read_join_snapshot(data_directory, &genesis)? {
-        // This replaces a damaged copy.
-        install_join_snapshot(data_directory, &snapshot)?;
-        let [history_options, joined_options] = divide_options(&options);
-        let (history, joined) = thread::scope(|scope| {
-            let history = scope.spawn(|| replay_log(LogPart::First, &empty_state, history_options));
-            let joined = replay_log(LogPart::Joined, snapshot.state(), joined_options);
-            (history.join().expect("the history's replay has panicked"), joined)
-        });
-        let (history, joined) = (history?, joined?);
-        if !has_overtaken(&history.recovery, &joined.recovery.recovered) {
-            let (sender, durable_counts) = crossbeam_channel::unbounded();
-            let send_count = move |count| drop(sender.send(count));
-            let store = history.start_threads(lock.clone(), None, send_count)?;
-            let target = snapshot.state().compute_snapshot_id();
-            let history = History { ledger: store.ledger.clone(), snapshot };
-            let writer = HistoryWriter { store, target, durable_counts, record_count: 0 };
-            return Ok((joined.start_threads(lock, Some(history), on_durable)?, Some(writer)));
-        }
-        tracing::warn!("the log from genesis is newer than log/joined-*: removing those files");
-        remove_joined_part(data_directory)?;
-    }
-    let store = replay_log(LogPart::First, &empty_state, options)?;
-    Ok((store.start_threads(lock, None, on_durable)?, None))
+    let joined = snapshots.iter().map(|(part, snapshot)| (*part, snapshot.state()));
+    let parts = [(LogPart::First, &empty_state)].into_iter().chain(joined);
+    thread::scope(|scope| {
+        let start_replay = |(index, (part, state))| {
+            let options = divide_options(options, part, index, snapshots.len());
+            scope.spawn(move || ReplayedStore::replay_log(data_directory, part, state, options))
+        };
+        let threads: Vec<_> = parts.enumerate().map(start_replay).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a replay has panicked")).collect()
+    })
 }
 
-/// Returns the options of the history and of the joined part.
-fn divide_options(options: &StorageOptions) -> [StorageOptions; 2] {
-    let mut parts = [options.clone(), options.clone()];
-    if let [Some(history), Some(joined)] = parts.each_mut().map(|part| part.archive.as_mut()) {
-        history.max_local_bytes /= HISTORY_SHARE_DIVISOR;
-        joined.max_local_bytes -= history.max_local_bytes;
-        joined.node_name += JOINED_NAME_SUFFIX;
+/// Returns the options of `part`, which is history if its `index` is below `join_count`.
+fn divide_options(
+    options: &StorageOptions,
+    part: LogPart,
+    index: usize,
+    join_count: usize,
+) -> StorageOptions {
+    let mut options = options.clone();
+    if let Some(archive) = options.archive.as_mut().filter(|_| join_count > 0) {
+        let history_bytes = archive.max_local_bytes / HISTORY_SHARE_DIVISOR;
+        archive.max_local_bytes = match index < join_count {
+            true => history_bytes / join_count as u64,
+            false => archive.max_local_bytes - history_bytes,
+        };
+        archive.node_name = part.extend_node_name(&archive.node_name);
     }
-    parts
+    options
 }
 
-/// Whether `history` has every commit of `joined`, and a later block than any of it. Version 0.1.0
-/// ignores the joined part, so if it has run on this directory, `history` has the node's last vote.
+/// Whether `history` has every commit of `joined`, and a later block than any of it. An older version
+/// ignores later parts, so if it has run on this directory, `history` has the node's last vote.
 fn has_overtaken(history: &Recovery, joined: &Recovered) -> bool {
     let find_last_slot = |log: &Recovered| {
         let blocks = log.uncommitted_blocks.iter().map(|it| &it.block).chain(&log.recent_blocks);
@@ -92,20 +114,21 @@ fn has_overtaken(history: &Recovery, joined: &Recovered) -> bool {
 }
 
 /// The snapshot goes last, so that the next start repeats an interrupted removal.
-fn remove_joined_part(data_directory: &Path) -> Result<(), StorageError> {
-    file::remove_directory(&LogPart::Joined.get_path(data_directory, INDEX_DIRECTORY))?;
+fn remove_joined_part(data_directory: &Path, part: LogPart) -> Result<(), StorageError> {
+    file::remove_directory(&part.get_path(data_directory, INDEX_DIRECTORY))?;
     for directory in ["", LOG_DIRECTORY] {
-        let prefix = LogPart::Joined.get_name_prefix(directory);
+        let prefix = part.get_name_prefix(directory);
         let mut paths = file::list_directory(&data_directory.join(directory))?;
-        paths
-            .retain(|it| it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(prefix)));
+        paths.retain(|it| {
+            it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&prefix))
+        });
         paths.sort();
         paths.iter().rev().try_for_each(|path| file::remove_file(path))?;
     }
-    list_snapshot_paths(data_directory).iter().try_for_each(|path| file::remove_file(path))
+    list_snapshot_paths(data_directory, part).iter().try_for_each(|path| file::remove_file(path))
 }
 
-/// Extends the history. Dropping it stops the history's scrubber and archiver.
+/// Extends one part of the history. Dropping it stops that part's scrubber and archiver.
 pub struct HistoryWriter {
     store: Store,
     target: SnapshotId,
@@ -122,6 +145,11 @@ impl HistoryWriter {
     /// Names the snapshot that the history must reach.
     pub fn target(&self) -> SnapshotId {
         self.target
+    }
+
+    /// Whether the part ended below its target when the directory was opened.
+    pub fn has_gap(&self) -> bool {
+        self.recovered().state.get_epoch_and_height() < (self.target.epoch, self.target.height)
     }
 
     /// Seals the last segment of the complete history, so that an archive gets every block.

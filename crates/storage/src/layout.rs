@@ -1,4 +1,4 @@
-//! Where the files of a log's two parts are. All primary data is in `log/`, whose segment names sort
+//! Where the files of a log's parts are. All primary data is in `log/`, whose segment names sort
 //! in the order of their blocks, so that a copy of that one directory omits nothing.
 
 use std::collections::BTreeSet;
@@ -10,41 +10,92 @@ use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::{StorageError, file};
 
 const JOINED_NAME: &str = "joined";
-/// Ends the node's name in the archive's prefix for the joined part.
-pub(crate) const JOINED_NAME_SUFFIX: &str = "-joined";
-pub(crate) const JOIN_SNAPSHOT_NAME: &str = "join.snapshot";
 
-/// Each part has its own segment numbers, index and archive manifest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Each part has its own segment numbers, index and archive manifest. Parts sort like their blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LogPart {
     /// Starts at genesis. It is the whole log unless the node has joined from a snapshot.
     First,
-    /// The blocks after that snapshot.
-    Joined,
+    /// The blocks after the snapshot of the join with this number, from 1.
+    Joined(u32),
 }
 
 impl LogPart {
-    /// `copy_name` is the prefix of a part's objects in an archive.
-    pub fn from_copy_name(copy_name: &str) -> Self {
-        Self::from_node_name(copy_name.rsplit_once('-').unwrap_or_default().0)
+    /// The joined parts of which `data_directory` has a segment, a snapshot or a manifest.
+    pub fn list_joined(data_directory: &Path) -> Result<BTreeSet<Self>, StorageError> {
+        let parse_path = |path: &PathBuf| {
+            let (stem, extension) = path.file_name()?.to_str()?.split_once('.')?;
+            match extension {
+                "snapshot" => Self::parse_number(stem.strip_prefix("join")?),
+                "segment" | "manifest" => Self::parse_name(stem.split_once('-')?.0),
+                _ => None,
+            }
+        };
+        let mut parts = BTreeSet::new();
+        let directories = ["", LOG_DIRECTORY].map(|name| data_directory.join(name));
+        for directory in directories.iter().filter(|directory| directory.is_dir()) {
+            parts.extend(file::list_directory(directory)?.iter().filter_map(parse_path));
+        }
+        Ok(parts)
     }
 
-    pub fn from_node_name(node_name: &str) -> Self {
-        if node_name.ends_with(JOINED_NAME_SUFFIX) { Self::Joined } else { Self::First }
+    pub fn get_successor(self) -> Self {
+        Self::Joined(if let Self::Joined(number) = self { number + 1 } else { 1 })
+    }
+
+    /// The names of the first join have no number.
+    fn format_number(self) -> String {
+        if let Self::Joined(number @ 2..) = self { format!("{number:06}") } else { String::new() }
+    }
+
+    fn parse_number(text: &str) -> Option<Self> {
+        let part = Self::Joined(if text.is_empty() { 1 } else { text.parse().ok()? });
+        (part.format_number() == text).then_some(part)
+    }
+
+    fn find_name(self) -> Option<String> {
+        (self != Self::First).then(|| format!("{JOINED_NAME}{}", self.format_number()))
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        Self::parse_number(name.strip_prefix(JOINED_NAME)?)
+    }
+
+    /// Of the file with the snapshot that this joined part continues.
+    pub fn get_snapshot_name(self) -> String {
+        format!("join{}.snapshot", self.format_number())
+    }
+
+    /// The name under which the node `node_name` archives this part.
+    pub fn extend_node_name(self, node_name: &str) -> String {
+        self.find_name().map_or_else(|| node_name.into(), |name| format!("{node_name}-{name}"))
+    }
+
+    /// Inverts [`LogPart::extend_node_name`].
+    pub fn split_node_name(extended_name: &str) -> (&str, Self) {
+        let split = extended_name.rsplit_once('-');
+        let joined = split.and_then(|(node_name, name)| Some((node_name, Self::parse_name(name)?)));
+        joined.unwrap_or((extended_name, Self::First))
+    }
+
+    /// The same for the prefix of a part's objects in an archive, which also has a random ID.
+    pub fn split_copy_name(copy_name: &str) -> (&str, Self) {
+        Self::split_node_name(copy_name.rsplit_once('-').unwrap_or_default().0)
     }
 
     /// Starts the names of this part's files in the subdirectory `directory`.
-    pub fn get_name_prefix(self, directory: &str) -> &'static str {
-        if self == Self::Joined && directory != INDEX_DIRECTORY { "joined-" } else { "" }
+    pub fn get_name_prefix(self, directory: &str) -> String {
+        let name = self.find_name().filter(|_| directory != INDEX_DIRECTORY);
+        name.map_or_else(String::new, |name| name + "-")
     }
 
     /// `name` is the path that a file or subdirectory of the first part has in the data directory.
     pub fn get_path(self, data_directory: &Path, name: &str) -> PathBuf {
         let (directory, file_name) = name.split_once('/').unwrap_or(("", name));
-        data_directory.join(match (self, name.strip_prefix(INDEX_DIRECTORY)) {
-            (Self::Joined, Some(rest)) => format!("{INDEX_DIRECTORY}/{JOINED_NAME}{rest}").into(),
+        data_directory.join(match (self.find_name(), name.strip_prefix(INDEX_DIRECTORY)) {
+            (Some(part_name), Some(rest)) => format!("{INDEX_DIRECTORY}/{part_name}{rest}").into(),
             _ if name == LOG_DIRECTORY => name.into(),
-            _ => Path::new(directory).join([self.get_name_prefix(directory), file_name].concat()),
+            _ => Path::new(directory).join(self.get_name_prefix(directory) + file_name),
         })
     }
 }
@@ -69,8 +120,8 @@ pub(crate) fn flatten_nested_directory(data_directory: &Path) -> Result<(), Stor
     }
     let get_target = |source: &PathBuf| {
         let name = source.strip_prefix(&nested).expect("the source is nested");
-        let is_shared = name.ends_with(JOIN_SNAPSHOT_NAME);
-        let part = if is_shared { LogPart::First } else { LogPart::Joined };
+        let is_shared = name.ends_with(LogPart::Joined(1).get_snapshot_name());
+        let part = if is_shared { LogPart::First } else { LogPart::Joined(1) };
         part.get_path(data_directory, &name.to_string_lossy())
     };
     let targets: Vec<_> = sources.iter().map(get_target).collect();

@@ -69,8 +69,8 @@ pub struct Storage {
     pub ledger_writer: LedgerWriter,
     pub ledger: Arc<Ledger>,
     pub evidence: EvidenceStore,
-    /// Set if the node has joined from a snapshot.
-    pub history: Option<HistoryWriter>,
+    /// One for each snapshot from which the node has joined, oldest first.
+    pub history: Vec<HistoryWriter>,
 }
 
 /// Opens or creates the data directory of the ledger whose epoch 0 has the committee `genesis`.

@@ -2,9 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use nuvale_storage::{
-    LogItem, LogOffset, LogReader, RawRecord, RecordKind, StorageError, StoredBlock,
-};
+use nuvale_storage::{LogItem, LogOffset, LogReader, RawRecord, RecordKind, StorageError};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Digest, LedgerId};
 
@@ -49,6 +47,15 @@ impl DirectorySource {
         }
     }
 
+    /// This part of the log, and then each later one.
+    fn iter_parts(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |source| source.joined.as_deref())
+    }
+
+    fn get_last_log(&self) -> &LogReader {
+        &self.iter_parts().last().unwrap_or(self).log
+    }
+
     pub(super) fn get_name(&self) -> String {
         self.path.display().to_string()
     }
@@ -59,10 +66,8 @@ impl DirectorySource {
 
     /// Sums the segments from the one that is being written now, which has at most one after it.
     pub(super) fn build_length_probe(&self) -> Result<LengthProbe, AuditError> {
-        if let Some(joined) = &self.joined {
-            return joined.build_length_probe();
-        }
-        let (log, first) = (self.log.clone(), self.log.get_segment_range()?.end.saturating_sub(2));
+        let log = self.get_last_log().clone();
+        let first = log.get_segment_range()?.end.saturating_sub(2);
         Ok(Box::new(move || Some((first..).map_while(|index| log.find_segment_bytes(index)).sum())))
     }
 
@@ -71,11 +76,12 @@ impl DirectorySource {
             return self.read_from(LogOffset::START).map(Some);
         };
         let digest = certificate.committed_block().digest;
-        let hint = start.block_offsets.get(&self.log.log_id());
+        let hint = start.block_offsets.get(&self.log.log_id()).map_or(LogOffset::START, |it| *it);
+        let parts: Vec<_> = self.iter_parts().collect();
         // The hint precedes the block if another copy was longer at the time.
-        for start in hint.copied().into_iter().chain([LogOffset::START]) {
-            for source in self.joined.as_deref().into_iter().chain([self]) {
-                if let Some(offset) = source.find_block(digest, start)? {
+        for (start, end) in [(hint, None), (LogOffset::START, Some(hint))] {
+            for source in parts.iter().rev() {
+                if let Some(offset) = source.find_block(digest, start, end)? {
                     // A block follows its parent in the log, so no descendant precedes this offset.
                     return source.read_from(offset).map(Some);
                 }
@@ -89,33 +95,31 @@ impl DirectorySource {
         if !self.is_archive {
             return Ok(false);
         }
-        let (log, mut last_slot) = (&self.joined.as_deref().unwrap_or(self).log, None);
-        for item in log.scan_segment(log.get_segment_range()?.end.saturating_sub(1)) {
-            if let LogItem::Record(record) = item?
-                && record.kind == RecordKind::Block
-                && let Ok(StoredBlock { block, .. }) = StoredBlock::decode(record.body)
-            {
-                last_slot = last_slot.max(Some((block.header.epoch, block.header.height)));
-            }
+        let (log, mut last_slot) = (self.get_last_log(), None);
+        for item in log.scan_segment(log.get_segment_range()?.end.saturating_sub(1)).into_headers()
+        {
+            let (_, header) = item?;
+            last_slot = last_slot.max(Some((header.epoch, header.height)));
         }
         let certificate = start.state.certificate();
         let slot = certificate.map(|it| (it.header.epoch, it.committed_block().height));
         Ok(last_slot.is_some() && last_slot < slot)
     }
 
-    /// Searches from `start` on, and hashes only headers.
+    /// Searches from `start` to `end`, and hashes only headers.
     fn find_block(
         &self,
         digest: Digest,
         start: LogOffset,
+        end: Option<LogOffset>,
     ) -> Result<Option<LogOffset>, StorageError> {
-        for item in self.log.scan_existing_segments(start)? {
-            if let LogItem::Record(record) = item?
-                && record.kind == RecordKind::Block
-                && let Ok(stored) = StoredBlock::decode(record.body)
-                && stored.block.header.compute_digest() == digest
-            {
-                return Ok(Some(record.extent.offset));
+        for item in self.log.scan_existing_segments(start)?.into_headers() {
+            let (offset, header) = item?;
+            if end.is_some_and(|end| offset >= end) {
+                break;
+            }
+            if header.compute_digest() == digest {
+                return Ok(Some(offset));
             }
         }
         Ok(None)

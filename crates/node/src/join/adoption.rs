@@ -14,7 +14,7 @@ use crate::membership::Membership;
 use crate::progress::SharedStatus;
 
 /// J3: a node that is behind and gains no entry for this long joins at any lag, because its peers may
-/// have the missing blocks only in unreachable archives.
+/// have the missing blocks only in unreachable archives. It doubles with each gap in the history.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Passes the snapshot from the `join` thread to the end of the run.
@@ -39,6 +39,9 @@ pub struct Adoption {
     pub joiner: Joiner,
     pub client: JoinClient,
     pub min_lag_entries: u64,
+    /// The earlier joins whose history is incomplete. With any, only a stall causes another join, so
+    /// that a node which cannot keep up with the appends does not join again at every start.
+    pub gap_count: u32,
     pub membership: Membership,
     pub status: SharedStatus,
     pub events: EventSender,
@@ -62,8 +65,12 @@ impl Adoption {
             if !is_behind || is_suspended || status.committed_size > committed_size {
                 (committed_size, progressed_at) = (status.committed_size, now);
             }
-            let min_lag_entries =
-                if now < progressed_at + STALL_TIMEOUT { self.min_lag_entries } else { 1 };
+            let stall_timeout = STALL_TIMEOUT * 2u32.saturating_pow(self.gap_count);
+            let min_lag_entries = match self.gap_count {
+                _ if now >= progressed_at + stall_timeout => 1,
+                0 => self.min_lag_entries,
+                _ => u64::MAX,
+            };
             let min_size = committed_size.saturating_add(min_lag_entries);
             for (peer, request) in self.joiner.poll_requests(now, min_size) {
                 self.client.send_request(peer, JoinRequest::Snapshot(request));

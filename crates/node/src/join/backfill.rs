@@ -18,16 +18,19 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    /// Returns only with an error, because `writer` keeps the history's scrubber and archiver running.
-    pub fn run(self, mut writer: HistoryWriter) -> anyhow::Result<()> {
+    /// Returns only with an error, because `writers` keep the history's scrubbers and archivers running.
+    pub fn run(self, mut writers: Vec<HistoryWriter>) -> anyhow::Result<()> {
         nuvale_storage::lower_thread_priority();
-        self.fetch_history(&mut writer)?;
+        writers.iter_mut().try_for_each(|writer| self.fetch_history(writer))?;
+        let size = writers.last().map(|writer| writer.target().size);
+        tracing::info!(size, "the history is complete, and confirms the snapshot");
+        drop(self);
         loop {
             thread::park();
         }
     }
 
-    fn fetch_history(self, writer: &mut HistoryWriter) -> anyhow::Result<()> {
+    fn fetch_history(&self, writer: &mut HistoryWriter) -> anyhow::Result<()> {
         let (client, mut fetcher) =
             (&self.client, HistoryFetcher::new(writer.recovered(), writer.target()));
         if !fetcher.is_complete() {
@@ -56,11 +59,6 @@ impl Backfill {
                 }
             }
         }
-        writer.seal()?;
-        tracing::info!(
-            size = writer.target().size,
-            "the history is complete, and confirms the snapshot"
-        );
-        Ok(())
+        Ok(writer.seal()?)
     }
 }

@@ -1,5 +1,5 @@
-//! Joining from a snapshot (J1 to J4): `service` answers peers, and the `join` thread runs `adoption`
-//! before the node has joined and `backfill` afterward.
+//! Joining from a snapshot (J1 to J4): `service` answers peers, the `join` thread runs `adoption`, and
+//! the `history` thread runs `backfill`.
 
 mod adoption;
 mod backfill;
@@ -8,7 +8,6 @@ mod service;
 use nuvale_consensus::{Joiner, Timestamp, may_join};
 use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
-use nuvale_storage::HistoryWriter;
 use nuvale_types::EpochChain;
 
 pub use self::adoption::{AdoptedSnapshot, Adoption};
@@ -17,25 +16,17 @@ pub use self::service::{JoinClient, JoinService, ReceivedReply};
 use crate::recovery_files::read_planned_snapshot_id;
 use crate::resources::NodeOptions;
 
-/// The work of the `join` thread in one run of the node.
-pub enum JoinStep {
-    Adopt(Box<Joiner>),
-    Backfill(Box<HistoryWriter>),
-}
-
-impl JoinStep {
-    pub fn select(
-        options: &NodeOptions,
-        epochs: &EpochChain,
-        recovered: &Recovered,
-        counter: &Counter,
-        history: Option<HistoryWriter>,
-        now: Timestamp,
-    ) -> anyhow::Result<Option<Self>> {
-        if history.is_some() || !options.settings.join.enabled || !may_join(recovered, counter) {
-            return Ok(history.map(|writer| Self::Backfill(writer.into())));
-        }
-        let planned_id = read_planned_snapshot_id(&options.directory.get_cluster_file(), epochs)?;
-        Ok(Some(Self::Adopt(Joiner::new(options.node_id, epochs.clone(), planned_id, now).into())))
+/// Returns `None` if the node must catch up block by block.
+pub fn build_joiner(
+    options: &NodeOptions,
+    epochs: &EpochChain,
+    recovered: &Recovered,
+    counter: &Counter,
+    now: Timestamp,
+) -> anyhow::Result<Option<Joiner>> {
+    if !options.settings.join.enabled || !may_join(recovered, counter) {
+        return Ok(None);
     }
+    let planned_id = read_planned_snapshot_id(&options.directory.get_cluster_file(), epochs)?;
+    Ok(Some(Joiner::new(options.node_id, epochs.clone(), planned_id, now)))
 }

@@ -52,11 +52,12 @@ pub struct JoinService {
     recorder: Arc<Mutex<SnapshotRecorder>>,
     provider: Mutex<SnapshotProvider>,
     permits: PeerPermits,
-    join_replies: ReplyQueue,
+    snapshot_replies: ReplyQueue,
+    history_replies: ReplyQueue,
     repair_replies: ReplyQueue,
 }
 
-/// The access of the `join` or the `repair` thread to the peers.
+/// The access of the `join`, the `history` or the `repair` thread to the peers.
 pub struct JoinClient {
     pub clock: Clock,
     pub peers: Arc<Peers>,
@@ -79,14 +80,14 @@ fn send_reply(peers: &Peers, peer: NodeId, reply: &JoinReply) {
 }
 
 impl JoinService {
-    /// Also returns the clients of the `join` and the `repair` thread.
+    /// Also returns the clients of the `join`, the `history` and the `repair` thread.
     pub fn start(
         clock: Clock,
         ledger: Arc<Ledger>,
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
-    ) -> (Arc<Self>, [JoinClient; 2]) {
-        let [(join_replies, join_client), (repair_replies, repair_client)] = [(); 2].map(|()| {
+    ) -> (Arc<Self>, [JoinClient; 3]) {
+        let [snapshot, history, repair] = [(); 3].map(|()| {
             let (sender, replies) = crossbeam_channel::unbounded();
             let queue = ReplyQueue { permits: PeerPermits::default(), sender };
             (queue, JoinClient { clock, peers: peers.clone(), replies })
@@ -98,11 +99,12 @@ impl JoinService {
             recorder,
             provider: Mutex::default(),
             permits: PeerPermits::default(),
-            join_replies,
-            repair_replies,
+            snapshot_replies: snapshot.0,
+            history_replies: history.0,
+            repair_replies: repair.0,
         });
         tokio::spawn(service.clone().remove_expired_snapshots());
-        (service, [join_client, repair_client])
+        (service, [snapshot.1, history.1, repair.1])
     }
 
     async fn remove_expired_snapshots(self: Arc<Self>) {
@@ -147,7 +149,8 @@ impl JoinHandler for Arc<JoinService> {
     fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
-            JoinReply::Snapshot(_) | JoinReply::History { .. } => &self.join_replies,
+            JoinReply::Snapshot(_) => &self.snapshot_replies,
+            JoinReply::History { .. } => &self.history_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
             // This fails once the node has nothing more to fetch.

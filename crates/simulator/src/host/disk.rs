@@ -121,7 +121,7 @@ struct Snapshot {
     first_needed_height: Height,
 }
 
-/// What precedes the log of a host that has joined.
+/// The part of the log that precedes a snapshot from which the host has joined.
 #[derive(Clone, Debug)]
 struct History {
     snapshot: JoinSnapshot,
@@ -131,7 +131,8 @@ struct History {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
-    history: Option<History>,
+    /// Oldest first. Only the last can be incomplete.
+    history: Vec<History>,
     /// The number of records that were removed from `records`.
     released_count: usize,
     records: Vec<LogRecord>,
@@ -220,25 +221,34 @@ impl Disk {
     }
 
     pub fn lacks_history(&self) -> bool {
-        self.history.as_ref().is_some_and(|history| !history.is_complete)
+        self.history.last().is_some_and(|history| !history.is_complete)
     }
 
     /// The log so far becomes the start of the history.
     pub fn install_join_snapshot(&mut self, snapshot: JoinSnapshot) {
         let records = std::mem::take(&mut self.records);
-        self.history = Some(History { snapshot, records, is_complete: false });
+        self.history.push(History { snapshot, records, is_complete: false });
         (self.durable_count, self.snapshots) = (0, Vec::new());
     }
 
+    /// The state that the log's part at `part_index` continues.
+    fn get_initial_state(&self, part_index: usize, genesis: &Committee) -> CommittedState {
+        match self.history[..part_index].last() {
+            Some(history) => history.snapshot.state().clone(),
+            None => CommittedState::new(genesis.clone()),
+        }
+    }
+
     pub fn build_history_fetcher(&self, genesis: &Committee) -> Option<HistoryFetcher> {
-        let History { snapshot, records, .. } = self.history.as_ref()?;
-        let (recovered, _) = replay_records(CommittedState::new(genesis.clone()), records).ok()?;
+        let History { snapshot, records, .. } = self.history.last()?;
+        let state = self.get_initial_state(self.history.len() - 1, genesis);
+        let (recovered, _) = replay_records(state, records).ok()?;
         Some(HistoryFetcher::new(&recovered, snapshot.state().compute_snapshot_id()))
     }
 
     pub fn append_history(&mut self, commit: &Commit, index: &mut Index) {
         let History { snapshot, records, is_complete } =
-            self.history.as_mut().expect("it has joined");
+            self.history.last_mut().expect("it has joined");
         records.extend(commit.iter_records());
         index.apply_history(commit, snapshot);
         let end = match (commit.certificate.header.epoch, commit.ends_epoch()) {
@@ -257,16 +267,16 @@ impl Disk {
             Some(Snapshot { encoded_state, index, .. }) => {
                 (CommittedState::decode(genesis.clone(), encoded_state)?, index.clone())
             }
-            None => match &self.history {
-                Some(history) => (history.snapshot.state().clone(), Index::default()),
-                None => (CommittedState::new(genesis.clone()), Index::default()),
-            },
+            None => (self.get_initial_state(self.history.len(), genesis), Index::default()),
         };
         let (mut recovered, commits) = replay_records(state, &self.records)?;
         commits.iter().for_each(|commit| index.apply_commit(commit));
-        if let Some(History { snapshot, records, .. }) = &self.history {
-            snapshot.add_recent_blocks(&mut recovered);
-            let (_, history) = replay_records(CommittedState::new(genesis.clone()), records)?;
+        if let Some(history) = self.history.last() {
+            history.snapshot.add_recent_blocks(&mut recovered);
+        }
+        for (part_index, History { snapshot, records, .. }) in self.history.iter().enumerate() {
+            let (_, history) =
+                replay_records(self.get_initial_state(part_index, genesis), records)?;
             history.iter().for_each(|commit| index.apply_history(commit, snapshot));
         }
         Ok((recovered, index, commits))

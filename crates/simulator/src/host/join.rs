@@ -66,19 +66,15 @@ impl Host {
         let attesters = [recovered, &forged]
             .map(|it| (SnapshotRecorder::new(it, HEIGHT_INTERVAL), SnapshotProvider::default()));
         let fetcher = self.disk.build_history_fetcher(&environment.genesis);
-        let joiner = (fetcher.is_none() && !self.is_byzantine && may_join(recovered, counter))
-            .then(|| {
-                let known_epoch =
-                    self.saved_committee.epoch().max(recovered.state.committee().epoch());
-                let epochs = environment.checker.get_epochs_up_to(known_epoch);
-                let planned_id = self.plans.as_ref().and_then(|plans| plans.snapshot_id);
-                Joiner::new(
-                    self.identity.node_id(),
-                    epochs,
-                    planned_id,
-                    self.read_clock(environment),
-                )
-            });
+        let joiner = (!self.disk.lacks_history()
+            && !self.is_byzantine
+            && may_join(recovered, counter))
+        .then(|| {
+            let known_epoch = self.saved_committee.epoch().max(recovered.state.committee().epoch());
+            let epochs = environment.checker.get_epochs_up_to(known_epoch);
+            let planned_id = self.plans.as_ref().and_then(|plans| plans.snapshot_id);
+            Joiner::new(self.identity.node_id(), epochs, planned_id, self.read_clock(environment))
+        });
         Some(JoinState { min_lag_entries, attesters, joiner, fetcher })
     }
 

@@ -210,7 +210,7 @@ impl Manifest {
 
     pub fn write(&self, data_directory: &Path) -> Result<(), StorageError> {
         let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
-        let part = LogPart::from_copy_name(&self.copy_name);
+        let (_, part) = LogPart::split_copy_name(&self.copy_name);
         (MANIFEST_PATHS.iter()).try_for_each(|name| {
             file::write_atomically(&part.get_path(data_directory, name), &bytes)
         })

@@ -60,10 +60,8 @@ impl ArchiveWriter {
     ) -> Result<Self, StorageError> {
         let bucket = Bucket::new(&options.url, options.timeout, options.store.clone())?;
         bucket.get_store()?;
-        let is_own = |manifest: &Manifest| {
-            manifest.copy_name.rsplit_once('-').unzip().0 == Some(&options.node_name)
-        };
-        let part = LogPart::from_node_name(&options.node_name);
+        let (node_name, part) = LogPart::split_node_name(&options.node_name);
+        let is_own = |it: &Manifest| LogPart::split_copy_name(&it.copy_name) == (node_name, part);
         // A restart before the first upload must not leave a prefix with only a marker.
         let find_empty_manifest = || {
             Manifest::read(data_directory, part)

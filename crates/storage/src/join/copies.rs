@@ -5,80 +5,86 @@ use std::path::Path;
 use nuvale_types::{Header, Height};
 
 use super::snapshot_file::list_snapshot_paths;
-use crate::layout::{JOINED_NAME_SUFFIX, LogPart, get_nested_directory};
-use crate::{LogItem, LogOffset, LogReader, RecordKind, StorageError, StoredBlock};
+use crate::layout::{LogPart, get_nested_directory};
+use crate::{LogOffset, LogReader, StorageError};
 
 impl LogReader {
-    /// Opens the parts of a data directory's log in the order of their blocks. The second, if the node has
-    /// joined, may repeat the last blocks of the first. Fails if there is a gap between them.
+    /// Opens the parts of a data directory's log in the order of their blocks. Each may repeat the last
+    /// blocks of the previous one. Fails if there is a gap between two.
     pub fn open_all(data_directory: &Path) -> Result<Vec<Self>, StorageError> {
-        let history = Self::open(data_directory)?;
-        let joined = match Self::open_part(data_directory, LogPart::Joined) {
-            Err(StorageError::NoLog(_)) => Self::open(&get_nested_directory(data_directory)),
-            joined => joined,
-        };
-        let has_snapshot = list_snapshot_paths(data_directory).iter().any(|path| path.exists());
-        let joined = match joined {
-            Err(StorageError::NoLog(_)) if has_snapshot => {
-                return Err(StorageError::MissingJoinedLog(data_directory.into()));
+        let mut logs = vec![Self::open(data_directory)?];
+        let mut parts = LogPart::list_joined(data_directory)?;
+        parts.insert(LogPart::Joined(1));
+        for part in parts {
+            let log = match Self::open_part(data_directory, part) {
+                Err(StorageError::NoLog(_)) if part == LogPart::Joined(1) => {
+                    Self::open(&get_nested_directory(data_directory))
+                }
+                log => log,
+            };
+            let has_snapshot =
+                list_snapshot_paths(data_directory, part).iter().any(|it| it.exists());
+            match log {
+                Err(StorageError::NoLog(_)) if has_snapshot => {
+                    return Err(StorageError::MissingJoinedLog(data_directory.into()));
+                }
+                Err(StorageError::NoLog(_)) => {}
+                log => logs.push(log?),
             }
-            Err(StorageError::NoLog(_)) => return Ok(vec![history]),
-            joined => joined?,
-        };
-        let is_complete = history.is_continued_by(&joined)?;
-        is_complete.then(|| vec![history, joined]).ok_or(StorageError::MissingHistory)
+        }
+        for pair in logs.windows(2) {
+            pair[0].is_continued_by(&pair[1])?.then_some(()).ok_or(StorageError::MissingHistory)?;
+        }
+        Ok(logs)
     }
 
     /// Like [`LogReader::open_all`] for each copy in the archive at `url`. A copy ends at a gap.
     pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
-        let get_name = |url: &str| url.rsplit_once('-').unwrap_or_default().0.to_owned();
-        let (mut joined, histories): (Vec<_>, Vec<_>) = (Self::open_archive(url)?.into_iter())
-            .partition(|(url, _)| LogPart::from_copy_name(url) == LogPart::Joined);
-        if histories.is_empty() {
-            return Err(StorageError::MissingHistory);
-        }
-        let mut copies = Vec::new();
-        for (url, history) in histories {
-            let copy_count = copies.len();
-            for (joined_url, log) in std::mem::take(&mut joined) {
-                let is_continued = get_name(&joined_url) == get_name(&url) + JOINED_NAME_SUFFIX
-                    && history.is_continued_by(&log)?;
-                match is_continued {
-                    true => {
-                        copies.push((format!("{url} and {joined_url}"), vec![history.clone(), log]))
-                    }
-                    false => joined.push((joined_url, log)),
+        let mut logs = Self::open_archive(url)?;
+        logs.sort_by_key(|(url, _)| LogPart::split_copy_name(url).1);
+        // Each chain lists indexes of `logs`, from a first part on.
+        let mut chains = Vec::<Vec<usize>>::new();
+        for (index, (url, log)) in logs.iter().enumerate() {
+            let (node_name, part) = LogPart::split_copy_name(url);
+            let mut prefix = (part == LogPart::First).then(Vec::new);
+            for chain in &chains {
+                let (last_url, last_log) = &logs[chain[chain.len() - 1]];
+                let (last_node_name, last_part) = LogPart::split_copy_name(last_url);
+                if last_node_name == node_name
+                    && last_part < part
+                    && last_log.is_continued_by(log)?
+                {
+                    prefix = Some(chain.clone());
+                    break;
                 }
             }
-            if copies.len() == copy_count {
-                copies.push((url, vec![history]));
-            }
+            chains.extend(prefix.map(|prefix| [prefix, vec![index]].concat()));
         }
-        Ok(copies)
+        if chains.is_empty() {
+            return Err(StorageError::MissingHistory);
+        }
+        let is_maximal =
+            |chain: &&Vec<usize>| chains.iter().filter(|it| it.starts_with(chain)).count() == 1;
+        let build_copy = |chain: &Vec<usize>| {
+            let (urls, parts): (Vec<_>, _) = chain.iter().map(|index| logs[*index].clone()).unzip();
+            (urls.join(" and "), parts)
+        };
+        Ok(chains.iter().filter(is_maximal).map(build_copy).collect())
     }
 
     pub(super) fn find_first_header(&self) -> Result<Option<Header>, StorageError> {
-        self.scan(LogOffset::START).find_map(decode_header).transpose()
+        Ok(self.scan(LogOffset::START).into_headers().next().transpose()?.unzip().1)
     }
 
     /// Whether this log reaches the height of the parent of the first block of `joined`.
     fn is_continued_by(&self, joined: &Self) -> Result<bool, StorageError> {
         let first = joined.find_first_header()?;
-        let find_last = |index| self.scan_segment(index).filter_map(decode_header).last();
+        let find_last = |index| self.scan_segment(index).into_headers().last();
         let last = self.get_segment_range()?.rev().find_map(find_last).transpose()?;
-        Ok(first.zip(last).is_some_and(|(first, last)| {
+        Ok(first.zip(last).is_some_and(|(first, (_, last))| {
             let ends_epoch =
                 first.height == Height(1) && last.checkpoint == first.prepared.checkpoint;
             ends_epoch || (last.epoch, last.height.next()) >= (first.epoch, first.height)
         }))
-    }
-}
-
-fn decode_header(item: Result<LogItem, StorageError>) -> Option<Result<Header, StorageError>> {
-    match item {
-        Ok(LogItem::Record(record)) if record.kind == RecordKind::Block => {
-            StoredBlock::decode(record.body).ok().map(|stored| Ok(stored.block.header))
-        }
-        item => item.err().map(Err),
     }
 }

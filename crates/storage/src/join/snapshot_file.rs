@@ -1,4 +1,4 @@
-//! The stored snapshot, which the joined part of the log continues.
+//! The stored snapshots, which the joined parts of the log continue.
 
 use std::path::{Path, PathBuf};
 
@@ -7,14 +7,15 @@ use nuvale_types::Committee;
 
 use crate::archive::Manifest;
 use crate::file_id::{FileId, LOG_DIRECTORY};
-use crate::layout::{JOIN_SNAPSHOT_NAME, LogPart};
+use crate::layout::LogPart;
 use crate::{LogItem, LogOffset, LogReader, StorageError, file};
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALJOI";
 
 /// Two copies, because the joined part cannot be replayed without one.
-pub(super) fn list_snapshot_paths(data_directory: &Path) -> [PathBuf; 2] {
-    ["", LOG_DIRECTORY].map(|directory| data_directory.join(directory).join(JOIN_SNAPSHOT_NAME))
+pub(super) fn list_snapshot_paths(data_directory: &Path, part: LogPart) -> [PathBuf; 2] {
+    ["", LOG_DIRECTORY]
+        .map(|directory| data_directory.join(directory).join(part.get_snapshot_name()))
 }
 
 /// Makes the next [`crate::open`] start from `snapshot`, which must be above the committed tip. The
@@ -23,20 +24,54 @@ pub fn install_join_snapshot(
     data_directory: &Path,
     snapshot: &JoinSnapshot,
 ) -> Result<(), StorageError> {
+    let last_part = LogPart::list_joined(data_directory)?.pop_last().unwrap_or(LogPart::First);
+    write_join_snapshot(data_directory, last_part.get_successor(), snapshot)
+}
+
+fn write_join_snapshot(
+    data_directory: &Path,
+    part: LogPart,
+    snapshot: &JoinSnapshot,
+) -> Result<(), StorageError> {
     file::create_directory(&data_directory.join(LOG_DIRECTORY))?;
     let bytes = file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode());
-    let paths = list_snapshot_paths(data_directory).into_iter();
+    let paths = list_snapshot_paths(data_directory, part).into_iter();
     paths
         .filter(|path| file::read_envelope_file(path).ok().as_ref() != Some(&bytes))
         .try_for_each(|path| file::write_atomically(&path, &bytes))
 }
 
-/// Returns `None` if the node has not joined from a snapshot.
-pub(super) fn read_join_snapshot(
+/// Returns each joined part with its snapshot, oldest first. Replaces damaged and missing copies.
+pub(super) fn load_join_snapshots(
     data_directory: &Path,
     genesis: &Committee,
+) -> Result<Vec<(LogPart, JoinSnapshot)>, StorageError> {
+    let mut snapshots = Vec::new();
+    for part in LogPart::list_joined(data_directory)? {
+        let get_path = |name: &str| part.get_path(data_directory, name);
+        let snapshot = match read_join_snapshot(data_directory, part, genesis)? {
+            Some(snapshot) => snapshot,
+            None if get_path(&FileId::Segment(0).to_string()).exists()
+                || Manifest::read(data_directory, part)?.is_some() =>
+            {
+                derive_join_snapshot(data_directory, part, snapshots.last(), genesis)?
+                    .ok_or_else(|| StorageError::UnusableJoinSnapshot(get_path(LOG_DIRECTORY)))?
+            }
+            None => continue,
+        };
+        write_join_snapshot(data_directory, part, &snapshot)?;
+        snapshots.push((part, snapshot));
+    }
+    Ok(snapshots)
+}
+
+/// Returns `None` if no copy is intact.
+fn read_join_snapshot(
+    data_directory: &Path,
+    part: LogPart,
+    genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
-    for path in list_snapshot_paths(data_directory).iter().filter(|path| path.exists()) {
+    for path in list_snapshot_paths(data_directory, part).iter().filter(|path| path.exists()) {
         let bytes = file::read_envelope_file(path)?;
         if let Some(encoded) = file::decode_envelope::<Vec<u8>>(SNAPSHOT_MAGIC, &bytes, path)?
             && let Ok(snapshot) = JoinSnapshot::decode(genesis.clone(), &encoded)
@@ -44,28 +79,26 @@ pub(super) fn read_join_snapshot(
             return Ok(Some(snapshot));
         }
     }
-    let get_path = |name: &str| LogPart::Joined.get_path(data_directory, name);
-    let has_joined_part = get_path(&FileId::Segment(0).to_string()).exists()
-        || Manifest::read(data_directory, LogPart::Joined)?.is_some();
-    let derive_snapshot = || {
-        derive_join_snapshot(data_directory, genesis)?
-            .ok_or_else(|| StorageError::UnusableJoinSnapshot(get_path(LOG_DIRECTORY)))
-    };
-    has_joined_part.then(derive_snapshot).transpose()
+    Ok(None)
 }
 
-/// Replays the history up to the parent of the first joined block, so that segments alone restore a
-/// node. Returns `None` if the history lacks that block.
+/// Replays the `previous` part, or else the first, up to the parent of the first block of `part`, so that
+/// segments alone restore a node. Returns `None` if that part lacks the parent.
 fn derive_join_snapshot(
     data_directory: &Path,
+    part: LogPart,
+    previous: Option<&(LogPart, JoinSnapshot)>,
     genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
-    tracing::warn!("there is no intact join.snapshot: deriving it from the whole history");
-    let first = LogReader::open_part(data_directory, LogPart::Joined)?.find_first_header()?;
+    tracing::warn!("there is no intact {}: deriving it from the history", part.get_snapshot_name());
+    let first = LogReader::open_part(data_directory, part)?.find_first_header()?;
     let Some(tip_digest) = first.map(|header| header.parent) else { return Ok(None) };
-    let mut state = CommittedState::new(genesis.clone());
-    let (mut replay, mut chain) = (Replay::new(state.clone()), Vec::new());
-    for item in LogReader::open(data_directory)?.scan(LogOffset::START) {
+    let (previous_part, mut state, mut chain) = match previous {
+        Some((part, it)) => (*part, it.state().clone(), it.get_recent_blocks().to_vec()),
+        None => (LogPart::First, CommittedState::new(genesis.clone()), Vec::new()),
+    };
+    let mut replay = Replay::new(state.clone());
+    for item in LogReader::open_part(data_directory, previous_part)?.scan(LogOffset::START) {
         let LogItem::Record(raw_record) = item? else { continue };
         let Ok(Some(record)) = raw_record.decode() else { continue };
         let Ok(commit) = replay.push_record(record) else { break };

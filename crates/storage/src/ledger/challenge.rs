@@ -31,8 +31,7 @@ impl LedgerReader<'_> {
 impl Ledger {
     /// Equal for nodes that archive to one bucket or directory. `None` if nothing is archived.
     pub fn find_archive_id(&self) -> Result<Option<Digest>, StorageError> {
-        let ledgers = [self].into_iter().chain(self.history.iter().map(|history| &*history.ledger));
-        let mut archives = ledgers.filter_map(|ledger| ledger.tiers().archive.as_ref());
+        let mut archives = self.iter_stores().filter_map(|ledger| ledger.tiers().archive.as_ref());
         let archive = archives.find(|archive| archive.get_files().get_segment_end() > 0);
         archive.map(|archive| archive.compute_store_id()).transpose()
     }

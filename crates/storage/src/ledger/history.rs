@@ -14,16 +14,16 @@ use super::{BlockPage, Leaf, Ledger, LedgerReader};
 use crate::StorageError;
 
 pub(crate) struct History {
-    /// From genesis. It ends a few blocks above the snapshot once it is complete.
+    /// The previous part of the log, with any history of its own. It ends a few blocks above the snapshot once it is complete.
     pub ledger: Arc<Ledger>,
     pub snapshot: JoinSnapshot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryStatus {
-    /// The entries that precede the snapshot from which the node joined.
+    /// The entries that precede the snapshot from which the node last joined.
     pub snapshot_size: u64,
-    /// The last of those, which the node has yet to fetch.
+    /// Those that the node has yet to fetch.
     pub missing_entry_count: u64,
     /// Whether it has every block, and has confirmed the snapshot by executing them.
     pub is_complete: bool,
@@ -33,6 +33,11 @@ impl Ledger {
     /// Returns `None` unless the node has joined from a snapshot.
     pub fn find_history_status(&self) -> Option<HistoryStatus> {
         self.history.as_ref().map(History::get_status)
+    }
+
+    /// This store, and then each earlier one.
+    pub(super) fn iter_stores(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |store| Some(&store.history.as_ref()?.ledger))
     }
 
     /// The state that this store's log continues.
@@ -51,6 +56,9 @@ impl Ledger {
         let Some(History { ledger, .. }) = self.find_history_of(epoch, height) else {
             return Ok(self);
         };
+        if ledger.find_history_of(epoch, height).is_some() {
+            return ledger.find_store_of(epoch, height);
+        }
         let rows = ledger.index.read().get_block_rows(epoch).unwrap_or_default();
         let is_stored = height.0 <= rows.end - rows.start;
         is_stored.then_some(&**ledger).ok_or(StorageError::MissingHistory)
@@ -78,12 +86,18 @@ impl History {
     }
 
     fn get_status(&self) -> HistoryStatus {
-        let index = self.ledger.index.read();
-        HistoryStatus {
-            snapshot_size: self.get_size(),
-            missing_entry_count: self.get_size().saturating_sub(index.size()),
-            is_complete: index.get_epoch_and_height() >= self.state().get_epoch_and_height(),
-        }
+        let earlier = self.ledger.find_history_status();
+        let missing_entry_count =
+            self.count_gap_entries() + earlier.map_or(0, |it| it.missing_entry_count);
+        let end = self.ledger.index.read().get_epoch_and_height();
+        let is_complete =
+            end >= self.state().get_epoch_and_height() && earlier.is_none_or(|it| it.is_complete);
+        HistoryStatus { snapshot_size: self.get_size(), missing_entry_count, is_complete }
+    }
+
+    /// Between the previous part and the snapshot.
+    fn count_gap_entries(&self) -> u64 {
+        self.get_size().saturating_sub(self.ledger.index.read().size())
     }
 
     fn get_reader<'read>(&'read self, reader: LedgerReader<'read>) -> LedgerReader<'read> {
@@ -144,7 +158,7 @@ impl History {
         (max_count, max_bytes): (u64, usize),
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
-        let is_complete = self.get_status().missing_entry_count == 0;
+        let is_complete = self.count_gap_entries() == 0;
         let last_sequence = self.state().streams().get_head(stream).next_sequence - 1;
         let from_sequence = from_sequence.or((!is_complete).then_some(last_sequence));
         let reader = self.get_reader(reader);

@@ -33,13 +33,16 @@ impl Ledger {
     /// Per epoch, the height of the last committed block that a leader proposed.
     pub(super) fn list_last_heights(&self) -> Vec<u64> {
         // C3: the history may end an epoch at another block than the snapshot's proof does.
-        let history_epochs = self.history.as_ref().map(|history| history.ledger.get_epochs());
+        let history_epochs: Vec<_> =
+            (self.iter_stores().filter_map(|store| store.history.as_ref()))
+                .map(|history| (history.state().committee().epoch(), history.ledger.get_epochs()))
+                .collect();
         let index = self.index.read();
         let current_epoch = index.epochs.current().epoch();
         let certificate = index.certificate.as_ref().filter(|it| it.header.epoch == current_epoch);
         let ended = (0..current_epoch.0).map(Epoch).map(|epoch| {
-            let is_in_history = self.find_history_of(epoch.next(), Height(0)).is_some();
-            let mut chains = history_epochs.iter().filter(|_| is_in_history).chain([&index.epochs]);
+            let covering = history_epochs.iter().rev().filter(|(end_epoch, _)| epoch < *end_epoch);
+            let mut chains = covering.map(|(_, epochs)| epochs).chain([&index.epochs]);
             chains.find_map(|epochs| epochs.find_last_proposed_block(epoch))
         });
         let last_blocks = ended.chain([certificate.map(|it| it.committed_block())]);

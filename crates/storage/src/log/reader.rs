@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nuvale_types::LedgerId;
+use nuvale_types::{Header, LedgerId};
 
 use super::record::{RECORD_HEADER_BYTES, RecordHeader};
-use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory};
+use super::{DamagedBlock, LogOffset, RawRecord, RecordKind, SegmentDirectory, StoredBlock};
 use crate::archive::{Archive, CHUNK_BYTES, Manifest, SequentialReader};
 use crate::disk::Disk;
 use crate::file_id::FileId;
@@ -117,6 +117,16 @@ pub enum LogItem {
     TornTail(LogOffset),
 }
 
+impl LogItem {
+    /// The offset and the header of a well-formed block record.
+    pub fn decode_header(self) -> Option<(LogOffset, Header)> {
+        let Self::Record(RawRecord { kind: RecordKind::Block, extent, body, .. }) = self else {
+            return None;
+        };
+        Some((extent.offset, StoredBlock::decode(body).ok()?.block.header))
+    }
+}
+
 /// Bytes that had been durable and are now invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Damage {
@@ -182,6 +192,11 @@ impl LogScanner {
     pub(crate) fn with_read_bytes(mut self, read_bytes: usize) -> Self {
         self.window.read_bytes = read_bytes;
         self
+    }
+
+    /// Yields [`LogItem::decode_header`] of each block.
+    pub fn into_headers(self) -> impl Iterator<Item = Result<(LogOffset, Header), StorageError>> {
+        self.filter_map(|item| item.map(LogItem::decode_header).transpose())
     }
 
     /// Where the next item starts. After the last item, where the log ends.

@@ -1,7 +1,9 @@
 //! A directory that starts from a snapshot, and whose history is filled afterward (J3, J4).
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use nuvale_execution::fixtures::Branch;
@@ -37,7 +39,18 @@ fn join(
     directory: &Path,
     options: StorageOptions,
 ) -> TestNode {
-    let (before, after) = history.commits.split_at(commit_count);
+    join_and_commit(history, commit_count..history.commits.len(), directory, options)
+}
+
+/// Joins before the commits at `indexes`, and commits those.
+fn join_and_commit(
+    history: &History,
+    indexes: Range<usize>,
+    directory: &Path,
+    options: StorageOptions,
+) -> TestNode {
+    let commit_count = indexes.start;
+    let (before, after) = history.commits[..indexes.end].split_at(commit_count);
     let mut state = CommittedState::new(build_genesis());
     before.iter().for_each(|commit| state.apply_commit(commit));
     let chain: Vec<_> =
@@ -58,7 +71,7 @@ fn fill_history(node: &mut TestNode, history: &History, commit_count: usize) {
     let size = status.snapshot_size - status.missing_entry_count;
     let start = history.commits.partition_point(|it| it.certificate.checkpoint().size <= size);
     for commits in history.commits[start..commit_count].chunks(5) {
-        node.storage.history.as_mut().unwrap().append_commits(commits).unwrap();
+        node.storage.history[0].append_commits(commits).unwrap();
     }
 }
 
@@ -76,20 +89,26 @@ fn assert_answer<T: PartialEq + Debug>(
     assert!(expected.starts_with(&actual) && actual.is_empty() == expected.is_empty());
 }
 
-fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
+/// `gaps` has the indexes of the commits that `joined` lacks before each of its snapshots.
+fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger, gaps: &[Range<usize>]) {
     let status = joined.find_history_status().unwrap();
-    let missing = status.snapshot_size - status.missing_entry_count..status.snapshot_size;
+    let get_size = |count: usize| history.commits[count - 1].certificate.checkpoint().size;
+    let gaps: Vec<_> = gaps.iter().map(|gap| get_size(gap.start)..get_size(gap.end)).collect();
+    let missing: BTreeSet<_> = gaps.iter().cloned().flatten().collect();
+    assert_eq!(status.missing_entry_count, missing.len() as u64);
+    assert_eq!(status.is_complete, missing.is_empty());
     let (readers, size) = ([joined, complete].map(Ledger::get_reader), history.leaves.len() as u64);
     wait_until("the time index has the history", || {
         !status.is_complete || readers.iter().all(|it| it.list_block_spans([]).is_ok())
     });
-    let near_snapshot = missing.end.saturating_sub(130)..size.min(missing.end + 130);
+    let near_snapshot =
+        gaps.iter().flat_map(|gap| gap.end.saturating_sub(130)..size.min(gap.end + 130));
     for position in (0..size).step_by(37).chain(near_snapshot) {
         let leaves = readers.map(|it| it.read_leaves(position..size, 2000, |_, _| true));
         assert_answer(leaves, missing.contains(&position));
         let spans = readers.map(|it| it.list_block_spans(position..size));
         assert_answer(spans, !status.is_complete);
-        if status.is_complete || position >= missing.end {
+        if status.is_complete || position >= status.snapshot_size {
             let groups = readers.map(|it| it.certify_first_entries(&[Position(position)]).unwrap());
             assert_eq!(groups[0].certificate, groups[1].certificate);
         }
@@ -103,7 +122,7 @@ fn compare_reads(history: &History, joined: &Ledger, complete: &Ledger) {
         for (actual, expected) in proofs[0].iter().zip(&proofs[1]) {
             match actual {
                 Err(StorageError::MissingHistory) => {
-                    assert!(position < missing.end && !missing.is_empty())
+                    assert!(position < status.snapshot_size && !missing.is_empty())
                 }
                 _ => assert_eq!(actual.as_ref().unwrap(), expected.as_ref().unwrap()),
             }
@@ -143,10 +162,68 @@ fn a_joined_ledger_refuses_exactly_the_reads_of_missing_history() {
             node = TestNode::open(directory.path(), build_options());
             let status = node.storage.ledger.find_history_status().unwrap();
             assert_eq!(status.is_complete, filled_count >= commit_count);
-            compare_reads(&history, &node.storage.ledger, &reference.storage.ledger);
+            let gap = filled_count..commit_count;
+            compare_reads(&history, &node.storage.ledger, &reference.storage.ledger, &[gap]);
         }
         history.assert_matches(&node.storage.ledger);
     }
+}
+
+#[test]
+fn a_directory_joins_repeatedly_and_keeps_every_part() {
+    let (history, reference_directory) = (build_history(), tempdir().unwrap());
+    let mut reference = TestNode::open(reference_directory.path(), build_options());
+    reference.commit(&history.commits);
+    let (directory, restored) = (tempdir().unwrap(), tempdir().unwrap());
+    TestNode::open(directory.path(), build_options()).commit(&history.commits[..2]);
+    // The second joined part starts an epoch, and is empty.
+    for indexes in [17..30, 41..41, 100..200, 310..history.commits.len()] {
+        drop(join_and_commit(&history, indexes, directory.path(), build_options()));
+    }
+    let mut gaps = [2..17, 30..41, 41..100, 200..310];
+    for part_index in [2, 0, 3, 1] {
+        assert!(matches!(LogReader::open_all(directory.path()), Err(StorageError::MissingHistory)));
+        let mut node = TestNode::open(directory.path(), build_options());
+        let (gap, writer) = (&mut gaps[part_index], &mut node.storage.history[part_index]);
+        writer.append_commits(&history.commits[gap.start..gap.end + 2]).unwrap();
+        writer.seal().unwrap();
+        gap.start = gap.end;
+        compare_reads(&history, &node.storage.ledger, &reference.storage.ledger, &gaps);
+    }
+
+    // The segments alone restore it.
+    let log_path = restored.path().join("log");
+    fs::rename(directory.path().join("log"), &log_path).unwrap();
+    for name in ["join.snapshot", "join000002.snapshot", "join000004.snapshot"] {
+        fs::remove_file(log_path.join(name)).unwrap();
+    }
+    assert_eq!(LogReader::open_all(restored.path()).unwrap().len(), 5);
+    history.assert_matches(&TestNode::open(restored.path(), build_options()).storage.ledger);
+}
+
+#[test]
+fn an_archived_copy_has_the_part_of_every_join() {
+    let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+    let (url, options) = build_archive_options(archive.path());
+    drop(join_and_commit(&history, 10..20, directory.path(), options.clone()));
+    let mut node = join(&history, 30, directory.path(), options);
+    for (part_index, gap) in [0..10, 20..30].into_iter().enumerate() {
+        node.storage.history[part_index].append_commits(&history.commits[gap]).unwrap();
+        node.storage.history[part_index].seal().unwrap();
+    }
+    wait_until("the archive has one copy with three parts", || {
+        let copies = LogReader::open_archived_copies(&url).unwrap_or_default();
+        copies.iter().map(|(_, parts)| parts.len()).eq([3])
+    });
+    history.assert_matches(&node.storage.ledger);
+}
+
+/// Also returns the archive's URL. Every sealed segment is evicted.
+fn build_archive_options(archive_directory: &Path) -> (String, StorageOptions) {
+    let url = format!("file://{}", archive_directory.display());
+    let archive = ArchiveOptions::new(url.clone(), "node-0".into());
+    let archive = Some(ArchiveOptions { max_local_bytes: 0, ..archive });
+    (url, StorageOptions { archive, segment_bytes: 16 << 10, ..build_options() })
 }
 
 #[test]
@@ -174,7 +251,7 @@ fn both_stores_rebuild_their_indexes_and_are_repaired() {
 fn the_snapshot_needs_one_intact_copy_and_an_unfinished_installation_changes_nothing() {
     let (history, directory) = (build_history(), tempdir().unwrap());
     fs::write(directory.path().join("join.tmp"), "torn").unwrap();
-    assert!(TestNode::open(directory.path(), build_options()).storage.history.is_none());
+    assert!(TestNode::open(directory.path(), build_options()).storage.history.is_empty());
 
     drop(join(&history, 100, directory.path(), build_options()));
     let copies = ["join.snapshot", "log/join.snapshot"].map(|name| directory.path().join(name));
@@ -236,7 +313,7 @@ fn a_history_that_has_overtaken_the_joined_part_replaces_it() {
         let mut node = TestNode::open(directory.path(), build_options());
         let missing = node.get_missing(&longer);
         assert_eq!(missing.len(), longer.commits.len() - commit_count.max(joined_count));
-        assert_eq!(node.storage.history.is_none(), commit_count > joined_count);
+        assert_eq!(node.storage.history.is_empty(), commit_count > joined_count);
         node.commit(missing);
         drop(node);
         longer.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
@@ -246,10 +323,7 @@ fn a_history_that_has_overtaken_the_joined_part_replaces_it() {
 #[test]
 fn the_history_is_archived_while_it_is_fetched() {
     let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
-    let url = format!("file://{}", archive.path().display());
-    let archive = ArchiveOptions::new(url.clone(), "node-0".into());
-    let archive = Some(ArchiveOptions { max_local_bytes: 0, ..archive });
-    let options = StorageOptions { archive, segment_bytes: 16 << 10, ..build_options() };
+    let (url, options) = build_archive_options(archive.path());
     let mut node = join(&history, 290, directory.path(), options.clone());
     fill_history(&mut node, &history, 280);
     for name in FIRST_SEGMENTS {
@@ -261,7 +335,7 @@ fn the_history_is_archived_while_it_is_fetched() {
 
     fill_history(&mut node, &history, 290);
     for _ in 0..2 {
-        node.storage.history.as_mut().unwrap().seal().unwrap();
+        node.storage.history[0].seal().unwrap();
         wait_until("the archive has the whole history", || count_archived_logs() == 2);
         drop(node);
         node = TestNode::open(directory.path(), options.clone());
@@ -309,7 +383,7 @@ fn the_history_may_end_an_epoch_at_another_block_than_the_snapshot() {
         state.apply_commit(&commits[attested]);
         install_join_snapshot(directory.path(), &JoinSnapshot::new(state, &[]).unwrap()).unwrap();
         let mut node = TestNode::open(directory.path(), build_options());
-        node.storage.history.as_mut().unwrap().append_commits(&commits[fetched..=fetched]).unwrap();
+        node.storage.history[0].append_commits(&commits[fetched..=fetched]).unwrap();
         let find_positions = || node.storage.ledger.get_reader().find_positions(0..u64::MAX, 2);
         wait_until("the time index is complete", || find_positions().is_ok());
         assert!(find_positions().unwrap().into_iter().flatten().eq(0..2));

@@ -56,3 +56,50 @@ async fn a_wiped_node_whose_lag_is_short_and_archived_joins_without_the_archive(
     let receipts = cluster.append_lines(0, "needs the vote of the wiped node").await;
     cluster.verify_lines(&receipts).await;
 }
+
+#[tokio::test]
+async fn a_restored_node_that_has_joined_before_joins_again_without_the_archive() {
+    let mut cluster = TestCluster::create(4).await;
+    let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
+    let unmounted_path = path.with_extension("unmounted");
+    write_settings(&cluster, &url, "");
+    start_archiving(&mut cluster).await.finish().await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    cluster.wipe_state(NODE, &[StatePart::Data]).unwrap();
+    write_settings(&cluster, &url, "[join]\nmin_lag_entries = 10");
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(NODE, "the history is complete").await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    write_settings(&cluster, &url, "");
+    let data_directory = cluster.get_state_path(NODE, StatePart::Data);
+    let backup = cluster.back_up_state(NODE, &[StatePart::Data]).unwrap();
+
+    cluster.start_and_wait().await;
+    for &node_id in &node_ids {
+        let metric = "nuvale_archive_evicted_files_total";
+        let initial_count = cluster.read_metric(node_id, metric).await;
+        wait_until("segments after the backup are evicted", async || {
+            cluster.append_lines(0, &("x".repeat(50_000) + "\n").repeat(3)).await;
+            cluster.read_metric(node_id, metric).await >= initial_count + 8.0
+        })
+        .await;
+    }
+    cluster.kill_nodes(&node_ids).unwrap();
+    fs::rename(&path, &unmounted_path).unwrap();
+    fs::write(&path, "not a directory").unwrap();
+    cluster.roll_back_state(&backup).unwrap();
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.append_lines(0, "needs the vote of the restored node").await;
+    assert!(data_directory.join("join000002.snapshot").exists());
+
+    fs::remove_file(&path).unwrap();
+    fs::rename(&unmounted_path, &path).unwrap();
+    wait_until("the history is complete", async || {
+        cluster.read_metric(NODE, "nuvale_history_complete").await == 1.0
+    })
+    .await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    cluster.invoke_offline_audit(NODE).run().await.expect_exit_code(0);
+    invoke_archive_audit(&cluster, &url).run().await.expect_exit_code(0);
+}
