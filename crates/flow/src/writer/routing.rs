@@ -5,6 +5,7 @@
 //! [`super::HedgeDelay`] blames the node for a late receipt. The standby call also prepares a planned move:
 //! to the node that the current one suggests, or back to the preferred one.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nuvale_types::NodeId;
@@ -18,6 +19,12 @@ use crate::{CallId, ClusterHealth, Failure, Timestamp};
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// What a healthy node may take for each byte of a writer's backlog: 100 MB/s.
 const TIME_PER_IN_FLIGHT_BYTE: Duration = Duration::from_nanos(10);
+/// Every node receives each hedge, so long ones add to the delay of a slow link that the quorum needs.
+/// Hedged bytes are therefore a *debt*, of which each receipt repays one part in this many of its bytes.
+const BYTES_PER_HEDGED_BYTE: usize = 16;
+/// A debt above the start of this range delays the hedges of the next stall.
+const HEDGE_DEBT_BYTES: Range<usize> = 64 << 10..320 << 10;
+const TIME_PER_DEBT_BYTE: Duration = Duration::from_micros(8);
 /// A single one may be the standby's luck when an outage ends.
 const WINS_PER_MOVE: u32 = 2;
 
@@ -62,6 +69,7 @@ pub(super) struct Routing {
     health_check_time: Timestamp,
     /// As of the last health check.
     hedge_delay: Duration,
+    hedge_debt_bytes: usize,
     /// Replaces the preferred node.
     suggested_node: Option<NodeId>,
     /// The suggested or preferred node, as of the last health check.
@@ -164,6 +172,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
             // A handshake takes longer than a commit, most of all while every client makes one.
             let is_open = self.routing.call.is_some_and(|call| call.is_open);
             let retry_at = if is_open { now } else { now + MIN_PROBE_TIMEOUT };
+            let debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(HEDGE_DEBT_BYTES.start);
+            let retry_at = retry_at.max(now + TIME_PER_DEBT_BYTE * debt_bytes as u32);
             self.routing.stall.get_or_insert(Stall { started_at: now, retry_at });
         } else {
             self.routing.stall = None;
@@ -207,6 +217,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let call_id = standby.call.id;
         match self.machine.get_oldest_transmission(now) {
             Some(transmission) => {
+                let bytes = self.routing.hedge_debt_bytes + transmission.submission.encoded().len();
+                self.routing.hedge_debt_bytes = bytes.min(HEDGE_DEBT_BYTES.end);
                 self.actions.push_back(WriterAction::Send { call_id, transmission })
             }
             None if self.machine.has_lookup() => self.send_standby_query(call_id),
@@ -283,6 +295,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     /// The current node has proved that `transmission` is committed.
     pub(super) fn record_receipt(&mut self, transmission: &Transmission, now: Timestamp) {
+        let repaid_bytes = transmission.submission.encoded().len() / BYTES_PER_HEDGED_BYTE;
+        self.routing.hedge_debt_bytes = self.routing.hedge_debt_bytes.saturating_sub(repaid_bytes);
         // The wait that the node asks for counts, or a faulty one could delay its writers unnoticed.
         let backlog_time = TIME_PER_IN_FLIGHT_BYTE * transmission.in_flight_bytes as u32;
         let latency = (now + self.machine.pacing.suggested_interval)

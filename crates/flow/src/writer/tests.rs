@@ -531,3 +531,13 @@ fn return_is_not_delayed_by_the_interval_of_the_previous_node() {
     world.run_load(5000, 1, 1);
     assert_eq!(world.count_writers_on(0), 1);
 }
+
+#[test]
+fn writer_of_long_entries_hedges_few_of_them_while_every_node_is_slow() {
+    let mut world = World::new(1);
+    world.behaviors = [Behavior::Throttled(Duration::from_millis(250)); 7];
+    world.run_load(12, 1, 250_000);
+    world.run_steps(4000);
+    assert_eq!(world.clients[0].committed.len(), 13);
+    assert!(world.resend_count <= 2, "{} of 12 were resent", world.resend_count);
+}
