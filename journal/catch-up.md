@@ -135,8 +135,33 @@ processes, 3 MB did not commit within 60 s at 1 MB/s. The table is simulated, wi
 | 2 MB at 200 kB/s | Nothing in 150 s | 80 s | 49 s |
 | 3 MB at 1 MB/s, four real processes | Over 60 s | 27 MB carried | 13 MB carried |
 
-The holder's rule stays. It is shorter, and the holder knows a batch's length, so a lost short batch is repeated at once. Each holder
-still sends one copy, so such a link carries up to five copies at seven nodes. Fetching uncommitted batches with a transfer would remove those.
+The holder's rule stays, as a bound on what a faulty requester gets. With it alone, each holder still sent one copy.
+
+### One copy
+
+The requester must tell a queued batch from a withheld one, and a batch of 2 MB gives no sign for 2 s at 1 MB/s.
+
+| Option | Result |
+|---|---|
+| Postpone fetches while any batch arrives | Not built. Batches always arrive under load, so a dead origin would cost more |
+| Fetch batches with a transfer | Not built. The origin's broadcast is already in the socket, and would be the second copy |
+| The transport reports incomplete frames, and probes measure the link | Chosen. Simulated, 2 MB take 2.5 s at 1 MB/s, and 10 MB take 12.5 s. The padding adds up to an eighth |
+
+Three guesses were wrong.
+
+- **That copies of batches were the only waste.** Without any, four real processes still carried 6.8 MB for 3 MB. The writer hedged
+  every submission of 250 kB, and another origin batched it again. Charging hedges by their bytes gave 3.6 MB. Each writer's first
+  hedges remain: 8 to 80 simulated writers with one such submission each added 25% to 260% before that change, which does not apply to them.
+- **That a probe's bytes over its time measure the link.** At a round trip of 60 ms, a peer that sent 60 kB/s then delayed a fetch by
+  seconds in a unit test. Subtracting seven eighths of the lowest round trip gives 73 ms, and 476 ms at 1 and 5 MB/s. At a round trip of 1 ms it is 11 ms.
+- **That the lowest round trip is always low.** A restarted node's only sample can have waited in the queue, which inflates the capacity.
+  Samples from a saturated link are now left out.
+
+### Resuming between sites
+
+With 60 ms between all nodes, a restarted node waited `REJOIN_TIMEOUT` after its transfer, and views then failed at the minimum
+timeout of 100 ms, because every round delay had expired. The wait now overlaps the transfer if the others are visibly failing, and a new
+view gets six of the lowest round trips. The simulator's liveness check no longer allows 20 extra round trips. The two were not measured apart.
 
 ## A batch storm that looked like a slow transfer
 

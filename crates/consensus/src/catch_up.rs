@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{Height, NodeId};
+use nuvale_types::{Header, Height, NodeId};
 
 use crate::core::{Chain, get_ref_key};
 use crate::environment::Environment;
@@ -24,6 +24,8 @@ pub(crate) struct CatchUpInputs {
     pub recovered_height: Option<Height>,
     pub is_cut_off_from_leader: bool,
     pub commit_latency: Duration,
+    /// The missing batches may be queued on the link, where a transfer would add copies.
+    pub is_waiting_for_link: bool,
     /// J3: the node expects a snapshot.
     pub is_suspended: bool,
 }
@@ -83,7 +85,7 @@ impl CatchUp {
     /// The next blocks after the committed tip of `chain`.
     pub fn poll_commit(&mut self, chain: &Chain) -> Option<FetchedCommit> {
         let (fetcher, tip) = (self.fetcher.as_mut()?, chain.state().tip());
-        fetcher.skip_to(tip, chain.find_valid_block(get_ref_key(tip)).map(|block| block.header));
+        fetcher.skip_to(tip, find_tip_header(chain));
         let commit = fetcher.poll_commit()?;
         let entry_count = commit.certificate.checkpoint().size.saturating_sub(tip.checkpoint.size);
         if entry_count > 0 {
@@ -116,6 +118,7 @@ impl CatchUp {
             inputs.recovered_height.map_or(chain.get_certified_height(), |height| height.next());
         let stall_timeout =
             settings.retry_interval.max(2 * inputs.commit_latency.min(settings.max_view_timeout));
+        self.stall.take_if(|_| inputs.is_waiting_for_link);
         self.start_transfer(certified_height, stall_timeout, chain, now);
 
         let is_transferring = self.is_transferring(chain);
@@ -214,9 +217,8 @@ impl CatchUp {
         let (now, committee, tip) =
             (environment.now(), chain.state().committee(), chain.state().tip());
         let is_growing = self.is_ledger_growing(settings, now);
-        let fetcher = self.fetcher.get_or_insert_with(|| {
-            let tip_header = chain.find_valid_block(get_ref_key(tip)).map(|block| block.header);
-            BlockFetcher::new(committee.clone(), tip, tip_header)
+        let fetcher = (self.fetcher).get_or_insert_with(|| {
+            BlockFetcher::new(committee.clone(), tip, find_tip_header(chain))
         });
         let rate_limit = is_growing.then_some(settings.catch_up_bytes_per_second);
         let peers: Vec<_> = environment.peers.iter().collect();
@@ -232,4 +234,9 @@ impl CatchUp {
             self.pause_at = now + REPEATED_PAUSE_DELAY;
         }
     }
+}
+
+/// Of the committed tip. The genesis block has none.
+fn find_tip_header(chain: &Chain) -> Option<Header> {
+    chain.find_valid_block(get_ref_key(chain.state().tip())).map(|block| block.header)
 }

@@ -1,6 +1,7 @@
 //! What a driver tells a replica.
 
 use nuvale_enclave::{Counter, Response};
+use nuvale_flow::peer::Backlog;
 use nuvale_types::{NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
@@ -20,6 +21,11 @@ pub enum Input {
     },
     /// A batch of this node's own, which the driver sends to all nodes itself.
     SentBatch(VerifiedBatch),
+    /// Payload frames of `peer` are queued on the link to this node.
+    Backlog {
+        peer: NodeId,
+        backlog: Backlog,
+    },
     Connection {
         peer: NodeId,
         is_connected: bool,

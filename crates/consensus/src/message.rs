@@ -107,6 +107,16 @@ pub enum Message {
 
     /// C5: answers [`Message::FetchCertificate`] for an epoch that the operators ended.
     RecoveryProof(Arc<EpochProof>),
+
+    /// Measures the round trip and the free capacity of the sender's link.
+    Probe {
+        id: u64,
+        padding_bytes: u32,
+    },
+    ProbeReply {
+        id: u64,
+        padding: Vec<u8>,
+    },
 }
 
 impl Message {
@@ -123,10 +133,10 @@ impl Message {
         )
     }
 
-    /// An offer follows the batches that it names.
+    /// An offer follows the batches that it names, and a probe's reply those that were requested before.
     pub fn get_channel(&self) -> Channel {
         match self {
-            Self::OfferBatches(_) => Channel::Payload,
+            Self::OfferBatches(_) | Self::ProbeReply { .. } => Channel::Payload,
             Self::CommittedPage(_) | Self::RecoveryProof(_) | Self::Statements(_) => {
                 Channel::CatchUp
             }

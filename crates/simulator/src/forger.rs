@@ -142,6 +142,10 @@ impl Forgery<'_> {
                 acknowledgement.vote_latency_us = u32::MAX;
                 acknowledgement.distance_us = Some(self.random.choose_from([0, u32::MAX]));
             }
+            Message::Probe { padding_bytes, .. } => {
+                *padding_bytes = self.random.choose_from([0, 5000])
+            }
+            Message::ProbeReply { id, .. } => alter_number(id, self.random),
             Message::FetchCommitted(request) => alter_number(&mut request.first_index, self.random),
             Message::CommittedPage(page) => match self.random.draw_index(0..3) {
                 0 => page.certificates.clear(),

@@ -12,8 +12,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// For `REJOIN_TIMEOUT` and a leader change after the transfer.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// For the growth of the transfer's window, and for views that fail while no round delay is known.
-const EXTRA_ROUND_TRIP_COUNT: u32 = 20;
 const MIN_LINK_UTILIZATION: f64 = 0.7;
 
 impl Simulation {
@@ -54,9 +52,7 @@ impl Simulation {
         self.submit_entries(0, server, 1);
         // A restarted host needs its peers' clock announcements (B1) before it can vote.
         let has_wrong_clocks = self.environment.scenario.faults.contains(&Fault::WrongClocks);
-        let extra_time = 2 * EXTRA_ROUND_TRIP_COUNT * self.environment.scenario.network_delay;
-        let timeout =
-            if has_wrong_clocks { SETUP_TIMEOUT } else { RESUMPTION_TIMEOUT + extra_time };
+        let timeout = if has_wrong_clocks { SETUP_TIMEOUT } else { RESUMPTION_TIMEOUT };
         let transfer_time =
             Duration::from_secs_f64(lag_bytes / (MIN_LINK_UTILIZATION * bytes_per_second));
         self.require_progress(

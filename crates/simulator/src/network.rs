@@ -1,10 +1,12 @@
 //! Decides whether and when a packet arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, JoinReply, JoinRequest, Message, Timestamp};
+use nuvale_flow::peer::{Backlog, Channel};
 use nuvale_types::Batch;
 use nuvale_types::encoding::encode;
 
@@ -108,6 +110,33 @@ impl Network {
 
     pub fn is_congested(&self, index: HostIndex, now: Timestamp) -> bool {
         self.get_queue_delay(index, now) > MAX_LIVE_QUEUE_DELAY
+    }
+
+    /// What the recipient's transport reports while its link carries `packet`, which entered it last.
+    /// Consecutive packets arrive up to `jitter` further apart than the link has sent them.
+    pub fn list_backlog_reports(
+        &self,
+        recipient: HostIndex,
+        packet: &Packet,
+        flight: Range<Timestamp>,
+        jitter: Duration,
+    ) -> Vec<(Timestamp, Backlog)> {
+        let is_payload = matches!(packet, Packet::Batch(_))
+            || packet.find_message().is_some_and(|it| it.get_channel() == Channel::Payload);
+        let queue_delay = self.get_queue_delay(recipient, flight.start);
+        if !is_payload || queue_delay < Backlog::REPORT_INTERVAL {
+            return Vec::new();
+        }
+        let (bytes, link) = (packet.measure_bytes(), &self.inbound_links[&recipient]);
+        let duration = Duration::from_secs_f64(bytes as f64 / link.bytes_per_second);
+        let duration = (duration + jitter).min(queue_delay);
+        let count = duration.div_duration_f64(2 * Backlog::REPORT_INTERVAL) as u32 + 1;
+        let received_bytes = bytes / (count as usize + 1);
+        let build_report = |index| {
+            let time = flight.end - duration * (count - index) / count;
+            (time, Backlog { received_bytes, is_drained: index == count })
+        };
+        (0..=count).map(build_report).collect()
     }
 
     pub fn is_blocked(&self, link: Link) -> bool {

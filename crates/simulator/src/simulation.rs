@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::{Message, Recipients, SettingsOverrides, Status, Timestamp};
+use nuvale_consensus::{Input, Message, Recipients, SettingsOverrides, Status, Timestamp};
 use nuvale_execution::LogRecord;
 use nuvale_types::{Committee, NodeId, StreamKey, VerifiedEvidence};
 
@@ -263,6 +263,16 @@ impl Simulation {
             for arrival in arrivals.into_iter().flatten() {
                 self.hosts[to]
                     .schedule_event(arrival, Event::Packet { sender, packet: packet.clone() });
+            }
+            let Some(arrival) = arrivals[0] else { continue };
+            for (time, backlog) in self.network.list_backlog_reports(
+                to,
+                &packet,
+                *now..arrival,
+                scenario.network_delay,
+            ) {
+                let input = Input::Backlog { peer: sender, backlog };
+                self.hosts[to].schedule_event(time, Event::Input(input));
             }
         }
     }

@@ -89,7 +89,14 @@ impl TlsSocket {
             };
             // After a short read, new data is reported again. An end that came with the data is not.
             frames.is_readable = length == ciphertext.len() || length > 0 && frames.is_end_reported;
-            self.decrypt_bytes(&ciphertext[..length], frames)
+            frames.last_read_bytes = length;
+            // The last byte yields plaintext exactly if it ends a TLS record.
+            let (first_bytes, last_byte) = ciphertext[..length].split_at(length.saturating_sub(1));
+            self.decrypt_bytes(first_bytes, frames)?;
+            let plaintext_bytes = frames.bytes.len();
+            self.decrypt_bytes(last_byte, frames)?;
+            frames.has_partial_record = frames.bytes.len() == plaintext_bytes;
+            Ok(())
         })
     }
 
@@ -124,6 +131,9 @@ pub struct FrameBuffer {
     is_readable: bool,
     is_end_reported: bool,
     is_ended: bool,
+    /// Of ciphertext.
+    last_read_bytes: usize,
+    has_partial_record: bool,
 }
 
 impl FrameBuffer {
@@ -141,6 +151,8 @@ impl FrameBuffer {
             is_readable: true,
             is_end_reported: false,
             is_ended: false,
+            last_read_bytes: 0,
+            has_partial_record: false,
         }
     }
 
@@ -156,6 +168,12 @@ impl FrameBuffer {
     /// Whether the other side sends no more than is buffered.
     pub fn is_ended(&self) -> bool {
         self.is_ended
+    }
+
+    /// Unless the last read was empty: its length, and whether all of it was taken as frames.
+    pub fn find_last_read(&self) -> Option<(usize, bool)> {
+        let is_drained = !self.has_partial_record && self.taken_count == self.bytes.len();
+        (self.last_read_bytes > 0).then_some((self.last_read_bytes, is_drained))
     }
 
     /// The length of the next frame, which may be incomplete.

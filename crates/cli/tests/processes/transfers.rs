@@ -19,10 +19,17 @@ async fn start_with_lag(node_count: u16, lag_bytes: usize) -> TestCluster {
     cluster
 }
 
-async fn append_bytes(cluster: &TestCluster, byte_count: usize) {
+/// Uses a node with a fast link, so that only the inbound link of `LAGGING_ID` limits the commits.
+fn append_bytes(cluster: &TestCluster, byte_count: usize) -> impl Future<Output = ()> + use<> {
     let input = ("x".repeat(ENTRY_BYTES) + "\n").repeat(byte_count / ENTRY_BYTES);
-    let append = cluster.invoke_as_member(1, "append --timeout 60s --lines -");
-    append.with_input(input).run().await.expect_exit_code(0);
+    let append = cluster.invoke_as_member(1, "append --node 2 --timeout 60s --lines -");
+    async move {
+        append.with_input(input).run().await.expect_exit_code(0);
+    }
+}
+
+fn build_shape(bytes_per_second: f64) -> LinkShape {
+    LinkShape { delay: Duration::from_millis(60), bytes_per_second: Some(bytes_per_second) }
 }
 
 /// Starts `LAGGING_ID` on a slow link, and waits until its `metric` reaches `min_value`. Returns the
@@ -34,9 +41,7 @@ async fn measure_transfer(
     min_value: f64,
 ) -> f64 {
     let links = cluster.get_links().unwrap();
-    let shape =
-        LinkShape { delay: Duration::from_millis(60), bytes_per_second: Some(bytes_per_second) };
-    links.set_shape(LAGGING_ID, shape);
+    links.set_shape(LAGGING_ID, build_shape(bytes_per_second));
     let initial_bytes = links.get_received_bytes(LAGGING_ID);
     cluster.start_node(LAGGING_ID).unwrap();
     let links = cluster.get_links().unwrap();
@@ -57,35 +62,71 @@ fn assert_mostly_stored(stored_bytes: usize, carried_bytes: f64) {
     );
 }
 
+/// What the `max_faulty` nodes with the lowest IDs do. The quorum needs `LAGGING_ID` in each case.
+#[derive(Clone, Copy, Debug)]
+enum PeerFault {
+    Killed,
+    /// Their links carry 20 kB/s, so they vote seconds late.
+    Slow,
+}
+
+fn apply_fault(cluster: &mut TestCluster, fault: PeerFault) {
+    let node_ids = cluster.list_nodes();
+    let faulty_ids = &node_ids[..node_ids.len() / 3];
+    match fault {
+        PeerFault::Killed => cluster.kill_nodes(faulty_ids).unwrap(),
+        PeerFault::Slow => {
+            let shape = LinkShape { delay: Duration::ZERO, bytes_per_second: Some(20e3) };
+            faulty_ids.iter().for_each(|id| cluster.get_links().unwrap().set_shape(*id, shape));
+        }
+    }
+}
+
 /// The quorum needs a node that lacks `lag_bytes`.
-async fn check_catch_up(node_count: u16, bytes_per_second: f64, lag_bytes: usize) {
+async fn check_catch_up(
+    node_count: u16,
+    bytes_per_second: f64,
+    lag_bytes: usize,
+    fault: PeerFault,
+) {
     let mut cluster = start_with_lag(node_count, lag_bytes).await;
-    cluster.kill_nodes(&Vec::from_iter((0..node_count / 3).map(NodeId))).unwrap();
+    apply_fault(&mut cluster, fault);
+    let append = tokio::spawn(append_bytes(&cluster, 4 * ENTRY_BYTES));
     let (size, started_at) = ((1 + lag_bytes / ENTRY_BYTES) as f64, Instant::now());
     let carried_bytes =
         measure_transfer(&mut cluster, bytes_per_second, "nuvale_committed_size", size).await;
     let transfer_time = started_at.elapsed();
     assert_mostly_stored(lag_bytes, carried_bytes);
-    append_bytes(&cluster, ENTRY_BYTES).await;
+    append.await.unwrap();
     println!(
-        "{bytes_per_second} B/s: current after {transfer_time:?}, next commit after {:?}",
+        "{bytes_per_second} B/s, {fault:?}: current after {transfer_time:?}, next commit after {:?}",
         started_at.elapsed()
     );
 }
 
 #[tokio::test]
 async fn a_node_that_the_quorum_needs_catches_up() {
-    check_catch_up(4, 1e6, 6_000_000).await;
+    check_catch_up(4, 1e6, 6_000_000, PeerFault::Killed).await;
+}
+
+async fn check_every_rate(fault: PeerFault) {
+    for (bytes_per_second, lag_bytes) in
+        [(1e6, 10_000_000), (15e6, 100_000_000), (250e6, 250_000_000)]
+    {
+        check_catch_up(7, bytes_per_second, lag_bytes, fault).await;
+    }
 }
 
 #[tokio::test]
 #[ignore = "writes 2 GB"]
-async fn catch_up_uses_links_of_every_rate() {
-    for (bytes_per_second, lag_bytes) in
-        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 250_000_000)]
-    {
-        check_catch_up(7, bytes_per_second, lag_bytes).await;
-    }
+async fn catch_up_uses_links_of_every_rate_despite_killed_peers() {
+    check_every_rate(PeerFault::Killed).await;
+}
+
+#[tokio::test]
+#[ignore = "writes 2 GB"]
+async fn catch_up_uses_links_of_every_rate_despite_slow_peers() {
+    check_every_rate(PeerFault::Slow).await;
 }
 
 #[tokio::test]
@@ -98,19 +139,42 @@ async fn a_wiped_node_fetches_a_snapshot_and_the_history() {
     assert_mostly_stored(6_000_000, measure_transfer(&mut cluster, 1e6, metric, 6e6).await);
 }
 
-/// No certificate is ahead of the node, so it fetches batches instead of transferring blocks.
-#[tokio::test]
-async fn a_burst_commits_although_the_quorum_needs_a_node_on_a_slow_link() {
-    const BURST_BYTES: usize = 3_000_000;
-    let mut cluster = TestCluster::start_with_shaped_links(4).await;
-    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+/// No certificate is ahead of the node, so it gets batches instead of transferring blocks.
+async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize, fault: PeerFault) {
+    let mut cluster = TestCluster::start_with_shaped_links(node_count).await;
+    apply_fault(&mut cluster, fault);
     cluster.append_lines(0, "first\n").await;
     let links = cluster.get_links().unwrap();
-    let shape = LinkShape { delay: Duration::from_millis(60), bytes_per_second: Some(1e6) };
-    links.set_shape(LAGGING_ID, shape);
-    append_bytes(&cluster, BURST_BYTES).await;
+    links.set_shape(LAGGING_ID, build_shape(bytes_per_second));
+    let (initial_bytes, started_at) = (links.get_received_bytes(LAGGING_ID), Instant::now());
+    let initial_view = cluster.read_metric(LAGGING_ID, "nuvale_view").await;
+    append_bytes(&cluster, burst_bytes).await;
+    let view_count = cluster.read_metric(LAGGING_ID, "nuvale_view").await - initial_view;
+    println!(
+        "{bytes_per_second} B/s, {fault:?}: committed after {:?} and {view_count} views",
+        started_at.elapsed()
+    );
     // This entry follows all copies that are still queued.
     append_bytes(&cluster, ENTRY_BYTES).await;
-    let carried_bytes = links.get_received_bytes(LAGGING_ID) as usize;
-    assert!(carried_bytes < 8 * BURST_BYTES, "carried {carried_bytes} bytes");
+    assert_mostly_stored(
+        burst_bytes,
+        (links.get_received_bytes(LAGGING_ID) - initial_bytes) as f64,
+    );
+}
+
+#[tokio::test]
+async fn a_burst_commits_although_the_quorum_needs_a_node_on_a_slow_link() {
+    check_burst(4, 1e6, 3_000_000, PeerFault::Killed).await;
+}
+
+#[tokio::test]
+#[ignore = "takes a minute"]
+async fn bursts_use_links_of_every_rate() {
+    for fault in [PeerFault::Killed, PeerFault::Slow] {
+        for (bytes_per_second, burst_bytes) in
+            [(1e6, 6_000_000), (15e6, 30_000_000), (250e6, 30_000_000)]
+        {
+            check_burst(7, bytes_per_second, burst_bytes, fault).await;
+        }
+    }
 }

@@ -7,6 +7,7 @@ use nuvale_flow::Backoff;
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Block, BlockId, Digest, NodeId};
 
+use super::batch_requests::{BatchRequests, RESPONSE_DELAY};
 use super::{Demand, Pool};
 use crate::core::{BlockKey, Chain, get_key, get_ref_key};
 use crate::environment::Environment;
@@ -62,6 +63,7 @@ impl Fetcher {
         config: &EpochConfig,
         chain: &Chain,
         pool: &Pool,
+        requests: &mut BatchRequests,
         environment: &mut Environment,
     ) {
         let (now, leader_id) = (environment.now(), config.committee.get_leader(demand.view));
@@ -95,8 +97,17 @@ impl Fetcher {
             if !environment.timers.is_due(Timer::Fetch, attempt.due_at) {
                 continue;
             }
+            let mut batches = Vec::new();
+            if let Missing::BatchesOf(key) = item {
+                if !requests.link.is_saturated(now) {
+                    batches = list_unrequested_batches(key, chain, pool, requests);
+                }
+                if batches.is_empty() {
+                    continue;
+                }
+            }
             if !std::mem::replace(&mut attempt.has_asked_origins, true)
-                && request_from_origins(item, chain, pool, environment)
+                && request_from_origins(&batches, &config.settings, requests, environment)
             {
                 attempt.due_at = now + delay;
                 environment.timers.is_due(Timer::Fetch, attempt.due_at);
@@ -109,8 +120,17 @@ impl Fetcher {
             let peer = is_leader_next
                 .then_some(leader_id)
                 .or(environment.peers.choose_peer(holder, attempt.count));
-            if let Some(peer) = peer {
-                environment.outbox.send(peer, build_request(item, chain, pool));
+            match (peer, item) {
+                (None, _) => {}
+                (Some(peer), Missing::Block((height, digest))) => {
+                    let committed_height = chain.committed_height();
+                    let request = Message::FetchBlocks { height, digest, committed_height };
+                    environment.outbox.send(peer, request);
+                }
+                (Some(peer), Missing::BatchesOf(_)) => {
+                    let digests = batches.into_iter().map(|(digest, _)| digest).collect();
+                    requests.send_request(peer, digests, RESPONSE_DELAY, environment);
+                }
             }
             attempt.due_at = now + backoff.get_delay(attempt.count as u32);
             attempt.count += 1;
@@ -188,36 +208,36 @@ fn find_missing_data(
     }
 }
 
-/// Asks each connected origin for its missing batches. Returns whether there is one.
-fn request_from_origins(
-    item: Missing,
+/// The missing batches of the pending block `key` without an open request, each with its origin if known.
+fn list_unrequested_batches(
+    key: BlockKey,
     chain: &Chain,
     pool: &Pool,
-    environment: &mut Environment,
-) -> bool {
-    let Missing::BatchesOf(key) = item else { return false };
+    requests: &BatchRequests,
+) -> Vec<(Digest, Option<NodeId>)> {
     let pending = chain.find_pending(key).expect("the block is pending");
-    let mut requests = BTreeMap::<NodeId, Vec<Digest>>::new();
-    for (digest, origin) in pending.block.batch_digests.iter().zip(&pending.origins) {
-        if pool.find_batch(digest).is_none() && environment.peers.contains(*origin) {
-            requests.entry(*origin).or_default().push(*digest);
-        }
-    }
-    let has_request = !requests.is_empty();
-    for (origin, digests) in requests {
-        environment.outbox.send(origin, Message::FetchBatches(digests));
-    }
-    has_request
+    (pending.block.batch_digests.iter().enumerate())
+        .filter(|(_, digest)| pool.find_batch(digest).is_none() && !requests.is_requested(digest))
+        .map(|(index, digest)| (*digest, pending.origins.get(index).copied()))
+        .collect()
 }
 
-fn build_request(item: Missing, chain: &Chain, pool: &Pool) -> Message {
-    match item {
-        Missing::Block((height, digest)) => {
-            Message::FetchBlocks { height, digest, committed_height: chain.committed_height() }
-        }
-        Missing::BatchesOf(key) => {
-            let pending = chain.find_pending(key).expect("the block is pending");
-            Message::FetchBatches(iter_missing_batches(&pending.block, pool).collect())
+/// Asks each connected origin for its `batches`. Returns whether there is one.
+fn request_from_origins(
+    batches: &[(Digest, Option<NodeId>)],
+    settings: &Settings,
+    requests: &mut BatchRequests,
+    environment: &mut Environment,
+) -> bool {
+    let mut digests_by_origin = BTreeMap::<NodeId, Vec<Digest>>::new();
+    for (digest, origin) in batches {
+        if let Some(origin) = origin.filter(|origin| environment.peers.contains(*origin)) {
+            digests_by_origin.entry(origin).or_default().push(*digest);
         }
     }
+    let has_request = !digests_by_origin.is_empty();
+    for (origin, digests) in digests_by_origin {
+        requests.send_request(origin, digests, settings.fetch_delay / 2, environment);
+    }
+    has_request
 }

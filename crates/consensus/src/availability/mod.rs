@@ -1,6 +1,8 @@
 //! Holds the batches that blocks name, and obtains the blocks and batches that are missing.
 
+mod batch_requests;
 mod fetch;
+mod inbound_link;
 mod pool;
 mod serve;
 mod served;
@@ -15,8 +17,10 @@ use std::time::Duration;
 use nuvale_execution::{BatchEffect, Commit};
 use nuvale_types::{Batch, Block, BlockId, Digest, NodeId, View};
 
+use self::batch_requests::BatchRequests;
 pub(crate) use self::fetch::MAX_BLOCKS_PER_REPLY;
 use self::fetch::{Fetcher, get_fetch_delay};
+use self::inbound_link::InboundLink;
 pub(crate) use self::pool::{Pool, PooledBatch, Source};
 pub(crate) use self::serve::{answer_batch_query, serve_blocks, serve_certificate};
 use self::served::ServedBatches;
@@ -28,7 +32,7 @@ use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
 use crate::timers::Timer;
-use crate::{Message, Output, Timestamp, VoteRouting};
+use crate::{Output, Timestamp, VoteRouting};
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -47,6 +51,7 @@ pub(crate) struct Availability {
     config: EpochConfig,
     pool: Pool,
     fetcher: Fetcher,
+    batch_requests: BatchRequests,
     pub served_batches: ServedBatches,
     stale_batches: StaleBatches,
     unproposed_batches: UnproposedBatches,
@@ -60,6 +65,7 @@ impl Availability {
         Self {
             pool: Pool::default(),
             fetcher: Fetcher::default(),
+            batch_requests: BatchRequests::default(),
             served_batches: ServedBatches::default(),
             stale_batches: StaleBatches::new(config.committee.get_leader(view), now),
             unproposed_batches: UnproposedBatches::default(),
@@ -71,6 +77,21 @@ impl Availability {
 
     pub fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    pub fn link_mut(&mut self) -> &mut InboundLink {
+        &mut self.batch_requests.link
+    }
+
+    /// Whether this node's link has been saturated for longer than a load peak lasts.
+    pub fn is_waiting_for_link(&self, now: Timestamp) -> bool {
+        self.batch_requests.link.get_saturated_duration(now)
+            >= self.config.settings.heartbeat_interval
+    }
+
+    /// A transfer of blocks may deliver the offered batches.
+    pub fn clear_offers(&mut self) {
+        self.batch_requests.clear_offers();
     }
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
@@ -163,26 +184,22 @@ impl Availability {
     }
 
     /// Fetches the offered batches that this node lacks, and returns the uncommitted ones that it has.
-    pub fn handle_offer(
-        &self,
-        peer: NodeId,
-        mut digests: Vec<Digest>,
-        chain: &Chain,
-        outbox: &mut Outbox,
-    ) -> Vec<Arc<Batch>> {
+    pub fn handle_offer(&mut self, peer: NodeId, mut digests: Vec<Digest>) -> Vec<Arc<Batch>> {
         digests.truncate(MAX_LISTED_DIGESTS);
         let held = digests.iter().filter_map(|digest| self.pool.find_uncommitted(digest));
         let held = held.map(|pooled| pooled.batch.clone()).collect();
         digests.retain(|digest| self.pool.find_batch(digest).is_none());
-        if !digests.is_empty() && !chain.is_far_behind() {
-            outbox.send(peer, Message::FetchBatches(digests));
-        }
+        digests.into_iter().for_each(|digest| self.batch_requests.queue_offer(peer, digest));
         held
     }
 
     /// Call it after the commit's output, so that the ingress sees the commit before any discard.
     pub fn apply_commit(&mut self, commit: &Commit, chain: &Chain, environment: &mut Environment) {
         for block in &commit.blocks {
+            let digests = block.full_block.block.batch_digests.iter();
+            let pooled = digests.filter_map(|digest| self.pool.find_uncommitted(digest));
+            (self.batch_requests.link)
+                .record_commit(pooled.map(|it| (it.source.sender, it.batch.encoded().len())));
             self.pool.retire_batches(&block.full_block.batches);
         }
         let own_source = Source::from_origin(self.config.node_id);
@@ -279,7 +296,10 @@ impl Availability {
         chain: &Chain,
         environment: &mut Environment,
     ) {
-        self.fetcher.request_missing_data(demand, &self.config, chain, &self.pool, environment);
+        let Self { config, pool, fetcher, batch_requests, .. } = self;
+        batch_requests.expire_requests(pool, environment);
+        fetcher.request_missing_data(demand, config, chain, pool, batch_requests, environment);
+        batch_requests.request_offered_batches(pool, environment);
         let timeout = demand.commit_latency + get_fetch_delay(demand, &self.config.settings);
         let leader_id = self.config.committee.get_leader(demand.view);
         self.unproposed_batches.offer_overdue(leader_id, timeout, environment);

@@ -1,7 +1,6 @@
 //! Keeps a node from sending a peer a second copy of a batch while the first may still be in flight.
 //!
-//! Offers and fetch timers repeat a request many times a second. On a slow link, the copies would
-//! queue faster than they arrive, and delay all later batches without bound.
+//! A faulty peer could otherwise make this node send megabytes for each short request.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use nuvale_types::{Batch, Digest, NodeId};
 use crate::Timestamp;
 
 /// The rate that a connection is assumed to have. A short batch is thus repeated within milliseconds.
-const MIN_BYTES_PER_SECOND: f64 = 50_000.0;
+pub(super) const MIN_BYTES_PER_SECOND: f64 = 50_000.0;
 /// The longest wait of a peer that has lost the copies of all holders, as to its pool's eviction.
 const MAX_FLIGHT_TIME: Duration = Duration::from_secs(16);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -118,7 +118,8 @@ fn a_reconnected_peer_is_offered_the_own_batches_and_fetches_those_that_it_lacks
     let [Message::OfferBatches(digests)] = &environment.take_messages()[..] else {
         panic!("expected one offer")
     };
-    peer.handle_offer(PEER, digests.clone(), &build_chain(&[]), &mut peer_environment.outbox);
+    peer.handle_offer(PEER, digests.clone());
+    peer.request_missing_data(&build_demand(), &build_chain(&[]), &mut peer_environment);
     assert_eq!(
         peer_environment.take_messages(),
         [Message::FetchBatches(vec![batches[1].digest()])]

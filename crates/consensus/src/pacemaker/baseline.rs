@@ -63,6 +63,8 @@ pub(super) struct Baseline {
     peer_delays: BTreeMap<NodeId, Estimate<2>>,
     quorum_delay: Estimate<1>,
     pub placement: Placement,
+    /// The round trip of an earlier batch may show the queue of this node's link rather than the distance.
+    pub link_saturated_at: Timestamp,
 }
 
 impl Baseline {
@@ -129,7 +131,7 @@ impl Baseline {
             return;
         };
         let (round_trip, decode) = (now - sent.sent_at, |us: u32| Duration::from_micros(us.into()));
-        if sent.bytes <= MAX_DISTANCE_SAMPLE_BYTES {
+        if sent.bytes <= MAX_DISTANCE_SAMPLE_BYTES && sent.sent_at >= self.link_saturated_at {
             self.placement.record_round_trip(
                 peer,
                 round_trip,

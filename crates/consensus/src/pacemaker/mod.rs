@@ -31,6 +31,8 @@ use crate::{Acknowledgement, Timestamp};
 
 /// A commit takes up to three rounds: the batch, and two of votes. The limit allows one more.
 const ROUNDS_PER_COMMIT: u32 = 4;
+/// From the first timeout to the first commit of the next view, with one to spare.
+const ROUND_TRIPS_PER_LEADER_CHANGE: u32 = 6;
 /// After one round of votes, this many of those have needed no write.
 const ROUNDS_WITHOUT_WRITES: u32 = 2;
 /// This many failed views raise no limit, because two faulty leaders in a row explain them.
@@ -154,6 +156,14 @@ impl Pacemaker {
         self.baseline.get_round_delay(now)
     }
 
+    pub fn record_saturated_link(&mut self, now: Timestamp) {
+        self.baseline.link_saturated_at = now;
+    }
+
+    pub fn get_min_round_trip(&self, peer: NodeId) -> Duration {
+        self.baseline.placement.get_min_round_trip(peer)
+    }
+
     /// V1: the time within which a batch commits under an honest leader, and at least `minimum`.
     fn get_limit(&self, path: CommitPath, minimum: Duration, now: Timestamp) -> Duration {
         let settings = &self.config.settings;
@@ -262,7 +272,13 @@ impl Pacemaker {
         {
             return self.end_view(environment);
         }
-        let timeout = self.get_view_timeout(now);
+        let mut timeout = self.get_view_timeout(now);
+        // After an outage no round delay is current.
+        if !chain.has_certificate_in(view) {
+            let round_trip = self.baseline.placement.get_quorum_round_trip();
+            let round_trip = round_trip.min(self.config.settings.min_view_timeout);
+            timeout = timeout.max(ROUND_TRIPS_PER_LEADER_CHANGE * round_trip);
+        }
         let fault =
             match environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout) {
                 true => Some(LeaderFault::NoProgress),
@@ -386,6 +402,11 @@ impl Pacemaker {
         is_disconnected || self.excluded_leaders.contains(&leader_id)
     }
 
+    /// The highest view with more timeouts than there are faulty nodes, unless this node has left it.
+    pub fn find_failed_view(&self) -> Option<View> {
+        self.timeouts.find_view_with_timeouts(self.config.quorums().max_faulty + 1, self.view)
+    }
+
     /// V1: joins `f + 1` timeouts if `may_join`, and returns the view to enter once a quorum has timed out.
     pub fn poll_next_view(
         &mut self,
@@ -393,8 +414,7 @@ impl Pacemaker {
         environment: &mut Environment,
     ) -> Option<View> {
         let quorums = self.config.quorums();
-        // More timeouts than faulty nodes: an honest node has asked to leave.
-        if let Some(view) = self.timeouts.find_view_with_timeouts(quorums.max_faulty + 1, self.view)
+        if let Some(view) = self.find_failed_view()
             && may_join
         {
             // Nodes may disagree on who is remote or suspended. Skipping those again could go on forever.

@@ -45,7 +45,11 @@ impl RoundTrip {
     fn find_minimum(&self) -> Option<Duration> {
         let is_measured =
             self.window_sample_count >= MIN_SAMPLE_COUNT || self.minimums[1] < Duration::MAX;
-        is_measured.then(|| self.minimums[0].min(self.minimums[1]))
+        is_measured.then(|| self.get_lowest_sample())
+    }
+
+    fn get_lowest_sample(&self) -> Duration {
+        self.minimums[0].min(self.minimums[1])
     }
 }
 
@@ -56,11 +60,23 @@ pub(super) struct Placement {
     distances: BTreeMap<NodeId, Duration>,
     /// The highest distance of a node that is not remote.
     max_distance: Option<Duration>,
+    quorum_round_trip: Duration,
 }
 
 impl Placement {
     pub fn find_distance(&self, node_id: NodeId) -> Option<Duration> {
         self.distances.get(&node_id).copied()
+    }
+
+    /// Like this node's distance, from any number of samples. Zero without any.
+    pub fn get_quorum_round_trip(&self) -> Duration {
+        self.quorum_round_trip
+    }
+
+    /// A faulty `peer` can raise it only to the round trip of a quorum.
+    pub fn get_min_round_trip(&self, peer: NodeId) -> Duration {
+        let round_trip = self.round_trips.get(&peer).map(RoundTrip::get_lowest_sample);
+        round_trip.unwrap_or_default().min(self.quorum_round_trip)
     }
 
     pub fn is_remote(&self, node_id: NodeId) -> bool {
@@ -85,6 +101,8 @@ impl Placement {
         };
         self.round_trips.entry(peer).or_insert(unmeasured).record_sample(sample, now);
         let quorum = config.quorums().quorum;
+        let minimums = self.round_trips.values().map(RoundTrip::get_lowest_sample);
+        self.quorum_round_trip = find_ranked(minimums, quorum - 1).unwrap_or_default();
         let own_distance =
             find_ranked(self.round_trips.values().filter_map(RoundTrip::find_minimum), quorum - 1);
         self.distances.extend(

@@ -38,6 +38,8 @@ pub(crate) struct Context<'replica> {
     /// Whether only pages of committed blocks help the node, or the operators ended its epoch.
     pub is_far_behind: bool,
     pub has_committed_in_view: bool,
+    /// Whether more than `f` nodes have timed out for `view`, so the ledger is not merely idle.
+    pub is_view_failing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,8 @@ pub(crate) struct Rejoin {
     nonces: Nonces,
     phase: Phase,
     poll: Poll,
+    /// R3: the view and certified height at which the other nodes are failing, and since when.
+    stall: Option<((View, Height), Timestamp)>,
     /// R2: the highest view of a statement of this node's enclave that the counter lacks.
     lost_view: Option<View>,
     /// R4: the highest view in which the node may have signed before this start.
@@ -113,6 +117,7 @@ impl Rejoin {
             poll: Poll::new(nonces.draw_nonce()),
             nonces,
             phase: Phase::Polling,
+            stall: None,
             lost_view: None,
             view_bound: None,
             has_signed: false,
@@ -302,6 +307,12 @@ impl Rejoin {
     }
 
     fn advance_catch_up(&mut self, context: &Context) {
+        let progress = (context.view, context.certified_height);
+        let stall =
+            self.stall.filter(|(stalled, _)| *stalled == progress && context.is_view_failing);
+        let stalled_at = stall.map_or(context.now, |(_, stalled_at)| stalled_at);
+        self.stall = (context.is_view_failing && self.phase != Phase::Polling)
+            .then_some((progress, stalled_at));
         if self.phase == Phase::Polling && self.poll.find_view_bound(context, false).is_some() {
             self.phase = Phase::CatchingUp { height: context.certified_height };
         }
@@ -311,7 +322,7 @@ impl Rejoin {
             && context.counter.epoch <= context.config.epoch()
         {
             self.phase = match context.config.is_voter {
-                true => Phase::Waiting { last_commit_at: context.now },
+                true => Phase::Waiting { last_commit_at: stalled_at },
                 false => Phase::Rejoined,
             };
         }

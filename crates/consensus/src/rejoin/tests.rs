@@ -25,6 +25,8 @@ struct TestNode {
 }
 
 struct Surroundings {
+    committed_height: Height,
+    is_view_failing: bool,
     config: EpochConfig,
     environment: Environment,
     view: View,
@@ -40,9 +42,10 @@ impl Surroundings {
             view: self.view,
             counter: &self.counter,
             peers: &self.environment.peers,
-            committed_height: Height(0),
-            certified_height: Height(0),
+            committed_height: self.committed_height,
+            certified_height: Height(1),
             is_far_behind: false,
+            is_view_failing: self.is_view_failing,
             has_committed_in_view: true,
         }
     }
@@ -70,6 +73,8 @@ impl TestNode {
             view: VIEW,
             counter: Counter { view: VIEW, last_vote: Some(last_vote), ..Counter::default() },
             own_statements: Vec::new(),
+            committed_height: Height(1),
+            is_view_failing: false,
         };
         let rejoin = Rejoin::new(options.nonce_seed);
         let mut node = Self { rejoin, surroundings, poll_nonce: Digest::ZERO, record_nonce: None };
@@ -256,6 +261,20 @@ fn a_node_resumes_only_while_the_others_commit_nothing() {
     assert!(!node.rejoin.may_report());
     node.advance(timeout);
     assert_eq!((node.rejoin.may_report(), node.find_lowest_signing_view()), (true, Some(1)));
+}
+
+#[test]
+fn the_rejoin_timeout_runs_during_catch_up_only_while_the_view_is_failing() {
+    for is_view_failing in [false, true] {
+        let mut node = TestNode::start(NODE_ID);
+        node.surroundings.is_view_failing = is_view_failing;
+        node.surroundings.committed_height = Height(0);
+        (1..5).for_each(|peer| node.deliver_reply(NodeId(peer), VIEW, false));
+        node.advance(Duration::ZERO);
+        node.surroundings.committed_height = Height(1);
+        node.advance(node.get_rejoin_timeout());
+        assert_eq!(node.rejoin.may_report(), is_view_failing);
+    }
 }
 
 #[test]

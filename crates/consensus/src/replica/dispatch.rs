@@ -18,7 +18,11 @@ impl Replica {
             }
             Input::Batch { sender, batch } => self.handle_batch(sender, batch),
             Input::SentBatch(batch) => self.admit_batch(self.config.node_id, &batch),
+            Input::Backlog { peer, backlog } => {
+                self.availability.link_mut().record_backlog(peer, backlog, self.environment.now())
+            }
             Input::Connection { peer, is_connected } => {
+                self.availability.link_mut().end_backlog(peer, self.environment.now());
                 self.environment.peers.set_connected(peer, is_connected);
                 self.witness.handle_connection(peer, is_connected);
                 self.availability.served_batches.remove_peer(peer);
@@ -133,8 +137,21 @@ impl Replica {
                     proposer.record_holder(sender, &digests, self.environment.now());
                 }
             }
-            // The transfer may be delivering the same batches.
-            Message::OfferBatches(_) if self.catch_up.is_transferring(self.core.chain()) => {}
+            Message::Probe { id, padding_bytes } => {
+                let link = self.availability.link_mut();
+                link.answer_probe(sender, id, padding_bytes, &mut self.environment);
+            }
+            Message::ProbeReply { id, padding } => {
+                let link = self.availability.link_mut();
+                let round_trip = self.pacemaker.get_min_round_trip(sender);
+                link.handle_probe_reply(
+                    sender,
+                    id,
+                    padding.len(),
+                    round_trip,
+                    self.environment.now(),
+                );
+            }
             Message::OfferBatches(digests) => self.handle_offer(sender, digests),
             Message::BatchReceived(acknowledgement) => {
                 self.config.committee.get_voter(sender)?;
@@ -192,12 +209,7 @@ impl Replica {
             chain,
             &mut self.environment,
         );
-        let held = self.availability.handle_offer(
-            peer,
-            digests,
-            self.core.chain(),
-            &mut self.environment.outbox,
-        );
+        let held = self.availability.handle_offer(peer, digests);
         if let Some(proposer) = &mut self.proposer {
             held.iter()
                 .for_each(|batch| proposer.enqueue_batch(peer, batch, self.environment.now()));

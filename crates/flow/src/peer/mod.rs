@@ -1,5 +1,6 @@
 //! Which links carry each message and batch between nodes, and when a link writes.
 
+mod backlog;
 mod channel;
 mod input_queue;
 mod intervals;
@@ -7,6 +8,7 @@ mod outbox;
 mod relay;
 mod routes;
 
+pub use backlog::{Backlog, BacklogMeter};
 pub use channel::Channel;
 pub use input_queue::{ConnectionId, InputQueue};
 pub use intervals::{SendInterval, get_ping_interval, is_large_cluster};

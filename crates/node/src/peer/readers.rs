@@ -9,7 +9,7 @@ use nuvale_api::event_loop::{Readiness, Registry, Token};
 use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES};
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{FRAME_COST_BYTES, MAX_QUEUED_PEER_BYTES};
-use nuvale_flow::peer::{Channel, ConnectionId};
+use nuvale_flow::peer::{BacklogMeter, Channel, ConnectionId};
 use nuvale_stages::PayloadStage;
 use slab::Slab;
 use tokio::sync::oneshot;
@@ -54,9 +54,22 @@ struct Reader {
     connection: OpenConnection,
     frames: FrameBuffer,
     queued_bytes: Arc<AtomicUsize>,
+    backlog_meter: BacklogMeter,
+    /// The origin of the meter's timestamps.
+    opened_at: Instant,
 }
 
 impl Reader {
+    /// Call it after each [`Reader::read_frames`].
+    fn poll_backlog(&mut self) -> Option<Input> {
+        let OpenConnection { link, channel, .. } = &self.connection;
+        let (bytes, is_drained) =
+            self.frames.find_last_read().filter(|_| *channel == Channel::Payload)?;
+        let backlog =
+            self.backlog_meter.record_read(bytes, is_drained, self.opened_at.elapsed())?;
+        Some(Input::Backlog { peer: link.peer_id, backlog })
+    }
+
     fn has_queue_space(&self) -> bool {
         self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_PEER_BYTES
     }
@@ -113,7 +126,8 @@ impl PeerReaders {
         };
         let frames = FrameBuffer::new(Vec::new(), kept_capacity, u32::from_le_bytes);
         let queued_bytes = connection.link.get_queued_bytes(connection.channel);
-        entry.insert(Reader { connection, frames, queued_bytes });
+        let (backlog_meter, opened_at) = (BacklogMeter::default(), Instant::now());
+        entry.insert(Reader { connection, frames, queued_bytes, backlog_meter, opened_at });
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) {
@@ -145,8 +159,9 @@ impl PeerReaders {
         deliver: &mut impl FnMut(PeerInputs),
     ) -> anyhow::Result<()> {
         let (frames, permit) = self.readers[key].read_frames()?;
+        let backlog = self.readers[key].poll_backlog();
         let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
-        if !link.is_retired() && !frames.is_empty() {
+        if !link.is_retired() && (!frames.is_empty() || backlog.is_some()) {
             if inbound.forward_batches(&frames, &mut self.forwarding_sockets) {
                 self.flush_forwarded_batches();
             }
@@ -155,7 +170,8 @@ impl PeerReaders {
                 inbound.decode_frames(link, *channel, frames)?,
                 inbound.membership.get_committee(),
             );
-            let inputs = self.stage.verify_arrivals(link.peer_id, arrivals, &committee);
+            let mut inputs = self.stage.verify_arrivals(link.peer_id, arrivals, &committee);
+            inputs.extend(backlog);
             if !inputs.is_empty() {
                 deliver(PeerInputs { connection_id: (link.peer_id, *channel), inputs, permit });
             }

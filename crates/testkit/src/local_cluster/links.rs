@@ -157,10 +157,16 @@ impl Network {
                     return Ok(());
                 };
                 self.wait_until_reachable(sender_id, recipient_id).await;
-                let (carried_at, delay) = self.reserve_links(sender_id, recipient_id, length);
-                let packet = (carried_at + delay, buffer[..length].to_vec());
-                departures.send(packet).await.map_err(io::Error::other)?;
-                wait_until(carried_at - MAX_QUEUE_TIME).await;
+                // The shape may have changed during the read.
+                for bytes in
+                    buffer[..length].chunks(self.get_packet_bytes([sender_id, recipient_id]))
+                {
+                    let (carried_at, delay) =
+                        self.reserve_links(sender_id, recipient_id, bytes.len());
+                    let packet = (carried_at + delay, bytes.to_vec());
+                    departures.send(packet).await.map_err(io::Error::other)?;
+                    wait_until(carried_at - MAX_QUEUE_TIME).await;
+                }
             }
         };
         let deliver = async {

@@ -1,0 +1,93 @@
+use nuvale_flow::peer::Backlog;
+
+use super::*;
+use crate::fixtures::build_environment;
+
+const FAULTY_PEER: NodeId = NodeId(1);
+const SILENT_PEER: NodeId = NodeId(2);
+const HONEST_PEER: NodeId = NodeId(3);
+
+#[derive(Clone, Copy)]
+struct Network {
+    round_trip_ms: usize,
+    link_bytes_per_ms: usize,
+    /// What `FAULTY_PEER` sends without end.
+    backlog_bytes_per_ms: usize,
+}
+
+const FAST_NETWORK: Network =
+    Network { round_trip_ms: 1, link_bytes_per_ms: 1_000_000, backlog_bytes_per_ms: 0 };
+
+/// `offerers` offer one batch, and `FAULTY_PEER` repeats its offer. Returns when `HONEST_PEER` is asked.
+fn measure_request_ms(network: Network, offerers: &[NodeId]) -> usize {
+    let (mut requests, mut environment) = (BatchRequests::default(), build_environment(NodeId(0)));
+    let (pool, mut replies) = (Pool::default(), Vec::<(usize, _, _, _)>::new());
+    for time_ms in 0..100_000 {
+        let (now, received_bytes) = (environment.now(), network.backlog_bytes_per_ms);
+        requests.link.record_backlog(
+            FAULTY_PEER,
+            Backlog { received_bytes, is_drained: false },
+            now,
+        );
+        for &(_, peer, id, bytes) in replies.iter().filter(|(due_ms, ..)| *due_ms == time_ms) {
+            let round_trip = Duration::from_millis(network.round_trip_ms as u64 - 1);
+            requests.link.handle_probe_reply(peer, id, bytes, round_trip, now);
+        }
+        for peer in offerers.iter().filter(|peer| time_ms == 0 || **peer == FAULTY_PEER) {
+            requests.queue_offer(*peer, Digest::ZERO);
+        }
+        environment.advance_time(Duration::from_micros(900));
+        requests.link.measure_capacity(&mut environment);
+        requests.expire_requests(&pool, &mut environment);
+        requests.request_offered_batches(&pool, &mut environment);
+        for output in environment.take_outputs() {
+            let crate::Output::Send(crate::Recipients::One(peer), envelope) = output else {
+                continue;
+            };
+            match envelope.message {
+                Message::FetchBatches(_) if peer == HONEST_PEER => return time_ms,
+                Message::Probe { id, padding_bytes } if peer > SILENT_PEER => {
+                    let bytes = padding_bytes as usize;
+                    // The reply gets half of the link.
+                    let duration_ms = network.round_trip_ms + 2 * bytes / network.link_bytes_per_ms;
+                    replies.push((time_ms + duration_ms, peer, id, bytes));
+                }
+                _ => {}
+            }
+        }
+        environment.advance_time(Duration::from_micros(100));
+    }
+    panic!("HONEST_PEER got no request");
+}
+
+#[test]
+fn an_idle_link_delays_no_request() {
+    assert_eq!(measure_request_ms(FAST_NETWORK, &[HONEST_PEER]), 0);
+}
+
+#[test]
+fn a_second_holder_is_asked_once_the_first_has_had_a_round_trip() {
+    for round_trip_ms in [1, 60] {
+        let network = Network { round_trip_ms, ..FAST_NETWORK };
+        assert_eq!(measure_request_ms(network, &[FAULTY_PEER, HONEST_PEER]), 15 + round_trip_ms);
+    }
+}
+
+#[test]
+fn a_slow_sender_does_not_pass_for_a_slow_link() {
+    for (round_trip_ms, max_delay_ms) in [(1, 50), (60, 1000)] {
+        for backlog_bytes_per_ms in [1, 60, 1000, 5000] {
+            let network = Network { round_trip_ms, backlog_bytes_per_ms, ..FAST_NETWORK };
+            let delay_ms = measure_request_ms(network, &[HONEST_PEER]);
+            assert!(delay_ms <= max_delay_ms, "{backlog_bytes_per_ms} B/ms: {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_saturated_link_delays_a_request_until_the_backlog_is_a_flood() {
+    let network =
+        Network { link_bytes_per_ms: 10_000, backlog_bytes_per_ms: 10_000, ..FAST_NETWORK };
+    let delay_ms = measure_request_ms(network, &[HONEST_PEER]);
+    assert!((4194..4300).contains(&delay_ms), "{delay_ms} ms");
+}
