@@ -35,8 +35,9 @@ faster than writing to allocated extents. With the zeros on the same disk it low
 in all six pairs at peak. And smaller zero writes were expected to disturb appends less, but at peak
 they were the worst of all. The likely cause, not measured, is that each one dirties the inode again.
 
-Chosen: direct I/O, with zero-fill below 20 MB/s and `fallocate` above. The other methods remain as
-`direct_io` and `zero_fill_max_bytes_per_second`. Zero-fill at peak was not measured with one disk per node.
+Chosen at first: direct I/O, with zero-fill below 20 MB/s and `fallocate` above. The page cache remains as `direct_io = false`.
+Zero-fill at peak was not measured with one disk per node. It was deleted once votes at those rates no longer waited for the log
+(`one-write.md`): it doubled the written bytes to shorten a write that delays nothing. 57e29c2 has its code.
 
 `apply_commit` takes 68 µs at p50 and 122 µs at p99 for 150 entries. Eight calls in the first second took
 over 3 ms, and none in the next 14 s. That is the period in which its caches first touch their memory.

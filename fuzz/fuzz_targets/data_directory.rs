@@ -22,7 +22,6 @@ fn open_storage(
     let options = StorageOptions {
         segment_bytes: 4096,
         direct_io: false,
-        zero_fill_max_bytes_per_second: 0,
         snapshot_interval_bytes: 1,
         scrub_bytes_per_second: Some(0),
         ..StorageOptions::default()

@@ -111,7 +111,6 @@ pub struct Tuning {
     pub max_attachment_bytes: Option<usize>,
     pub min_view_timeout_ms: Option<std::num::NonZeroU32>,
     pub direct_io: Option<bool>,
-    pub zero_fill_max_bytes_per_second: Option<u64>,
 }
 
 impl NodeSettings {
@@ -158,10 +157,6 @@ impl NodeSettings {
             scrub_pause: scrub_pause_ms
                 .map_or(defaults.scrub_pause, |pause| Duration::from_millis(pause.get())),
             direct_io: self.tuning.direct_io.unwrap_or(defaults.direct_io),
-            zero_fill_max_bytes_per_second: self
-                .tuning
-                .zero_fill_max_bytes_per_second
-                .unwrap_or(defaults.zero_fill_max_bytes_per_second),
             ..defaults
         }
     }

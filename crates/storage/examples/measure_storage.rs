@@ -47,16 +47,11 @@ struct Arguments {
     log_certificates: bool,
     #[arg(long)]
     no_direct_io: bool,
-    #[arg(long)]
-    no_zero_fill: bool,
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let mut options = StorageOptions { direct_io: !arguments.no_direct_io, ..Default::default() };
-    if arguments.no_zero_fill {
-        options.zero_fill_max_bytes_per_second = 0;
-    }
+    let options = StorageOptions { direct_io: !arguments.no_direct_io, ..Default::default() };
     let root = tempfile::tempdir_in(&arguments.directory)?;
     let mut builder = ChainBuilder::new(build_genesis());
     let commits = (0..arguments.block_count).map(|_| build_commit(&mut builder, &arguments));

@@ -19,10 +19,6 @@ pub struct StorageOptions {
     /// Bypasses the page cache where the file system allows it. Writes are synchronous either way.
     /// Turning it off doubles p99 at peak, so do that only to compare: see `journal/storage.md`.
     pub direct_io: bool,
-    /// The highest append rate at which the log is zero-filled ahead of its end. That spares each
-    /// append a file system journal commit, and doubles the bytes written. 0 turns it off.
-    /// Raise it if the disk has bandwidth to spare: see `journal/storage.md`.
-    pub zero_fill_max_bytes_per_second: u64,
     /// The replay work between snapshots, as bytes of log. Blocks and entries count extra.
     pub snapshot_interval_bytes: u64,
     /// The scrubber's read rate. 0 turns the scrubber off. By default it follows the stored size.
@@ -41,7 +37,6 @@ impl Default for StorageOptions {
         Self {
             segment_bytes: 256 << 20,
             direct_io: true,
-            zero_fill_max_bytes_per_second: 20_000_000,
             snapshot_interval_bytes: 384 << 20,
             scrub_bytes_per_second: None,
             scrub_pause: Duration::from_secs(60),

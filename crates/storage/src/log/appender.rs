@@ -2,57 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use super::{LogOffset, MAX_RECORD_BYTES, RecordContent, SegmentDirectory};
 use crate::StorageError;
 use crate::disk::PagedFile;
-use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, align_up};
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down};
 
 /// A write takes no more records once it has this length.
 const TARGET_WRITE_BYTES: usize = 4 << 20;
 
-/// A segment that the appender and the preallocator both write.
-pub(super) struct OpenSegment {
-    pub file: PagedFile,
-    /// Bytes below it belong to the appender, and only bytes from it on may be zero-filled.
-    claimed_end: AtomicU64,
-    /// Held to move `claimed_end`, and while zeros are written.
-    claim_lock: Mutex<()>,
-}
-
-impl OpenSegment {
-    fn write_pages(&self, offset: u64, pages: &[u8]) -> Result<(), StorageError> {
-        let end = offset + pages.len() as u64;
-        if end > self.claimed_end.load(Ordering::Acquire) {
-            let _guard = self.claim_lock.lock();
-            self.claimed_end.fetch_max(end, Ordering::AcqRel);
-        }
-        self.file.write_pages(offset, pages)
-    }
-
-    /// Writes `zeros` as often as needed to cover the unclaimed bytes below `end`, a page boundary.
-    pub fn fill_with_zeros(&self, end: u64, zeros: &[u8]) -> Result<(), StorageError> {
-        loop {
-            let guard = self.claim_lock.lock();
-            let start = self.claimed_end.load(Ordering::Acquire);
-            let length = end.saturating_sub(start).min(zeros.len() as u64);
-            if length == 0 {
-                return Ok(());
-            }
-            self.file.write_pages(start, &zeros[..length as usize])?;
-            self.claimed_end.store(start + length, Ordering::Release);
-            MutexGuard::unlock_fair(guard);
-        }
-    }
-}
-
-/// The segment at the end of the log and the one after it.
+/// The segment at the end of the log and the one after it. Its lock keeps the appender and the
+/// preallocator from both creating one file.
 pub(super) struct OpenSegments {
     directory: SegmentDirectory,
-    segments: Mutex<BTreeMap<u32, Arc<OpenSegment>>>,
+    segments: Mutex<BTreeMap<u32, Arc<PagedFile>>>,
 }
 
 impl OpenSegments {
@@ -60,16 +25,13 @@ impl OpenSegments {
         Self { directory, segments: Mutex::default() }
     }
 
-    pub fn get_or_open(&self, index: u32) -> Result<Arc<OpenSegment>, StorageError> {
+    pub fn get_or_open(&self, index: u32) -> Result<Arc<PagedFile>, StorageError> {
         let mut segments = self.segments.lock();
         if let Some(segment) = segments.get(&index) {
             return Ok(segment.clone());
         }
-        let file = self.directory.open_for_writing(index)?;
-        let claimed_end = AtomicU64::new(align_up(file.get_length()?));
-        let segment = Arc::new(OpenSegment { file, claimed_end, claim_lock: Mutex::new(()) });
-        // A segment in use stays, so that one file never has two values of `claimed_end`.
-        segments.retain(|other, segment| *other + 1 >= index || Arc::strong_count(segment) > 1);
+        let segment = Arc::new(self.directory.open_for_writing(index)?);
+        segments.retain(|other, _| *other + 1 >= index);
         segments.insert(index, segment.clone());
         Ok(segment)
     }
@@ -79,7 +41,7 @@ impl OpenSegments {
 /// A call that has failed can be repeated.
 pub(super) struct Appender {
     segments: Arc<OpenSegments>,
-    segment: Arc<OpenSegment>,
+    segment: Arc<PagedFile>,
     durable_end: LogOffset,
     /// The bytes from the page boundary at or below `durable_end`.
     buffer: AlignedBuffer,
@@ -90,7 +52,7 @@ impl Appender {
         let segment = segments.get_or_open(end.segment)?;
         let mut buffer = AlignedBuffer::with_huge_pages(TARGET_WRITE_BYTES + 2 * MAX_RECORD_BYTES);
         let last_page =
-            segment.file.read(align_down(end.byte.into()), end.byte as usize % PAGE_BYTES)?;
+            segment.read(align_down(end.byte.into()), end.byte as usize % PAGE_BYTES)?;
         buffer.append_with(|buffer| buffer.extend_from_slice(&last_page));
         Ok(Self { segments, segment, durable_end: end, buffer })
     }

@@ -1,11 +1,11 @@
-//! Prepares the space ahead of the log's end, so that an append changes no file system metadata.
+//! Allocates the space ahead of the log's end, so that an append neither creates nor extends a file.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use super::LogOffset;
 use super::appender::OpenSegments;
-use crate::file::{AlignedBuffer, align_up};
+use crate::file::align_up;
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
 
@@ -13,18 +13,14 @@ use crate::{StorageError, StorageOptions};
 const LOOKAHEAD_SECONDS: f64 = 0.3;
 const MIN_DISTANCE_BYTES: u64 = 512 << 10;
 const MAX_DISTANCE_BYTES: u64 = 64 << 20;
-/// Short enough not to delay an append that queues behind it in the device.
-const ZERO_WRITE_BYTES: usize = 512 << 10;
 
 struct Request {
     log_end: LogOffset,
     distance_bytes: u64,
-    is_zero_filled: bool,
 }
 
 pub(super) struct Preallocator {
     worker: Worker<Request>,
-    zero_fill_max_bytes_per_second: u64,
     distance_bytes: u64,
     last_request_time: Instant,
     bytes_since_request: u64,
@@ -35,17 +31,15 @@ impl Preallocator {
         let segment_bytes = options.segment_bytes.into();
         let worker =
             Worker::spawn("log-preallocate", crossbeam_channel::bounded(1), move |requests| {
-                let zeros = AlignedBuffer::from_zeros(ZERO_WRITE_BYTES);
                 for request in requests {
                     // Appends work without preallocation, and report a full disk themselves.
-                    if let Err(error) = prepare_space(&segments, segment_bytes, &request, &zeros) {
+                    if let Err(error) = prepare_space(&segments, segment_bytes, &request) {
                         tracing::debug!(%error, "log preallocation failed");
                     }
                 }
             });
         Self {
             worker,
-            zero_fill_max_bytes_per_second: options.zero_fill_max_bytes_per_second,
             distance_bytes: 0,
             last_request_time: Instant::now(),
             bytes_since_request: 0,
@@ -64,8 +58,7 @@ impl Preallocator {
             .min(2 * self.distance_bytes)
             .clamp(MIN_DISTANCE_BYTES, MAX_DISTANCE_BYTES);
         (self.last_request_time, self.bytes_since_request) = (Instant::now(), 0);
-        let is_zero_filled = rate < self.zero_fill_max_bytes_per_second as f64;
-        let request = Request { log_end, distance_bytes: self.distance_bytes, is_zero_filled };
+        let request = Request { log_end, distance_bytes: self.distance_bytes };
         // A full queue means that the disk is busy, and the next request covers this one.
         self.worker.sender.try_send(request).ok();
     }
@@ -75,7 +68,6 @@ fn prepare_space(
     segments: &OpenSegments,
     segment_bytes: u64,
     request: &Request,
-    zeros: &[u8],
 ) -> Result<(), StorageError> {
     let LogOffset { segment: index, byte } = request.log_end;
     let end = u64::from(byte) + request.distance_bytes;
@@ -84,13 +76,9 @@ fn prepare_space(
             continue;
         }
         let (segment, end) = (segments.get_or_open(index)?, align_up(end.min(segment_bytes)));
-        let length = segment.file.get_length()?;
+        let length = segment.get_length()?;
         if length < end {
-            // A write that extends the file would lock out appends while it lasts.
-            segment.file.allocate(length, end - length)?;
-        }
-        if request.is_zero_filled {
-            segment.fill_with_zeros(end, zeros)?;
+            segment.allocate(length, end - length)?;
         }
     }
     Ok(())
