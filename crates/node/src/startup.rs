@@ -44,7 +44,9 @@ use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::opening::{open_resources, start_monitor};
 use crate::payload::run_payload_loop;
-use crate::peer::{Connector, Inbound, OpenConnection, PeerReaders, Peers, run_peers};
+use crate::peer::{
+    Connector, Inbound, OpenConnection, PeerReaders, Peers, ReaderMailbox, run_peers,
+};
 use crate::progress::{CommittedSize, SharedActivity, SharedEvidence, SharedStatus};
 use crate::recovery_files::{get_received_epoch_file, read_carried_blocks};
 use crate::repair::Repairer;
@@ -287,7 +289,7 @@ impl Wiring {
         name: &'static str,
         thread_count: usize,
         driver: &Mailbox<DriverMessage>,
-    ) -> io::Result<Vec<Mailbox<OpenConnection>>> {
+    ) -> io::Result<Vec<ReaderMailbox>> {
         let start_loop = |_| {
             let (event_loop, driver) = (EventLoop::new()?, driver.clone());
             let mailbox = event_loop.get_mailbox();
@@ -367,7 +369,8 @@ impl Wiring {
                 Channel::Payload => &payload_loops,
                 Channel::CatchUp => &catch_up_loops,
             };
-            loops[usize::from(connection.link.peer_id.0) % loops.len()].send_message(connection);
+            loops[usize::from(connection.link.peer_id.0) % loops.len()]
+                .send_message(Some(connection));
         };
         let connector = Connector {
             host_key: self.options.host_key.clone(),

@@ -26,7 +26,7 @@ pub use self::frame::Frame;
 use self::hello::{ALPN_PROTOCOL, HandshakeLog, read_hello, write_hello};
 pub use self::inbound::{Inbound, JoinHandler};
 use self::link::SOCKET_BUFFER_BYTES;
-pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit};
+pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit, ReaderMailbox};
 pub use self::topology::Peers;
 use crate::listener::{accept_connections, accept_tls};
 use crate::threads::DedicatedRuntime;

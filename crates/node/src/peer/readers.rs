@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::ensure;
-use nuvale_api::event_loop::{Readiness, Registry, Token};
+use nuvale_api::event_loop::{Mailbox, Readiness, Registry, Token};
 use nuvale_api::tls::{FrameBuffer, MAX_READ_BYTES};
 use nuvale_consensus::Input;
 use nuvale_flow::limits::{FRAME_COST_BYTES, MAX_QUEUED_PEER_BYTES};
@@ -21,8 +21,9 @@ use super::socket::PeerSocket;
 
 /// Keeps the consensus thread's turns short, whatever a peer sends.
 const CONTROL_READ_BYTES: usize = 16 << 10;
-/// How often a connection that has queued its limit is looked at.
-const QUEUE_CHECK_INTERVAL: Duration = Duration::from_micros(500);
+
+/// `None` only wakes the loop.
+pub type ReaderMailbox = Mailbox<Option<OpenConnection>>;
 
 pub struct OpenConnection {
     pub link: Arc<Link>,
@@ -36,11 +37,17 @@ pub struct OpenConnection {
 pub struct QueuePermit {
     queued_bytes: Arc<AtomicUsize>,
     bytes: usize,
+    mailbox: Option<ReaderMailbox>,
 }
 
 impl Drop for QueuePermit {
     fn drop(&mut self) {
-        self.queued_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        let previous_bytes = self.queued_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        if (MAX_QUEUED_PEER_BYTES..MAX_QUEUED_PEER_BYTES + self.bytes).contains(&previous_bytes)
+            && let Some(mailbox) = &self.mailbox
+        {
+            mailbox.send_message(None);
+        }
     }
 }
 
@@ -70,11 +77,15 @@ impl Reader {
         Some(Input::Backlog { peer: link.peer_id, backlog })
     }
 
-    fn has_queue_space(&self) -> bool {
-        self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_PEER_BYTES
+    fn is_due(&self) -> bool {
+        self.frames.is_readable()
+            && self.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_PEER_BYTES
     }
 
-    fn read_frames(&mut self) -> anyhow::Result<(Vec<Frame>, QueuePermit)> {
+    fn read_frames(
+        &mut self,
+        mailbox: Option<ReaderMailbox>,
+    ) -> anyhow::Result<(Vec<Frame>, QueuePermit)> {
         let OpenConnection { link, channel, socket, .. } = &self.connection;
         let max_bytes =
             if *channel == Channel::Control { CONTROL_READ_BYTES } else { MAX_READ_BYTES };
@@ -98,7 +109,7 @@ impl Reader {
             frames.push(frame);
         }
         self.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
-        Ok((frames, QueuePermit { queued_bytes: self.queued_bytes.clone(), bytes }))
+        Ok((frames, QueuePermit { queued_bytes: self.queued_bytes.clone(), bytes, mailbox }))
     }
 }
 
@@ -106,12 +117,18 @@ impl Reader {
 pub struct PeerReaders {
     readers: Slab<Reader>,
     stage: PayloadStage,
+    /// Wakes this loop when a full queue has space again. A loop that drops its own permits needs none.
+    mailbox: Option<ReaderMailbox>,
     /// The sockets for which this thread has queued batches to forward, and when one is next due.
     forwarding_sockets: Vec<Arc<PeerSocket>>,
     forward_time: Option<Instant>,
 }
 
 impl PeerReaders {
+    pub fn with_mailbox(mailbox: ReaderMailbox) -> Self {
+        Self { mailbox: Some(mailbox), ..Self::default() }
+    }
+
     pub fn add_connection(&mut self, connection: OpenConnection, registry: &Registry) {
         // A replaced connection is not read to its end while its peer is paused.
         self.readers.retain(|_, reader| !reader.connection.on_failure.is_closed());
@@ -142,9 +159,8 @@ impl PeerReaders {
 
     /// Reads once from each connection that has data, and passes the verified inputs to `deliver`.
     pub fn read_connections(&mut self, mut deliver: impl FnMut(PeerInputs)) {
-        let is_due = |reader: &Reader| reader.frames.is_readable() && reader.has_queue_space();
         for key in 0..self.readers.capacity() {
-            if self.readers.get(key).is_some_and(is_due)
+            if self.readers.get(key).is_some_and(Reader::is_due)
                 && let Err(error) = self.read_connection(key, &mut deliver)
             {
                 drop(self.readers.remove(key).connection.on_failure.send(error));
@@ -158,7 +174,7 @@ impl PeerReaders {
         key: usize,
         deliver: &mut impl FnMut(PeerInputs),
     ) -> anyhow::Result<()> {
-        let (frames, permit) = self.readers[key].read_frames()?;
+        let (frames, permit) = self.readers[key].read_frames(self.mailbox.clone())?;
         let backlog = self.readers[key].poll_backlog();
         let OpenConnection { link, inbound, .. } = &self.readers[key].connection;
         if !link.is_retired() && (!frames.is_empty() || backlog.is_some()) {
@@ -191,10 +207,27 @@ impl PeerReaders {
 
     /// When to call [`PeerReaders::read_connections`] if no socket becomes ready.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let readable = self.readers.iter().filter(|(_, reader)| reader.frames.is_readable());
-        let delay = readable
-            .map(|(_, reader)| QUEUE_CHECK_INTERVAL * u32::from(!reader.has_queue_space()))
-            .min();
-        delay.map(|delay| Instant::now() + delay).into_iter().chain(self.forward_time).min()
+        let is_due = self.readers.iter().any(|(_, reader)| reader.is_due());
+        is_due.then(Instant::now).or(self.forward_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_api::event_loop::EventLoop;
+
+    use super::*;
+
+    #[test]
+    fn only_the_permit_that_makes_space_in_a_full_queue_wakes_its_reader() {
+        let (mut event_loop, bytes) = (EventLoop::new().unwrap(), MAX_QUEUED_PEER_BYTES / 2);
+        let queued_bytes = Arc::new(AtomicUsize::new(3 * bytes));
+        let wake_counts = [(); 3].map(|()| {
+            let (mailbox, mut events) = (Some(event_loop.get_mailbox()), Vec::new());
+            drop(QueuePermit { queued_bytes: queued_bytes.clone(), bytes, mailbox });
+            event_loop.wait_for_events(Some(Instant::now()), &mut events);
+            events.len()
+        });
+        assert_eq!(wake_counts, [0, 1, 0]);
     }
 }
