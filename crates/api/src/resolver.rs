@@ -14,6 +14,8 @@ use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use crate::process_local::ProcessLocal;
+
 /// The least time from the end of one lookup of a name to the start of the next.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the addresses of a name that come first have before the next one is tried too.
@@ -27,8 +29,7 @@ struct Entry {
     finished_at: Option<Instant>,
 }
 
-/// By process ID too, because the thread of a lookup does not exist in a forked child.
-static ENTRIES: Mutex<BTreeMap<(u32, String), watch::Sender<Entry>>> = Mutex::new(BTreeMap::new());
+static ENTRIES: ProcessLocal<Mutex<BTreeMap<String, watch::Sender<Entry>>>> = ProcessLocal::new();
 
 /// Starts a lookup of `address` if one is due, without waiting for it.
 pub fn prefetch_address(address: &str) {
@@ -38,9 +39,9 @@ pub fn prefetch_address(address: &str) {
 }
 
 fn refresh_entry(address: &str) -> watch::Receiver<Entry> {
-    let mut entries = ENTRIES.lock().expect("nothing panics under the lock");
-    let (key, mut is_due) = ((std::process::id(), address.to_owned()), false);
-    let entry = entries.entry(key).or_insert_with(|| {
+    let mut entries = ENTRIES.get_value().lock().expect("nothing panics under the lock");
+    let mut is_due = false;
+    let entry = entries.entry(address.to_owned()).or_insert_with(|| {
         is_due = true;
         watch::Sender::default()
     });

@@ -1,7 +1,5 @@
 //! Maps errors to exit codes. An error without a class is a failed check or a rejection: code 1.
 
-use std::process::ExitCode;
-
 use nuvale_client::{Error as ClientError, NodeError};
 use nuvale_types::VerifyError;
 
@@ -29,10 +27,18 @@ impl<T, E: Into<anyhow::Error>> ClassifyError<T> for Result<T, E> {
 }
 
 /// Prints the error of `outcome` with its causes, and returns the exit code.
-pub fn report_outcome(outcome: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+pub fn report_outcome(outcome: anyhow::Result<()>) -> u8 {
+    let Err(error) = outcome else { return 0 };
     print_progress(format_args!("error: {error:#}"));
-    ExitCode::from(get_exit_code(&error))
+    get_exit_code(&error)
+}
+
+/// Background threads still run. One that starts a TLS handshake after the TLS library's exit handler
+/// would abort the process, and replace `exit_code` with SIGABRT. [`crate::output`] leaves nothing to flush.
+#[expect(unsafe_code)]
+pub fn exit_without_handlers(exit_code: u8) -> ! {
+    // SAFETY: `_exit` has no precondition.
+    unsafe { libc::_exit(exit_code.into()) }
 }
 
 fn get_exit_code(error: &anyhow::Error) -> u8 {

@@ -18,8 +18,6 @@ mod session;
 mod stderr;
 mod time_options;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 /// An append-only ledger that stays consistent when enclaves are broken
@@ -48,12 +46,14 @@ Exit codes:
   2  wrong usage
   3  the outcome is unknown or the cluster is unavailable";
 
-fn main() -> ExitCode {
+fn main() {
     let CommandLine { command, log_format } = CommandLine::parse();
     nuvale_testkit::local_cluster::exit_with_supervisor();
-    let _flush = stderr::FlushGuard;
+    let flush = stderr::FlushGuard;
     logging::install_subscriber(log_format);
-    exit::report_outcome(command.run())
+    let exit_code = exit::report_outcome(command.run());
+    drop(flush);
+    exit::exit_without_handlers(exit_code)
 }
 
 #[cfg(test)]

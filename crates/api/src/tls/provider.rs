@@ -52,9 +52,11 @@ pub(super) fn build_client_provider() -> Arc<CryptoProvider> {
 #[derive(Debug)]
 struct Primitives;
 
+/// Avoids the library's generator, which aborts the process if a thread first uses it after the library's
+/// exit handler has run. A background thread may start a handshake while the application exits.
 impl SecureRandom for Primitives {
     fn fill(&self, buffer: &mut [u8]) -> Result<(), GetRandomFailed> {
-        aws_lc_rs::rand::fill(buffer).or(Err(GetRandomFailed))
+        getrandom::fill(buffer).or(Err(GetRandomFailed))
     }
 }
 
@@ -155,8 +157,10 @@ impl crypto::hmac::Key for HmacKey {
 
 impl SupportedKxGroup for Primitives {
     fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        let private_key =
-            agreement::PrivateKey::generate(&agreement::X25519).or(Err(GetRandomFailed))?;
+        let mut secret = [0; 32];
+        self.fill(&mut secret)?;
+        let private_key = agreement::PrivateKey::from_private_key(&agreement::X25519, &secret)
+            .expect("any 32 bytes are an X25519 key");
         let public_key = private_key.compute_public_key().expect("every X25519 key has one");
         Ok(Box::new(KeyShare { private_key, public_key }))
     }

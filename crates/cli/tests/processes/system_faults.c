@@ -64,3 +64,7 @@ int fdatasync(int descriptor) {
     }
     return syscall(SYS_fdatasync, descriptor);
 }
+
+__attribute__((destructor)) static void abort_at_exit(void) {
+    if (getenv("TEST_ABORT_AT_EXIT")) abort();
+}

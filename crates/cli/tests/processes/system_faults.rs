@@ -210,3 +210,12 @@ async fn an_acknowledged_entry_that_no_log_has_is_found_by_the_audit_the_export_
     receipts.extend(cluster.append_lines(0, "after the restart").await);
     cluster.assert_ledger_equals(&receipts).await;
 }
+
+#[tokio::test]
+async fn no_exit_handler_of_a_library_replaces_the_exit_code() {
+    let cluster = TestCluster::create(4).await;
+    let append = (cluster.invoke_as_member(0, "append missing.xml"))
+        .with_variable("LD_PRELOAD", build_fault_library(&cluster))
+        .with_variable("TEST_ABORT_AT_EXIT", "1");
+    append.expect_error(2, "missing.xml").await;
+}

@@ -11,6 +11,7 @@ use std::{io, thread};
 
 use foldhash::HashMap;
 use nuvale_api::event_loop::{EventLoop, LoopEvent, Mailbox, Readiness, Registry, Token};
+use nuvale_api::process_local::ProcessLocal;
 use parking_lot::Mutex;
 
 const CORES_PER_THREAD: usize = 2;
@@ -45,8 +46,6 @@ pub(super) struct TaskHandle {
 
 #[derive(Default)]
 struct Threads {
-    /// A forked child has none of its parent's threads.
-    process_id: u32,
     max_count: usize,
     mailboxes: Vec<Mailbox<Message>>,
     task_count: usize,
@@ -55,15 +54,13 @@ struct Threads {
 impl TaskHandle {
     /// Assigns the threads in turn, and starts each at its first use.
     pub fn allocate() -> io::Result<Self> {
-        static THREADS: Mutex<Option<Threads>> = Mutex::new(None);
-        let (mut threads, process_id) = (THREADS.lock(), std::process::id());
-        // The parent's descriptors may have been closed, and their numbers reused.
-        std::mem::forget(threads.take_if(|threads| threads.process_id != process_id));
+        static THREADS: ProcessLocal<Mutex<Option<Threads>>> = ProcessLocal::new();
+        let mut threads = THREADS.get_value().lock();
         let threads = threads.get_or_insert_with(|| {
             let core_count = thread::available_parallelism().map_or(1, usize::from);
             let max_count =
                 (core_count / CORES_PER_THREAD).clamp(core_count.min(2), MAX_THREAD_COUNT);
-            Threads { process_id, max_count, ..Threads::default() }
+            Threads { max_count, ..Threads::default() }
         });
         let index = threads.task_count % threads.max_count;
         if index == threads.mailboxes.len() {
