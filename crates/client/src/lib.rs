@@ -24,6 +24,7 @@ mod clock;
 mod cluster;
 mod committed;
 mod configuration_checks;
+mod confirmations;
 mod connection;
 mod documents;
 mod error;

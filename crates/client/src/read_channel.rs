@@ -13,6 +13,7 @@ use nuvale_api::proto::{FramedReadRequest, FramedReadResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::codec::{Encoder, Framed};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeError;
 
@@ -34,7 +35,7 @@ enum End {
     Unsupported,
 }
 
-/// Dropping it closes the connection.
+/// Dropping it closes the connection, also during the handshake.
 pub(crate) struct ReadChannel {
     /// `permits` bounds the queue.
     commands: mpsc::UnboundedSender<Command>,
@@ -42,6 +43,7 @@ pub(crate) struct ReadChannel {
     next_request_id: AtomicU32,
     /// Set before the connection's task drops any request.
     end: Arc<OnceLock<End>>,
+    _task: AbortOnDropHandle<()>,
 }
 
 /// Cancels a request unless it is forgotten.
@@ -61,7 +63,7 @@ impl ReadChannel {
         let ((commands, mut receiver), end) =
             (mpsc::unbounded_channel(), Arc::new(OnceLock::new()));
         let shared_end = end.clone();
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let mut open_requests = HashMap::default();
             let result = match connect.await {
                 Ok(Some(stream)) => {
@@ -72,7 +74,13 @@ impl ReadChannel {
             shared_end.get_or_init(|| result.map_or_else(End::Failed, |()| End::Unsupported));
         });
         let permits = Arc::new(Semaphore::new(MAX_PIPELINED_READS));
-        Self { commands, permits, next_request_id: AtomicU32::new(0), end }
+        Self {
+            commands,
+            permits,
+            next_request_id: AtomicU32::new(0),
+            end,
+            _task: AbortOnDropHandle::new(task),
+        }
     }
 
     /// Whether the channel must be replaced.

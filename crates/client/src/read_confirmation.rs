@@ -5,25 +5,19 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use nuvale_types::NodeId;
 
 use crate::client::Node;
-use crate::clock::read_time;
 use crate::{Client, Error, Leaf, NodeError, Page};
 
-/// How long the nodes that were asked may take before further ones are probed, within the retry budget.
-pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many acknowledged submissions a pinned client remembers, at 16 bytes each.
 const MAX_ACKNOWLEDGED_RANGES: usize = 65_536;
 
 #[derive(Default)]
 pub(crate) struct ConfirmationState {
-    /// The nodes that confirmed the last page, and are asked first.
-    responsive_nodes: Vec<NodeId>,
+    /// The nodes that confirmed the last answer, and are asked first.
+    pub responsive_nodes: Vec<NodeId>,
     /// Of a pinned client, which can ask no other node: the positions of its newest appends.
     acknowledged_ranges: VecDeque<Range<u64>>,
 }
@@ -63,69 +57,30 @@ impl Client {
         }
         let (from, count) = (page.leaves[0].position, page.leaves.len() as u64);
         let min_size = page.certificate.checkpoint().size;
-        let request_page = |node_id| async move {
-            let read = |node: Node| node.read(from, count, min_size);
-            (node_id, self.retry_on_node(node_id, read).await)
-        };
         let committee = self.cluster().get_committee();
         // `max_faulty` bounds the faults of the voting nodes alone.
         let required_count =
             committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err());
-        let mut candidates = self.list_confirming_nodes(Some(origin)).into_iter().peekable();
-        let mut requests: FuturesUnordered<_> =
-            candidates.by_ref().take(required_count).map(request_page).collect();
-        let mut confirming_nodes = Vec::new();
-        while confirming_nodes.len() < required_count {
-            let Ok(next) = tokio::time::timeout(CONFIRMATION_TIMEOUT, requests.next()).await else {
-                let has_budget =
-                    |id: &NodeId| self.cluster().health().try_take_retry(*id, read_time());
-                let probes = std::iter::from_fn(|| candidates.next_if(has_budget));
-                requests
-                    .extend(probes.take(required_count - confirming_nodes.len()).map(request_page));
-                continue;
-            };
-            match next.expect("each missing confirmation has a request") {
-                (node_id, Ok(other)) => {
-                    confirming_nodes.push(node_id);
-                    page = merge_pages(page, other);
-                }
-                (_, Err(error)) => {
-                    requests.extend(candidates.next().map(request_page));
-                    let is_hopeless = confirming_nodes.len() + requests.len() < required_count;
-                    if is_hopeless || matches!(error, Error::Fork(_)) {
-                        return Err(error);
-                    }
-                }
-            }
-        }
-        self.record_responsive_nodes(confirming_nodes);
+        let read = |node: Node| node.read(from, count, min_size);
+        let mut node_ids = Vec::new();
+        let record_page = |node_id, other| {
+            node_ids.push(node_id);
+            merge_pages(&mut page, other);
+            node_ids.clone()
+        };
+        self.collect_confirmations(Some(origin), required_count, read, record_page).await?;
         Ok(page)
-    }
-
-    pub(crate) fn record_responsive_nodes(&self, node_ids: Vec<NodeId>) {
-        self.0.confirmation.lock().responsive_nodes = node_ids;
-    }
-
-    /// The voting nodes other than `origin`: the responsive ones, then those that follow `origin`.
-    pub(crate) fn list_confirming_nodes(&self, origin: Option<NodeId>) -> Vec<NodeId> {
-        let committee = self.cluster().get_committee();
-        let voters = committee.configuration().nodes.iter().map(|node| node.id);
-        let mut node_ids: Vec<_> = voters.filter(|&node_id| Some(node_id) != origin).collect();
-        let responsive_nodes = &self.0.confirmation.lock().responsive_nodes;
-        node_ids
-            .sort_by_key(|node_id| (!responsive_nodes.contains(node_id), Some(*node_id) < origin));
-        node_ids
     }
 }
 
 /// Both pages start at one position. The result is the shorter, which both nodes have answered for.
-fn merge_pages(first: Page, second: Page) -> Page {
-    let (mut page, other) =
-        if second.leaves.len() < first.leaves.len() { (second, first) } else { (first, second) };
+fn merge_pages(page: &mut Page, mut other: Page) {
+    if other.leaves.len() < page.leaves.len() {
+        std::mem::swap(page, &mut other);
+    }
     for (leaf, other) in page.leaves.iter_mut().zip(other.leaves) {
         if leaf.is_hash_only() && leaf.leaf_hash == other.leaf_hash {
             *leaf = other;
         }
     }
-    page
 }

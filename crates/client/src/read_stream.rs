@@ -87,7 +87,7 @@ impl Client {
                     .is_ok_and(|it| it.get_member_key(member_id).is_ok())
             })
         };
-        if self.cluster().get_committee().get_member_key(member_id).is_ok() || is_known() {
+        if is_known() {
             return Ok(());
         }
         Box::pin(self.refresh_epochs()).await?;

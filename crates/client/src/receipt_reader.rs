@@ -95,6 +95,9 @@ impl ReceiptReader {
             Selection::Times(times) => self.client.find_positions(times).await?,
             Selection::Positions(positions) => positions,
         };
+        if positions.iter().all(Range::is_empty) {
+            return self.client.check_member(self.stream.member_id).await.map(|()| VecDeque::new());
+        }
         let mut remaining =
             self.sequences[0].start..self.client.get_next_sequence(self.stream).await?;
         let mut sequences = VecDeque::new();

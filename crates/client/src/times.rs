@@ -6,21 +6,18 @@
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use nuvale_api::proto;
 use nuvale_flow::limits::CATCH_UP_WAIT;
+use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{BlockTime, NodeId, Position, Receipt};
 
 use crate::client::Node;
-use crate::read_confirmation::CONFIRMATION_TIMEOUT;
 use crate::{Client, Error, NodeError};
 
 /// A read waits for a range that ends this soon, which has ended by another machine's clock.
 const MAX_END_WAIT: Duration = Duration::from_secs(5);
-/// The positions of one request for block times: as many as a page has if they are that close...
-const MAX_CLOSE_POSITIONS: u64 = 8192;
-/// ...and otherwise this many, each of which may cost the node a search.
+/// A request for block times has positions within `MAX_READ_LEAVES` of each other, or else this many,
+/// each of which may cost the node a search.
 const MAX_SPARSE_POSITIONS: usize = 512;
 
 /// An absent bound leaves that side open.
@@ -119,7 +116,7 @@ impl Client {
         ascending.dedup();
         let (mut remaining, mut blocks) = (&ascending[..], Vec::new());
         while let Some(first) = remaining.first() {
-            let close_count = remaining.partition_point(|it| it - first < MAX_CLOSE_POSITIONS);
+            let close_count = remaining.partition_point(|it| it - first < MAX_READ_LEAVES);
             let count = close_count.max(MAX_SPARSE_POSITIONS).min(remaining.len());
             blocks.extend(self.fetch_block_spans(&remaining[..count]).await?);
             remaining = &remaining[count..];
@@ -168,34 +165,19 @@ impl Client {
             return self.retry(attempt).await;
         }
         let required_count = self.cluster().get_committee().quorums().max_faulty + 1;
-        let attempt = &attempt;
-        let ask_node = |(index, node_id): (usize, NodeId)| async move {
-            if index >= required_count {
-                tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
-            }
-            self.retry_on_node(node_id, attempt).await.map(|answer| (node_id, answer))
+        let mut answers = Vec::<(NodeId, T)>::new();
+        let record_answer = |node_id, answer| {
+            let equal = answers.iter().filter(|(_, other)| *other == answer);
+            let node_ids = equal.map(|(id, _)| *id).chain([node_id]).collect();
+            answers.push((node_id, answer));
+            node_ids
         };
-        let mut requests: FuturesUnordered<_> =
-            self.list_confirming_nodes(None).into_iter().enumerate().map(ask_node).collect();
-        let (mut answers, mut last_error) = (Vec::new(), Error::NoAgreement);
-        while let Some(result) = requests.next().await {
-            match result {
-                Ok((node_id, answer)) => {
-                    let equal = answers.iter().filter(|(_, other)| *other == answer);
-                    let node_ids: Vec<_> = equal.map(|(id, _)| *id).chain([node_id]).collect();
-                    if node_ids.len() == required_count {
-                        for (node_id, _) in answers.iter().filter(|(_, other)| *other != answer) {
-                            tracing::warn!(%node_id, "the node's block times differ from the others'");
-                            self.cluster().count_verification_error();
-                        }
-                        self.record_responsive_nodes(node_ids);
-                        return Ok(answer);
-                    }
-                    answers.push((node_id, answer));
-                }
-                Err(error) => last_error = error,
-            }
+        self.collect_confirmations(None, required_count, attempt, record_answer).await?;
+        let (_, answer) = answers.pop().expect("required_count is above 0");
+        for (node_id, _) in answers.iter().filter(|(_, other)| *other != answer) {
+            tracing::warn!(%node_id, "the node's block times differ from the others'");
+            self.cluster().count_verification_error();
         }
-        Err(last_error)
+        Ok(answer)
     }
 }

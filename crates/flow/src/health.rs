@@ -60,6 +60,10 @@ impl ClusterHealth {
         self.lock_nodes().record_fault(node_id, fault, now);
     }
 
+    pub fn has_fault(&self, node_id: NodeId, now: Timestamp) -> bool {
+        self.lock_nodes().get_fault(node_id, now).is_some()
+    }
+
     /// The result of [`crate::WriterAction::MeasureRoundTrip`].
     pub fn record_round_trip(&self, node_id: NodeId, round_trip: Duration) {
         let committee = self.get_committee();

@@ -43,7 +43,7 @@ pub use file::create_directory;
 pub use join::{HistoryWriter, install_join_snapshot};
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, HistoryStatus, Leaf, Ledger, LedgerReader, LedgerWriter,
-    MAX_READ_BLOCKS, MAX_READ_LEAVES, StorageStatus,
+    MAX_READ_BLOCKS, StorageStatus,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

@@ -26,3 +26,5 @@ pub const MAX_NODES: usize = 256;
 pub const MAX_CLIENTS: usize = 20_000;
 /// The longest node address.
 pub const MAX_ADDRESS_BYTES: usize = 260;
+/// The most leaves or entries that one read returns.
+pub const MAX_READ_LEAVES: u64 = 8192;

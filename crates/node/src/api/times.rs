@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use nuvale_api::proto;
 use nuvale_consensus::Input;
-use nuvale_storage::{BlockSpan, MAX_READ_LEAVES};
+use nuvale_storage::BlockSpan;
+use nuvale_types::limits::MAX_READ_LEAVES;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::Status;

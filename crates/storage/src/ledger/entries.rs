@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::{
     ConfigurationRecord, Digest, Entry, MemberId, Position, StreamHead, StreamId, StreamKey,
     Submission,
@@ -13,8 +14,6 @@ use super::{Ledger, LedgerReader, check_positions};
 use crate::StorageError;
 use crate::index::{Count, POSITION_STRIDE, SubmissionRow, TableId};
 
-/// The most leaves or entries that one read returns.
-pub const MAX_READ_LEAVES: u64 = 8192;
 /// A page of a stream has about this many archived submissions, each of which takes three requests.
 const MAX_ARCHIVED_SUBMISSIONS: u64 = 16;
 /// What a leaf counts against `max_bytes`, besides its payload.

@@ -33,7 +33,7 @@ use quick_cache::sync::Cache;
 
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use certificates::CertifiedGroup;
-pub use entries::{Leaf, MAX_READ_LEAVES};
+pub use entries::Leaf;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
 use pending_repairs::PendingRepair;

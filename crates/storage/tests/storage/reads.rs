@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use nuvale_storage::{
-    Leaf, Ledger, LedgerReader, LogItem, LogOffset, LogReader, MAX_READ_LEAVES, StorageError,
-    StorageOptions,
+    Leaf, Ledger, LedgerReader, LogItem, LogOffset, LogReader, StorageError, StorageOptions,
 };
 use nuvale_types::encoding::{decode_prefix, encode};
+use nuvale_types::limits::MAX_READ_LEAVES;
 use nuvale_types::merkle::{Subtree, SubtreeSource, prove_consistency, verify_consistency};
 use nuvale_types::{Epoch, Height, MemberId, StreamId, VoteProof};
 use tempfile::{TempDir, tempdir};

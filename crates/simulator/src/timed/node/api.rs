@@ -8,6 +8,7 @@ use std::sync::Arc;
 use nuvale_consensus::NodeState;
 use nuvale_flow::Failure;
 use nuvale_flow::limits::CATCH_UP_WAIT;
+use nuvale_types::limits::MAX_READ_LEAVES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::driver::Driver;
@@ -25,7 +26,6 @@ use crate::timed::protocol::{
 const MAX_CALLS_PER_KEY: usize = 32_000;
 const MAX_READS_PER_KEY: usize = 8;
 const READ_POOL_THREAD_COUNT: usize = 16;
-const MAX_PAGE_LEAVES: u64 = 8192;
 const MAX_PAGE_BYTES: u64 = 2 << 20;
 
 type Connection = Socket<NodeResponse, ClientRequest>;
@@ -212,7 +212,7 @@ impl Api {
         let (entries, page) = match method {
             Method::Read { from_position, max_count } => {
                 let positions =
-                    from_position..size.min(from_position + max_count.min(MAX_PAGE_LEAVES));
+                    from_position..size.min(from_position + max_count.min(MAX_READ_LEAVES));
                 (Vec::new(), history.borrow().measure_page(positions, caller, MAX_PAGE_BYTES))
             }
             Method::ReadStream { stream, query } => {

@@ -1,0 +1,98 @@
+//! Asks as few nodes as possible for an answer that several of them must confirm.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use nuvale_types::NodeId;
+use tokio::sync::mpsc;
+
+use crate::client::Node;
+use crate::clock::read_time;
+use crate::{Client, Error, NodeError};
+
+#[cfg(test)]
+mod tests;
+
+/// How long the nodes that were asked may take before further ones are probed, within the retry budget.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Asks voting nodes other than `origin` until `required_count` of them agree. `record_answer`
+    /// returns all nodes that agree with the new answer.
+    pub(crate) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        origin: Option<NodeId>,
+        required_count: usize,
+        attempt: impl Fn(Node) -> Attempt,
+        mut record_answer: impl FnMut(NodeId, T) -> Vec<NodeId>,
+    ) -> Result<(), Error> {
+        let (failure_sender, mut failed_nodes) = mpsc::unbounded_channel();
+        let (attempt, failure_sender) = (&attempt, &failure_sender);
+        let ask_node = |node_id| async move {
+            let report_failure = move |_: &NodeError| _ = failure_sender.send(node_id);
+            let attempt = |node| attempt(node).inspect_err(report_failure);
+            (node_id, self.retry_on_node(node_id, attempt).await)
+        };
+        let mut candidates = self.list_confirming_nodes(origin).into_iter().peekable();
+        let (mut requests, mut last_error) = (FuturesUnordered::new(), Error::NoAgreement);
+        // A node that has failed is retried, and no longer counted on.
+        let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
+        let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
+        while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
+            if requests.len() + candidates.len() < missing_count {
+                return Err(last_error);
+            }
+            for node_id in
+                candidates.by_ref().take(missing_count.saturating_sub(awaited_nodes.len()))
+            {
+                awaited_nodes.insert(node_id);
+                requests.push(ask_node(node_id));
+            }
+            tokio::select! {
+                biased;
+                Some((node_id, result)) = requests.next() => {
+                    awaited_nodes.remove(&node_id);
+                    match result.map(|answer| record_answer(node_id, answer)) {
+                        Ok(node_ids) => agreeing_nodes = std::cmp::max_by_key(agreeing_nodes, node_ids, Vec::len),
+                        Err(error @ Error::Fork(_)) => return Err(error),
+                        Err(error) => last_error = error,
+                    }
+                }
+                Some(node_id) = failed_nodes.recv() => {
+                    awaited_nodes.remove(&node_id);
+                    continue;
+                }
+                () = &mut timeout => {
+                    let has_budget = |id: &NodeId| self.cluster().health().try_take_retry(*id, read_time());
+                    for node_id in std::iter::from_fn(|| candidates.next_if(has_budget)).take(missing_count) {
+                        awaited_nodes.insert(node_id);
+                        requests.push(ask_node(node_id));
+                    }
+                }
+            }
+            timeout.set(tokio::time::sleep(CONFIRMATION_TIMEOUT));
+        }
+        // The next confirmation does not ask these nodes, so each probe would leave an idle connection.
+        awaited_nodes
+            .into_iter()
+            .for_each(|node_id| self.0.connections.discard_connection(node_id));
+        self.0.confirmation.lock().responsive_nodes = agreeing_nodes;
+        Ok(())
+    }
+
+    /// The voting nodes other than `origin`: the responsive ones, then those that follow `origin`. Those
+    /// in which any client of the process has found a fault come last.
+    fn list_confirming_nodes(&self, origin: Option<NodeId>) -> Vec<NodeId> {
+        let (committee, health, now) =
+            (self.cluster().get_committee(), self.cluster().health(), read_time());
+        let voters = committee.configuration().nodes.iter().map(|node| node.id);
+        let mut node_ids: Vec<_> = voters.filter(|&node_id| Some(node_id) != origin).collect();
+        let responsive_nodes = &self.0.confirmation.lock().responsive_nodes;
+        node_ids.sort_by_cached_key(|id| {
+            (health.has_fault(*id, now), !responsive_nodes.contains(id), Some(*id) < origin)
+        });
+        node_ids
+    }
+}
