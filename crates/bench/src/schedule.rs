@@ -11,7 +11,7 @@ use rand_distr::weighted::WeightedAliasIndex;
 use crate::workload::{Phase, SizeRange, Workload};
 
 pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
-/// The generator's CPU time for an entry, a submission, a read and each further leaf of a read.
+/// The generator's CPU time for an entry, a read and each further leaf of a read.
 /// They only size and balance the threads.
 const ENTRY_COST_S: f64 = 5e-6;
 const READ_COST_S: f64 = 50e-6;

@@ -44,21 +44,21 @@ pub async fn require_chunked_coding(request: Request) -> Result<Request, ApiErro
     }
 }
 
-/// Moves the [`LINE_SUFFIX`] that ends each part to the next one. A truncated response then ends in
+/// Holds the [`LINE_SUFFIX`] that ends each part until the next one. A truncated response then ends in
 /// invalid JSON, even if a proxy or an HTTP library ignores that its last chunk is missing.
 pub fn delay_line_suffix<E>(
     parts: impl Stream<Item = Result<Vec<u8>, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>, E>> {
-    stream::try_unfold((parts.boxed().fuse(), Vec::new()), |(mut parts, mut text)| async move {
-        let mut suffix = Vec::new();
-        match parts.try_next().await? {
-            Some(part) => {
-                text.extend(part);
-                suffix = text.split_off(text.len().saturating_sub(LINE_SUFFIX.len()));
-            }
-            None if text.is_empty() => return Ok(None),
-            None => {}
-        }
-        Ok(Some((text, (parts, suffix))))
-    })
+    let pairs =
+        stream::try_unfold((parts.boxed().fuse(), Vec::new()), |(mut parts, held)| async move {
+            let (held, mut part) = match parts.try_next().await? {
+                Some(part) if part.len() >= LINE_SUFFIX.len() => (held, part),
+                Some(part) => (Vec::new(), [held, part].concat()),
+                None if held.is_empty() => return Ok(None),
+                None => (held, Vec::new()),
+            };
+            let suffix = part.split_off(part.len().saturating_sub(LINE_SUFFIX.len()));
+            Ok(Some((stream::iter([held, part].map(Ok)), (parts, suffix))))
+        });
+    pairs.try_flatten()
 }

@@ -87,7 +87,6 @@ impl AppendLoad {
         ])
     }
 
-    /// Returns after the last arrival.
     /// Blocks until the last arrival.
     pub fn run(&mut self) {
         let clock = self.recorder.lock().clock;

@@ -18,8 +18,7 @@ use crate::statistics::Observed;
 /// A client that has seen a fork fails every later operation with it. Only the first are described.
 const MAX_FORK_RECORDS: u64 = 16;
 
-/// Only one thread locks it, once per response or timer expiration. The mutex exists because the
-/// SDK's callback must be `Sync`.
+/// The generator locks it once per dispatch or read, and the SDK's writer threads once per response.
 pub type SharedRecorder = Arc<Mutex<Recorder>>;
 
 #[derive(Clone, Copy)]
