@@ -55,16 +55,17 @@ mod tests {
     use crate::{Fault, Scenario, Simulation, StatePart};
 
     #[test]
-    fn only_an_actual_state_loss_limits_the_wrong_clocks() {
-        for has_lost_state in [false, true] {
+    fn only_a_byzantine_node_limits_the_wrong_clocks() {
+        for (byzantine_count, has_lost_state) in [(0, false), (0, true), (1, false)] {
             let faults = vec![Fault::StateLoss, Fault::WrongClocks];
-            let mut simulation = Simulation::new(Scenario { faults, ..Scenario::new(4, 0) });
+            let mut simulation =
+                Simulation::new(Scenario { faults, byzantine_count, ..Scenario::new(4, 0) });
             if has_lost_state {
                 simulation.wipe_host(0, StatePart::Both);
             }
             (0..20).for_each(|index| simulation.set_random_clock_errors(index % 4));
             let clocks = &simulation.environment.checker.clocks;
-            assert_eq!(clocks.has_exceeded_fault_model, !has_lost_state);
+            assert_eq!(clocks.has_exceeded_fault_model, byzantine_count == 0);
         }
     }
 }
