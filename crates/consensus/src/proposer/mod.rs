@@ -18,7 +18,7 @@ use nuvale_types::{
 
 use self::selection::{BatchDelays, BatchSelector, Selection};
 use crate::availability::Pool;
-use crate::core::{Chain, VoteCollector, get_ref_key};
+use crate::core::{Chain, VoteCollector, get_parent_key, get_ref_key};
 use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
@@ -58,7 +58,7 @@ pub(crate) struct Proposer {
     view_certificate: Option<Justification>,
     /// The proposals above `prepared`, lowest first.
     unprepared: VecDeque<BlockRef>,
-    /// The height of the last proposal that has a batch.
+    /// The height of the last proposal that has a batch, or of a base with an entry that B5 applies to.
     content_height: Height,
     /// The block that the enclave is signing.
     unsigned: Option<Block>,
@@ -70,6 +70,18 @@ pub(crate) struct Proposer {
     selector: BatchSelector,
     /// The batches that the selector has dropped since the last [`Proposer::take_useless_batches`].
     useless_batches: Vec<Digest>,
+}
+
+/// B5: whether the chain of `base` may have an entry that none of its justifications commits.
+fn has_uncarried_entry(base: BlockRef, chain: &Chain) -> bool {
+    let mut blocks = std::iter::successors(chain.find_valid_block(get_ref_key(base)), |child| {
+        chain.find_valid_block(get_parent_key(&child.header))
+    });
+    let carried = blocks
+        .find(|block| matches!(block.justification, Some(Justification::Votes(_))))
+        .and_then(|block| chain.find_valid_block(get_ref_key(block.header.prepared)))
+        .map_or(chain.state().committee().genesis_block(), |certified| certified.header.prepared);
+    base.checkpoint.size > carried.checkpoint.size
 }
 
 impl Proposer {
@@ -96,7 +108,7 @@ impl Proposer {
             carried_height: Height(0),
             view_certificate: Some(view_certificate),
             unprepared: VecDeque::new(),
-            content_height: Height(0),
+            content_height: if has_uncarried_entry(base, chain) { base.height } else { Height(0) },
             unsigned: None,
             proposed_at: Timestamp::ZERO,
             heartbeat_at: now,
