@@ -55,6 +55,17 @@ be accepted. It can still be discarded unless it may have committed, and the nod
 The earlier argument for the remaining stall compared two runs at the three other nodes. That was wrong, because two of the three are
 faulty in one of those runs. The threat model now compares each run with the one without a faulty node, at different honest nodes.
 
+### Delayed announcements
+
+The highest of eight samples was meant to hide delays. With every clock right, ten announcements that arrived 20 to 30 s late still dated a
+simulated block 20 s back.
+
+| Option | Outcome |
+|---|---|
+| Compare blocks with the higher of the own clock and the median | Not built. Holders whose clocks are still ahead would request no waiver |
+| Keep the highest sample, and let it decay | Not built. It does nothing for a delay that begins before the first sample |
+| Count a clock that is far behind only with a recent echo | Chosen. While the clocks agree, announcements have no echo |
+
 ### Other limits of the logging rules
 
 A fixed allowance for an epoch's first block would be a permanent stall without the backoff level, because nodes end an epoch with

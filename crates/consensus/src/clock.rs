@@ -16,6 +16,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_millis(3500);
 /// A delay makes a peer's clock look slow, so the highest of this many samples counts.
 const SAMPLE_COUNT: usize = 8;
+/// B1: the most by which delays can lower a node's time. It allows an echo one interval and a round trip.
+const MAX_DELAY_MS: i64 = 2_000;
 /// B1: a clock within this distance of the median is correct.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 500;
 /// B6: the 2 s of B3, plus the most by which two honest nodes' times differ.
@@ -34,11 +36,14 @@ pub enum WaiverRequest {
 }
 
 /// B1: the sender's clock is the sum of `monotonic_ms` and `offset_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnnouncement {
     pub monotonic_ms: i64,
     pub offset_ms: i64,
     pub waiver_request: Option<WaiverRequest>,
+    /// The last announced time of each peer whose clock is ahead of the sender's. It shows that peer
+    /// that no delay explains the difference.
+    pub echoed_times_ms: Vec<(NodeId, i64)>,
 }
 
 /// Every offset is a wall-clock time minus a monotonic one.
@@ -60,10 +65,17 @@ pub(crate) struct ClusterClock {
 struct PeerClock {
     /// Against the peer's own monotonic time. It changes when its clock is set.
     correction_ms: i64,
+    announced_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
     waiver_request: Option<WaiverRequest>,
     expires_at: Timestamp,
+}
+
+impl PeerClock {
+    fn find_offset_ms(&self) -> Option<i64> {
+        self.offsets_ms.iter().copied().max()
+    }
 }
 
 impl ClusterClock {
@@ -135,27 +147,47 @@ impl ClusterClock {
     }
 
     pub fn build_announcement(&self, now: Timestamp) -> ClockAnnouncement {
+        let max_offset_ms = self.own_offset_ms.saturating_add_unsigned(MAX_CLOCK_OFFSET_MS);
+        let ahead =
+            self.peers.iter().filter(|(_, peer)| peer.find_offset_ms() > Some(max_offset_ms));
         ClockAnnouncement {
             monotonic_ms: now.as_millis() as i64,
             offset_ms: self.own_offset_ms,
             waiver_request: self.waiver_request,
+            echoed_times_ms: ahead.map(|(id, peer)| (*id, peer.announced_ms)).collect(),
         }
     }
 
     pub fn handle_announcement(
         &mut self,
         sender: NodeId,
-        ClockAnnouncement { monotonic_ms, offset_ms, waiver_request }: ClockAnnouncement,
+        announcement: ClockAnnouncement,
         config: &EpochConfig,
         now: Timestamp,
     ) {
+        let ClockAnnouncement { monotonic_ms, offset_ms, waiver_request, echoed_times_ms } =
+            announcement;
+        let wall_time_ms = monotonic_ms.saturating_add(offset_ms);
+        let own_time_ms = (now.as_millis() as i64).saturating_add(self.own_offset_ms);
+        let is_recent = |time_ms: i64| time_ms >= own_time_ms.saturating_sub(MAX_DELAY_MS);
+        let echo = echoed_times_ms.iter().find(|(node_id, _)| *node_id == config.node_id);
+        if !is_recent(wall_time_ms) && !echo.is_some_and(|(_, time_ms)| is_recent(*time_ms)) {
+            return;
+        }
+        // A new peer that is far ahead counts this node's clock only once it has an echo.
+        if !self.peers.contains_key(&sender)
+            && config.committee.find_node(sender).is_some()
+            && wall_time_ms > own_time_ms.saturating_add(MAX_DELAY_MS)
+        {
+            self.announce_at = Timestamp::ZERO;
+        }
         let peer = self.peers.entry(sender).or_default();
         if std::mem::replace(&mut peer.correction_ms, offset_ms).abs_diff(offset_ms)
             > MAX_CLOCK_OFFSET_MS
         {
             peer.offsets_ms.clear();
         }
-        let wall_time_ms = monotonic_ms.saturating_add(offset_ms);
+        peer.announced_ms = wall_time_ms;
         peer.offsets_ms.push_front(wall_time_ms.saturating_sub(now.as_millis() as i64));
         peer.offsets_ms.truncate(SAMPLE_COUNT);
         (peer.waiver_request, peer.expires_at) = (waiver_request, now + ANNOUNCEMENT_LIFETIME);
@@ -193,7 +225,7 @@ impl ClusterClock {
     fn adopt_median(&mut self, config: &EpochConfig, now: Timestamp) {
         let peers = self.peers.iter().filter(|(_, peer)| now < peer.expires_at);
         let mut voters: Vec<_> = peers
-            .filter_map(|(id, it)| Some((*it.offsets_ms.iter().max()?, *id)))
+            .filter_map(|(id, it)| Some((it.find_offset_ms()?, *id)))
             .chain([(self.own_offset_ms, config.node_id)])
             .filter(|(_, node_id)| config.committee.get_voter(*node_id).is_ok())
             .collect();
@@ -221,7 +253,9 @@ mod tests {
 
     fn announce_clock(clock: &mut ClusterClock, peer: u16, times_ms: (i64, i64), now: Timestamp) {
         let (monotonic_ms, offset_ms) = times_ms;
-        let announcement = ClockAnnouncement { monotonic_ms, offset_ms, waiver_request: None };
+        let echoed_times_ms = vec![(NodeId(0), clock.get_own_time_ms(now) as i64)];
+        let announcement =
+            ClockAnnouncement { monotonic_ms, offset_ms, waiver_request: None, echoed_times_ms };
         clock.handle_announcement(NodeId(peer), announcement, &build_config(NodeId(0)), now);
     }
 
@@ -245,6 +279,34 @@ mod tests {
         assert!(clock.is_announcement_due(NOW + ANNOUNCEMENT_INTERVAL));
         clock.set_own_offset(1000, &config, NOW);
         assert!(clock.is_announcement_due(NOW));
+    }
+
+    #[test]
+    fn a_clock_far_behind_counts_only_with_a_recent_echo() {
+        let [ahead_config, behind_config] = [0, 1].map(|id| build_config(NodeId(id)));
+        for (is_echoed, delay_ms, is_counted) in
+            [(false, 0, false), (true, 2000, true), (true, 2001, false)]
+        {
+            let (mut ahead, mut behind) = (build_clock(50_000, &[]), ClusterClock::default());
+            behind.renew_announcement(None, &behind_config, NOW);
+            if is_echoed {
+                behind.handle_announcement(
+                    NodeId(0),
+                    ahead.build_announcement(NOW),
+                    &behind_config,
+                    NOW,
+                );
+            }
+            assert_eq!(behind.is_announcement_due(NOW), is_echoed);
+            let received_at = NOW + Duration::from_millis(delay_ms);
+            ahead.handle_announcement(
+                NodeId(1),
+                behind.build_announcement(NOW),
+                &ahead_config,
+                received_at,
+            );
+            assert_eq!(ahead.peers.contains_key(&NodeId(1)), is_counted);
+        }
     }
 
     #[test]
@@ -286,12 +348,12 @@ mod tests {
     fn a_waiver_needs_more_requests_than_there_are_faulty_nodes() {
         let (mut clock, config) = (ClusterClock::default(), build_config(NodeId(0)));
         let request = ClockAnnouncement {
-            monotonic_ms: 0,
-            offset_ms: 0,
+            monotonic_ms: NOW.as_millis() as i64,
             waiver_request: Some(WaiverRequest::LoggedBlock),
+            ..ClockAnnouncement::default()
         };
         for peer in [1, 2, 2, 99] {
-            clock.handle_announcement(NodeId(peer), request, &config, NOW);
+            clock.handle_announcement(NodeId(peer), request.clone(), &config, NOW);
         }
         assert!(!clock.has_waiver());
         clock.renew_announcement(Some(WaiverRequest::LoggedBlock), &config, NOW);

@@ -262,8 +262,7 @@ fn move_median_ahead(simulation: &mut Simulation, hosts: &[usize]) -> Result<(),
     });
     simulation.run_for(Duration::from_millis(2))?;
     let offset_ms = simulation.get_wall_time_ms() as i64 + MONTH_MS;
-    let message =
-        Message::Clock(ClockAnnouncement { monotonic_ms: 0, offset_ms, waiver_request: None });
+    let message = Message::Clock(ClockAnnouncement { offset_ms, ..Default::default() });
     let packet = Packet::Message(Envelope { epoch: simulation.get_committee().epoch(), message });
     for sender in 0..simulation.get_committee().quorums().node_count {
         // The checker counts this error, and B6 does not.
@@ -400,5 +399,36 @@ fn two_holders_and_two_stopped_nodes_commit_only_once_one_returns() -> Result<()
     simulation.restart_host(hosts[5]);
     simulation.run_for(Duration::from_secs(10))?;
     assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
+    Ok(())
+}
+
+#[test]
+fn the_blocks_certify_an_entry_that_a_new_view_inherits() -> Result<(), Violation> {
+    let (mut simulation, [leader, _, host]) = start_cluster()?;
+    simulation.run_for(Duration::from_secs(2))?;
+    let time_ms = simulation.get_wall_time_ms();
+    simulation.submit_entries(0, host, 1);
+    assert!(wait_for_first_entry(&mut simulation, host)?);
+    simulation.stop_host(leader);
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_times(&simulation, host, &[time_ms], 2000);
+    Ok(())
+}
+
+#[test]
+fn delayed_announcements_set_no_block_time_back() -> Result<(), Violation> {
+    let (mut simulation, [_, _, host]) = start_cluster()?;
+    let (packet_sender, packets) = std::sync::mpsc::channel();
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        !matches!(packet.find_message(), Some(Message::Clock(_)))
+            || packet_sender.send((sender, recipient, packet.clone())).is_err()
+    });
+    let mut times_ms = append_entries(&mut simulation, host, &[30_000])?;
+    // The first 10 s of announcements, between each pair of nodes.
+    for (sender, recipient, packet) in packets.try_iter().take(10 * 7 * 6) {
+        simulation.deliver_packet(sender, recipient, packet);
+    }
+    times_ms.extend(append_entries(&mut simulation, host, &[100])?);
+    assert_times(&simulation, host, &times_ms, 1000);
     Ok(())
 }
