@@ -38,6 +38,8 @@ pub struct Joiner {
     epochs: EpochChain,
     /// Of the recovery plan that a quorum of operators has signed (C5).
     planned_id: Option<SnapshotId>,
+    /// J3: a smaller snapshot would hide logged entries from a survivor's report (C6).
+    logged_size: u64,
     /// The newest attestation of each peer.
     attestations: BTreeMap<NodeId, Vec<SnapshotId>>,
     fetched_id: Option<SnapshotId>,
@@ -50,13 +52,16 @@ impl Joiner {
     pub fn new(
         node_id: NodeId,
         epochs: EpochChain,
+        recovered: &Recovered,
         planned_id: Option<SnapshotId>,
         now: Timestamp,
     ) -> Self {
+        let sizes = recovered.uncommitted_blocks.iter().map(|it| it.block.header.checkpoint.size);
         Self {
             node_id,
             epochs,
             planned_id,
+            logged_size: sizes.max().unwrap_or(0),
             attestations: BTreeMap::new(),
             fetched_id: None,
             transfer: Transfer::new(0..1, MAX_SNAPSHOT_BYTES),
@@ -83,6 +88,7 @@ impl Joiner {
         now: Timestamp,
         min_size: u64,
     ) -> Vec<(NodeId, SnapshotRequest)> {
+        let min_size = min_size.max(self.logged_size);
         let peers: Vec<_> = self.attestations.keys().copied().collect();
         let max_faulty = self.committee().quorums().max_faulty;
         // A newer snapshot replaces the fetched one only if no honest peer is sure to have that.

@@ -95,8 +95,13 @@ fn run_joiner(
     let (mut recorder, forged) =
         (ledger.build_recorder(ledger.commits.len()), forge_snapshot(&ledger.capture_snapshot()));
     let mut provider = SnapshotProvider::default();
-    let mut joiner =
-        Joiner::new(node_id, recover_empty().state.epochs().clone(), planned_id, Timestamp::ZERO);
+    let mut joiner = Joiner::new(
+        node_id,
+        recover_empty().state.epochs().clone(),
+        &recover_empty(),
+        planned_id,
+        Timestamp::ZERO,
+    );
     for now in (0..600).map(|index| STEP * index) {
         for (peer, request) in joiner.poll_requests(now, 1) {
             let mut reply = provider.handle_request(now, node_id, request, || &mut recorder);
@@ -158,7 +163,7 @@ fn a_forgery_needs_a_quorum() {
 #[test]
 fn catch_up_starts_once_more_than_f_peers_have_no_snapshot_or_after_a_timeout() {
     let epochs = recover_empty().state.epochs().clone();
-    let mut joiner = Joiner::new(STANDBY_ID, epochs, None, Timestamp::ZERO);
+    let mut joiner = Joiner::new(STANDBY_ID, epochs, &recover_empty(), None, Timestamp::ZERO);
     assert!(!joiner.is_snapshot_expected(STEP * 100));
     let expectations = [0, 1, 1, 2].map(|peer| {
         let reply = SnapshotReply::Attestation { ids: Vec::new(), epoch_proofs: Vec::new() };
@@ -387,4 +392,21 @@ fn every_attester_keeps_the_snapshot_that_a_peer_is_fetching() {
         matches!(reply, SnapshotReply::Page { page, .. } if page.content != PageContent::Unavailable)
     });
     assert_eq!(are_served, [true, false]);
+}
+
+#[test]
+fn a_node_adopts_no_snapshot_that_lacks_an_entry_of_its_log() {
+    let ledger = TestLedger::new(0);
+    let id = ledger.builder.state.compute_snapshot_id();
+    let mut longer = TestLedger::new(1);
+    let block = longer.commits.pop().unwrap().blocks[0].full_block.clone();
+    for (uncommitted_blocks, is_fetched) in [(vec![], true), (vec![block], false)] {
+        let recovered = Recovered { uncommitted_blocks, ..recover_empty() };
+        let epochs = ledger.builder.state.epochs().clone();
+        let mut joiner = Joiner::new(NodeId(6), epochs, &recovered, Some(id), Timestamp::ZERO);
+        let reply = SnapshotReply::Attestation { ids: vec![id], epoch_proofs: Vec::new() };
+        joiner.handle_reply(STEP, NodeId(0), reply).unwrap();
+        let mut requests = joiner.poll_requests(STEP, 1).into_iter();
+        assert_eq!(requests.any(|(_, it)| matches!(it, SnapshotRequest::Page { .. })), is_fetched);
+    }
 }

@@ -28,5 +28,5 @@ pub fn build_joiner(
         return Ok(None);
     }
     let planned_id = read_planned_snapshot_id(&options.directory.get_cluster_file(), epochs)?;
-    Ok(Some(Joiner::new(options.node_id, epochs.clone(), planned_id, now)))
+    Ok(Some(Joiner::new(options.node_id, epochs.clone(), recovered, planned_id, now)))
 }

@@ -73,7 +73,13 @@ impl Host {
             let known_epoch = self.saved_committee.epoch().max(recovered.state.committee().epoch());
             let epochs = environment.checker.get_epochs_up_to(known_epoch);
             let planned_id = self.plans.as_ref().and_then(|plans| plans.snapshot_id);
-            Joiner::new(self.identity.node_id(), epochs, planned_id, self.read_clock(environment))
+            Joiner::new(
+                self.identity.node_id(),
+                epochs,
+                recovered,
+                planned_id,
+                self.read_clock(environment),
+            )
         });
         Some(JoinState { min_lag_entries, attesters, joiner, fetcher })
     }
