@@ -689,3 +689,23 @@ fn neither_a_future_epoch_nor_a_gap_hides_a_record_of_a_page() {
         assert!(node.sent.contains(&Message::HaveStatements(ShareCursor::START)));
     }
 }
+
+#[test]
+fn a_hidden_vote_is_found_after_any_three_reports() {
+    let [vote, sibling] =
+        [1, 2].map(|byte| BlockId { digest: Digest([byte; 32]), ..invent_block(101, 7) });
+    let attested_votes = [vote, sibling, invent_block(101, 8)];
+    let reports = [102, 103].map(|view| attested_votes.map(|attested| (view, attested))).concat();
+    for number in 0..reports.len().pow(3) {
+        let received =
+            [0, 1, 2].map(|power| reports[number / reports.len().pow(power) % reports.len()]);
+        let mut node = Node::new(1);
+        for (view, attested) in received {
+            node.receive_report(view, attested);
+            node.store_statements();
+        }
+        node.receive_vote(vote);
+        let is_found = node.store_statements().contains(&EvidenceKind::HiddenVote);
+        assert_eq!(is_found, received.iter().any(|(_, it)| *it == sibling), "{received:?}");
+    }
+}
