@@ -179,14 +179,14 @@ impl CounterFile {
 
     /// Returns once the counter is durable.
     pub(crate) fn write_slot(&mut self, stored: (Counter, Owner)) -> io::Result<()> {
-        self.write_record(
-            stored,
-            &mut Slot([0; PAGE_BYTES]).0,
-            0,
-            self.next_slot_index * PAGE_BYTES,
-        )?;
-        self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
-        self.stale_slot_count = self.stale_slot_count.saturating_sub(1);
+        // An earlier release would take a remaining slot of the first format for the newest counter.
+        let previous = self.stored.filter(|_| self.stale_slot_count == SLOT_COUNT);
+        for content in previous.into_iter().chain([stored]) {
+            let offset = self.next_slot_index * PAGE_BYTES;
+            self.write_record(content, &mut Slot([0; PAGE_BYTES]).0, 0, offset)?;
+            self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
+            self.stale_slot_count = self.stale_slot_count.saturating_sub(1);
+        }
         Ok(())
     }
 

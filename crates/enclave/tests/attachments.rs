@@ -120,3 +120,22 @@ fn either_slot_leads_to_the_ring() {
         assert_eq!(directory.read_state(), (1, vec![b"block".to_vec()]));
     }
 }
+
+#[test]
+fn the_first_write_leaves_no_old_counter_for_an_earlier_release() {
+    for attachment in [&b""[..], b"block"] {
+        let directory = CounterDirectory::new();
+        directory.edit_file(|bytes| {
+            bytes[..8].copy_from_slice(b"nuvcnt01");
+            bytes[376..416].fill(0);
+            let digest = Digest::hash_parts(&[&bytes[..480]]);
+            bytes[480..512].copy_from_slice(&digest.0);
+            bytes.extend_from_within(..4096);
+        });
+        assert!(directory.cast_vote(1, attachment));
+        assert_eq!(directory.read_state().0, 1);
+        directory.edit_file(|bytes| {
+            assert!(bytes.chunks(4096).take(2).all(|slot| slot.starts_with(b"nuvcnt02")))
+        });
+    }
+}
