@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nuvale_execution::LogRecord;
+use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_health::{ClusterView, Health, HealthReport, Measurements};
 
 use crate::host::Host;
@@ -67,30 +67,33 @@ impl Simulation {
         self.check_durability().map(|()| is_ready)
     }
 
-    /// P1: every acknowledged submission is in the log, the attachments or the fetched history of an
-    /// honest host. A snapshot holds no entry.
+    /// P1: every acknowledged submission is in the log or the fetched history of an honest host, or in an
+    /// attachment that its restart would use. A snapshot holds no entry.
     pub(crate) fn check_durability(&self) -> Result<(), Violation> {
         let acknowledgements = self.get_acknowledgements().iter();
         let mut missing: BTreeMap<_, _> =
             acknowledgements.map(|it| (it.submission.digest(), it.first_position)).collect();
-        for Host { disk, enclave, .. } in self.hosts.iter().filter(|host| !host.is_byzantine) {
-            let logged =
-                disk.get_records()[..disk.durable_count()].iter().filter_map(
-                    |record| match record {
-                        LogRecord::Block(block) => Some(block),
-                        _ => None,
-                    },
-                );
-            for block in logged.chain(enclave.attachments.iter_retained().flat_map(|it| &it.blocks))
-            {
-                for submission in block.batches.iter().flat_map(|batch| batch.submissions()) {
-                    missing.remove(&submission.digest());
-                }
+        let remove_submissions = |missing: &mut BTreeMap<_, _>, block: &FullBlock| {
+            for submission in block.batches.iter().flat_map(|batch| batch.submissions()) {
+                missing.remove(&submission.digest());
+            }
+        };
+        let honest_hosts = self.hosts.iter().filter(|host| !host.is_byzantine);
+        for Host { disk, .. } in honest_hosts.clone() {
+            for record in &disk.get_records()[..disk.durable_count()] {
+                let LogRecord::Block(block) = record else { continue };
+                remove_submissions(&mut missing, block);
             }
             if !missing.is_empty()
                 && let Ok((_, index, _)) = disk.replay_log(&self.environment.genesis)
             {
                 missing.retain(|digest, _| !index.positions.contains_key(digest));
+            }
+        }
+        for host in honest_hosts {
+            if !missing.is_empty() {
+                let blocks = host.list_unlogged_blocks(&self.environment.genesis);
+                blocks.iter().for_each(|block| remove_submissions(&mut missing, block));
             }
         }
         missing.into_values().min().map_or(Ok(()), |position| Err(Violation::LostEntry(position.0)))

@@ -45,6 +45,9 @@ impl Simulation {
     ) {
         let host = &mut self.hosts[index];
         host.cut_power(downtime, &mut self.environment);
+        // S3: the counter file takes the end of the log with it, and `recovery export` refuses that log.
+        let is_log_incomplete = part == StatePart::Counter
+            && !host.list_unlogged_blocks(&self.environment.genesis).is_empty();
         if part != StatePart::Counter {
             host.disk = backup.disk;
         }
@@ -52,7 +55,8 @@ impl Simulation {
             (host.enclave.stored_counter, host.enclave.attachments) =
                 (backup.counter, backup.attachments);
         }
-        self.environment.checker.record_state_loss(&host.identity, part);
+        let lost_part = if is_log_incomplete { StatePart::Both } else { part };
+        self.environment.checker.record_state_loss(&host.identity, lost_part);
     }
 
     /// R4: the node counts as a fault until it votes in a view above all in which it has signed.

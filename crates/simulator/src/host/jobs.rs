@@ -139,10 +139,10 @@ impl Host {
                 |record| matches!(record, LogRecord::Block(block) if block.id.digest == digest),
             )
         };
+        let is_voted = |digest| headers.iter().rev().any(|it| it.compute_digest() == digest);
         let mut digest = block.digest;
-        while !self.disk.is_block_durable(&digest)
-            && (digest == block.digest || is_unsynced(digest))
-        {
+        // A block follows its parent in the log. Only a snapshot has an ancestor that is in neither.
+        while !self.disk.is_block_durable(&digest) && (is_unsynced(digest) || is_voted(digest)) {
             let violation = Violation::VoteBeforeFsync { node_id: self.identity.node_id(), block };
             digest =
                 attached.find(|it| it.id.digest == digest).ok_or(violation)?.block.header.parent;

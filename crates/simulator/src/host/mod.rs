@@ -22,10 +22,10 @@ use std::time::Duration;
 
 use nuvale_consensus::{
     Input, Replica, ReplicaOptions, SettingsOverrides, StateMachine, Status, Timestamp,
-    load_statement_store,
+    lacks_last_vote, load_statement_store,
 };
 use nuvale_enclave::Counter;
-use nuvale_execution::CommittedState;
+use nuvale_execution::{CommittedState, FullBlock};
 use nuvale_flow::CallId;
 use nuvale_stages::{AppendStage, PayloadStage};
 use nuvale_types::{Committee, Digest, Epoch, Header, Height, NodeId};
@@ -203,6 +203,17 @@ impl Host {
         commits.iter().try_for_each(|commit| environment.checker.check_commit(commit))?;
         let counter = self.enclave.start_process(&self.identity, environment.genesis.ledger_id());
         self.enclave.attachments.restore_blocks(&mut recovered);
+        let is_faulty = self.is_byzantine
+            || counter.has_lost_state
+            || environment.checker.has_lost_data(&self.identity);
+        if let Some(vote) = counter.last_vote.filter(|_| !is_faulty)
+            && lacks_last_vote(&recovered, &counter)
+        {
+            return Err(Violation::VoteBeforeFsync {
+                node_id: self.identity.node_id(),
+                block: vote.block,
+            });
+        }
         let overrides = SettingsOverrides {
             catch_up_bytes_per_second: (self.catch_up_bytes_per_second)
                 .or(environment.overrides.catch_up_bytes_per_second),
@@ -316,5 +327,13 @@ impl Host {
             counter: self.enclave.stored_counter,
             attachments: self.enclave.attachments.clone(),
         }
+    }
+
+    /// S3: the blocks that a restart after a power loss would take from the attachments.
+    pub fn list_unlogged_blocks(&self, genesis: &Committee) -> Vec<Arc<FullBlock>> {
+        let Backup { disk, attachments, .. } = self.take_backup();
+        let Ok((mut recovered, ..)) = disk.replay_log(genesis) else { return Vec::new() };
+        attachments.restore_blocks(&mut recovered);
+        recovered.unlogged_blocks
     }
 }
