@@ -39,3 +39,19 @@ Seven threads on one virtual disk, each writing at the same instant as after a p
 - **A small ledger fits into the ring.** A wiped node got all its blocks back, and a restored log no longer looked restored to
   `recovery export`. An attachment now names a height that was durable, and a log below it gets nothing.
 - **A full disk stopped the ring from growing,** which would have ended the node. The file's space is now reserved at the start.
+- **The audit and `check` continued only the last logged block.** They missed the attached blocks after a leader change, and those of an epoch's
+  start. They now select them from the replayed state, as a restart does.
+- **A start trusted the ring like the log.** The ring outlasts the wipe of a compromised host and a new key. Bytes that did not decode
+  stopped every start, and a forged block was logged unverified.
+- **One write after an upgrade left a slot of the first format,** which an earlier release took for the newest counter.
+
+## A crash, and then the loss of the counter
+
+The log alone may then lack an acknowledged block, and nothing in it shows that.
+
+| Option | Result |
+|---|---|
+| Count such a survivor as faulty | Removed. The operator had to know of the crash, and a stop on a full disk has the same effect |
+| Mark the log as complete at a clean stop | Not built. It refuses the logs of earlier releases |
+| Clear the mark whenever the ledger is idle | Not built. The first vote after each pause would wait for two writes |
+| **Mark the log as dirty before a process's first vote, until its clean stop** | Chosen. `--ignore-counter` refuses a dirty log |

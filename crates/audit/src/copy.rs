@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
-use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock};
+use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock, read_unlogged_blocks};
 use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
@@ -13,7 +14,7 @@ use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
-use crate::verify::{CheckedItem, extract_intact_prefix};
+use crate::verify::{CheckedItem, extract_intact_prefix, hash_item, verify_signatures};
 use crate::{AuditError, CopySummary, Expectations, Finding, FindingKind, NodeDefect, Source};
 
 /// How many records are kept, without their batches, as material for evidence.
@@ -34,6 +35,8 @@ pub(crate) struct LedgerCopy {
     pub name: String,
     pub fraction: f64,
     pub is_archive: bool,
+    /// Absent if the source is an archive or a running node's API.
+    data_directory: Option<PathBuf>,
     pipeline: Pipeline,
     failover: Option<Failover>,
     replay: Replay,
@@ -47,6 +50,7 @@ pub(crate) struct LedgerCopy {
     uncommitted_bytes: usize,
     has_torn_tail: bool,
     lacks_later_segments: bool,
+    has_read_source: bool,
     has_ended: bool,
     has_checked_tail: bool,
 }
@@ -58,6 +62,10 @@ impl LedgerCopy {
             failover: source.build_failover(),
             fraction: 0.0,
             is_archive: matches!(source, Source::Directory(source) if source.is_archive),
+            data_directory: match source {
+                Source::Directory(source) if !source.is_archive => Some(source.path.clone()),
+                _ => None,
+            },
             pipeline,
             replay: Replay::new(state),
             pending_items: Default::default(),
@@ -67,6 +75,7 @@ impl LedgerCopy {
             uncommitted_bytes: 0,
             has_torn_tail: false,
             lacks_later_segments: false,
+            has_read_source: false,
             has_ended: false,
             has_checked_tail: false,
         }
@@ -101,10 +110,13 @@ impl LedgerCopy {
         if let Some(item) = self.pending_items.next() {
             return Ok(self.apply_item(item).map(|()| true)?);
         }
+        if self.has_read_source {
+            return Ok(self.check_uncertified_blocks().map(|()| false)?);
+        }
         match self.pipeline.read_chunk() {
             Ok(Some(Chunk { items, replayed: Some(part) })) => self.apply_part(part, items),
             Ok(Some(Chunk { items, replayed: None })) => self.pending_items = items.into_iter(),
-            Ok(None) => return Ok(self.check_uncertified_blocks().map(|()| false)?),
+            Ok(None) => self.queue_unlogged_blocks(),
             Err(AuditError::Storage(error)) if error.is_archive_damage() => {
                 let description = format!("{}: {error}", self.name);
                 Err(Finding::new(FindingKind::Damaged, self.locate_defect(None), description))?
@@ -112,6 +124,20 @@ impl LedgerCopy {
             Err(error) => Err(error)?,
         }
         Ok(true)
+    }
+
+    /// S3: continues a crashed node's log with the blocks that only its enclave has.
+    fn queue_unlogged_blocks(&mut self) {
+        self.has_read_source = true;
+        let path = self.data_directory.as_ref().filter(|_| !self.lacks_later_segments);
+        let blocks = path.iter().flat_map(|path| read_unlogged_blocks(path, &self.replay));
+        let mut items = Vec::from_iter(blocks.map(|full_block| {
+            let batches = full_block.batches.iter().map(|batch| batch.encoded().clone()).collect();
+            let content = Content::Block(StoredBlock { block: full_block.block.clone(), batches });
+            hash_item(Item { content, offset: None, sender: None, fraction: 1.0 })
+        }));
+        verify_signatures(&mut items, self.state().epochs());
+        self.pending_items = items.into_iter();
     }
 
     fn apply_part(&mut self, part: ReplayedPart, mut items: Vec<CheckedItem>) {
@@ -131,7 +157,7 @@ impl LedgerCopy {
         let state = self.replay.state().clone();
         let items = failover.handle_interruption(interruption, &state)?;
         self.pipeline.restart(items, Replay::new(state.clone()))?;
-        self.pending_items = Default::default();
+        (self.pending_items, self.has_read_source) = Default::default();
         // A record of the earlier node must not count against the next.
         (self.replay, self.uncommitted_bytes) = (Replay::new(state), 0);
         let tip = (self.state().committee().epoch(), self.state().tip().height);

@@ -182,6 +182,9 @@ impl ConsensusHost for Host {
             Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
             Output::Append(record) => self.log.append(vec![record]),
             Output::CallEnclave(channel, request, attachment) => {
+                if matches!(request, nuvale_enclave::Request::Vote { .. }) {
+                    self.log.mark_dirty()?;
+                }
                 self.enclave.send_request(channel, &request, &attachment)
             }
             // If the committer has stopped, its failure is already queued.

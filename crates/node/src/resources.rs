@@ -93,7 +93,7 @@ impl Resources {
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, options.is_restored)?;
-        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments)?);
+        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;

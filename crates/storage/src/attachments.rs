@@ -1,20 +1,21 @@
-//! Finds the end of a log that a crash has left in the enclave's counter file (S3).
+//! The end of a log that a crash has left in the enclave's counter file (S3).
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nuvale_execution::{Attachment, FullBlock};
-use nuvale_types::Header;
+use nuvale_execution::{Attachment, FullBlock, Replay};
 
-/// The attached blocks that follow `last_logged`, the last block in the log of `data_directory`. There
-/// are none unless a readable counter is beside that directory.
-pub fn read_unlogged_blocks(data_directory: &Path, last_logged: &Header) -> Vec<Arc<FullBlock>> {
-    let counter = nuvale_enclave::read_counter(&data_directory.join("../enclave")).ok().flatten();
-    let attachments = counter.and_then(|(_, encoded)| Attachment::decode_all(&encoded).ok());
-    let log_end = (last_logged.epoch, last_logged.height);
-    Attachment::select_unlogged_blocks(
-        &attachments.unwrap_or_default(),
-        log_end,
-        [last_logged.compute_digest()].into(),
-    )
+/// This file exists while the log may lack a block that the node has voted for.
+pub fn get_dirty_marker_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("log.dirty")
+}
+
+/// The attached blocks that continue `replay`, which has the whole log of `data_directory`. There are
+/// none unless a readable counter is beside that directory.
+pub fn read_unlogged_blocks(data_directory: &Path, replay: &Replay) -> Vec<Arc<FullBlock>> {
+    let counter = nuvale_enclave::read_counter(&data_directory.join("../enclave"));
+    let Ok(Some((_, attachments))) = counter else { return Vec::new() };
+    let mut recovered = replay.clone().finish();
+    recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
+    recovered.unlogged_blocks
 }

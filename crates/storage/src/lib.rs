@@ -35,7 +35,7 @@ use nuvale_execution::Recovered;
 use nuvale_types::Committee;
 
 pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
-pub use attachments::read_unlogged_blocks;
+pub use attachments::{get_dirty_marker_file, read_unlogged_blocks};
 pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};

@@ -26,7 +26,7 @@ pub struct DiskUsage {
 /// The free space of a data directory's file system.
 #[derive(Debug)]
 pub struct DiskSpace {
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
     io: Arc<dyn PageIo>,
     next_check_time: Mutex<Instant>,
     waiting_count: AtomicUsize,

@@ -12,7 +12,7 @@ use crate::{AuditCheckpoint, AuditError};
 
 #[derive(Clone)]
 pub struct DirectorySource {
-    pub(super) path: PathBuf,
+    pub(crate) path: PathBuf,
     log: LogReader,
     pub(crate) is_archive: bool,
     /// Continues `log`, if the node has joined from a snapshot.

@@ -2,7 +2,6 @@
 
 mod directory;
 mod node;
-mod unlogged;
 
 use std::sync::Arc;
 
@@ -82,10 +81,7 @@ impl Source {
     /// The items that follow `start`, or `None` if the source lacks the last block of `start`.
     pub(crate) fn read_after(&self, start: &AuditCheckpoint) -> Result<Option<Items>, AuditError> {
         match self {
-            Self::Directory(source) if source.is_archive => source.read_after(start),
-            Self::Directory(source) => Ok(source
-                .read_after(start)?
-                .map(|items| unlogged::append_unlogged_blocks(items, source.path.clone()))),
+            Self::Directory(source) => source.read_after(start),
             Self::Node(source) => source.read_after(start),
         }
     }

@@ -144,8 +144,13 @@ impl DataDirectory {
         let options = StorageOptions { segment_bytes: 20_000, ..Default::default() };
         let (sender, durable_counts) = mpsc::channel();
         let on_durable = move |result| drop(sender.send(result));
-        let mut storage =
-            nuvale_storage::open(directory.path(), genesis.clone(), options, on_durable).unwrap();
+        let mut storage = nuvale_storage::open(
+            &directory.path().join("data"),
+            genesis.clone(),
+            options,
+            on_durable,
+        )
+        .unwrap();
         // The last record is a write of its own, so that damage before it is no torn write.
         let (earlier, last) = records.split_at(records.len().saturating_sub(1));
         let mut record_count = 0;
@@ -158,8 +163,12 @@ impl DataDirectory {
         Self { genesis: genesis.clone(), directory }
     }
 
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.path().join("data")
+    }
+
     pub fn get_segment_path(&self, index: u32) -> PathBuf {
-        self.directory.path().join(format!("log/{index:010}.segment"))
+        self.get_path().join(format!("log/{index:010}.segment"))
     }
 
     /// The segment and the byte at which the log holds `bytes`.
@@ -179,13 +188,13 @@ impl DataDirectory {
     }
 
     pub fn open_source(&self) -> Source {
-        let source = DirectorySource::open(self.directory.path(), self.genesis.ledger_id());
+        let source = DirectorySource::open(&self.get_path(), self.genesis.ledger_id());
         Source::Directory(source.unwrap())
     }
 
     /// A node's prefix in an archive has the layout of its data directory.
     pub fn open_as_archive(&self) -> Source {
-        let url = format!("file://{}", self.directory.path().display());
+        let url = format!("file://{}", self.get_path().display());
         let sources = DirectorySource::open_archive(&url, self.genesis.ledger_id());
         Source::Directory(sources.unwrap().remove(0))
     }

@@ -1,6 +1,7 @@
 //! Audits of data directories that the tests write, damage and fork.
 
 mod archives;
+mod attachments;
 mod forks;
 mod harness;
 mod resume;

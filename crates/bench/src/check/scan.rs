@@ -107,6 +107,10 @@ impl<'observations> LedgerScan<'observations> {
         Ok(())
     }
 
+    pub fn get_replay(&self) -> &Replay {
+        &self.replay
+    }
+
     pub fn finish(mut self) -> LedgerSummary {
         // A node logs a block before its vote, but may stop before it logs the commit certificate
         // that a client already holds. A certificate for blocks that this node lacks has no effect.

@@ -155,23 +155,17 @@ impl Sources<'_> {
         }
         let mut scan = LedgerScan::new(self.observations, self.genesis.clone());
         let mut items = logs.iter().flat_map(|log| log.scan(LogOffset::START));
-        let mut last_logged = None;
         let result = items.try_for_each(|item| -> Result<(), SourceError> {
             match item? {
                 LogItem::Record(raw) => {
-                    let Some(record) = raw.decode()? else { return Ok(()) };
-                    if let LogRecord::Block(block) = &record {
-                        last_logged = Some(block.block.header);
-                    }
-                    Ok(scan.push_record(record)?)
+                    Ok(raw.decode()?.map_or(Ok(()), |record| scan.push_record(record))?)
                 }
                 LogItem::Damage(damage) => Err(damage.to_string().into()),
                 LogItem::TornTail(_) => Ok(()),
             }
         });
         let result = result.and_then(|()| {
-            let mut blocks =
-                last_logged.into_iter().flat_map(|header| read_unlogged_blocks(path, &header));
+            let mut blocks = read_unlogged_blocks(path, scan.get_replay()).into_iter();
             Ok(blocks.try_for_each(|block| scan.push_record(LogRecord::Block(block)))?)
         });
         if let Err(error) = result {

@@ -201,9 +201,12 @@ async fn an_acknowledged_entry_that_no_log_has_is_found_by_the_audit_the_export_
         ["entry_count", "uncertified_entry_count"].map(|field| audit[field].as_u64().unwrap());
     assert_eq!(counts.iter().sum::<u64>(), 2, "{audit}");
     let report_file = cluster.get_directory().path().join("0.report");
-    let export =
-        cluster.invoke_in_directory("recovery export --node 0").with_path("--output", &report_file);
-    export.run().await.expect_exit_code(0);
+    let invoke_export = |options: &str| {
+        let command = format!("recovery export --node 0 {options}");
+        cluster.invoke_in_directory(&command).with_path("--output", &report_file)
+    };
+    invoke_export("--ignore-counter").expect_error(1, "may lack the last blocks").await;
+    invoke_export("").run().await.expect_exit_code(0);
     assert!(String::from_utf8_lossy(&fs::read(report_file).unwrap()).contains("only attached"));
 
     (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());

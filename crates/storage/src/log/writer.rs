@@ -1,6 +1,7 @@
 //! The queue from consensus to the log's thread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
@@ -8,8 +9,9 @@ use nuvale_execution::LogRecord;
 
 use super::preallocator::Preallocator;
 use super::{Extent, Log, LogOffset, RecordContent};
+use crate::file::{remove_file, write_atomically};
 use crate::worker::Worker;
-use crate::{StorageError, StorageOptions};
+use crate::{StorageError, StorageOptions, get_dirty_marker_file};
 
 /// See [`StorageOptions::delayed_write_bytes`].
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
@@ -23,6 +25,8 @@ pub struct LogWriter {
     end: LogOffset,
     segment_bytes: u32,
     delayed_write_bytes: u32,
+    /// Whether this writer has created the dirty marker.
+    is_dirty: Arc<AtomicBool>,
     /// Ends the thread's delay. It is dropped before `worker`, which has the same effect.
     flush_requests: Sender<()>,
     worker: Worker<Append>,
@@ -36,10 +40,15 @@ impl LogWriter {
     ) -> Self {
         let preallocator = Preallocator::start(log.open_segments.clone(), options);
         let (thread_log, (flush_requests, flushes)) = (log.clone(), crossbeam_channel::bounded(1));
+        let is_dirty = Arc::new(AtomicBool::new(false));
+        let thread_is_dirty = is_dirty.clone();
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
-            if let Err(error) =
-                write_appends(&thread_log, &appends, &flushes, preallocator, &mut on_durable)
-            {
+            let mut result =
+                write_appends(&thread_log, &appends, &flushes, preallocator, &mut on_durable);
+            if result.is_ok() && thread_is_dirty.load(Ordering::Relaxed) {
+                result = remove_file(&get_dirty_marker_file(&thread_log.space.directory));
+            }
+            if let Err(error) = result {
                 on_durable(Err(error));
             }
         });
@@ -48,6 +57,7 @@ impl LogWriter {
             log,
             segment_bytes: options.segment_bytes,
             delayed_write_bytes: options.delayed_write_bytes,
+            is_dirty,
             flush_requests,
             worker,
         }
@@ -72,6 +82,16 @@ impl LogWriter {
                 self.flush_requests.try_send(()).ok();
             }
         }
+    }
+
+    /// S3: call it before each vote, which may rest on attachments. The marker is removed once this writer
+    /// is dropped and has written every record. That of a crash thus stays until the node has voted again.
+    pub fn mark_dirty(&mut self) -> Result<(), StorageError> {
+        if self.is_dirty.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let path = get_dirty_marker_file(&self.log.space.directory);
+        self.log.space.retry_write(|| write_atomically(&path, &[]))
     }
 
     /// The boundaries between writes depend on the log ID, so that the nodes do not all write at once.

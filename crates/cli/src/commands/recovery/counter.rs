@@ -34,8 +34,8 @@ pub fn load_counter(
     counter.with_context(|| {
         format!(
             "node {node_id} has no counter in {path:?}; pass --enclave-socket if its enclave is a \
-             service, and otherwise leave it out, or pass --ignore-counter if it has not crashed \
-             since its last vote, and its data directory was neither wiped nor restored"
+             service, and otherwise leave it out, or pass --ignore-counter if its data directory was \
+             neither wiped nor restored"
         )
     })
 }

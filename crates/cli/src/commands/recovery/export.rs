@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_operator_rules::{ReportKind, check_counter};
-use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions};
+use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions, get_dirty_marker_file};
 use nuvale_types::{Committee, Epoch, Height};
 
 use super::counter::load_counter;
@@ -30,7 +30,7 @@ pub struct ExportArguments {
     /// Get the counter from the enclave that listens on this socket, instead of from its file
     #[arg(long, value_name = "PATH")]
     enclave_socket: Option<PathBuf>,
-    /// Do not compare the log with the counter. The plan must then retire the node's keys
+    /// Do not read the counter. The node must have stopped cleanly, and the plan must retire its keys
     #[arg(long)]
     ignore_counter: bool,
 }
@@ -44,10 +44,12 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
             .with_context(describe_refusal)?;
-    if !ignore_counter {
+    if *ignore_counter {
+        check_clean_stop(location).with_context(describe_refusal)?;
+    } else {
         let (counter, attachments) =
             load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
-        recovered.add_attached_blocks(&Attachment::decode_all(&attachments)?);
+        recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
     if let Some(history) = ledger.find_history_status().filter(|history| !history.is_complete) {
@@ -66,6 +68,18 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         state.committee().epoch(),
         state.tip().checkpoint.size,
     ));
+    Ok(())
+}
+
+/// S3: after any other stop, the node's last blocks may be only in its counter file.
+fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
+    let marker_file = get_dirty_marker_file(&location.get_data_directory());
+    ensure!(
+        !marker_file.try_exists()?,
+        "it has not stopped cleanly after its last vote, so its log may lack the last blocks; omit \
+         --ignore-counter if its counter is intact, and otherwise leave it out. Deleting \
+         {marker_file:?} admits it as a faulty survivor, which can lose acknowledged entries"
+    );
     Ok(())
 }
 

@@ -17,8 +17,8 @@ fn invoke_export(cluster: &TestCluster, node_id: NodeId, options: &str) -> Invoc
 async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters() {
     let mut cluster = TestCluster::start(4).await;
     let mut receipts = cluster.append_lines(0, "before the loss").await;
-    cluster.kill_all_nodes();
     let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
     for &node_id in &node_ids {
         cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
         invoke_export(&cluster, node_id, "").expect_error(1, "has no counter").await;
@@ -50,6 +50,22 @@ async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters()
     cluster
         .run_as_operator("audit --timeout 60s --key auditor.key --receipts verified.jsonl")
         .await;
+}
+
+#[tokio::test]
+async fn a_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "needs the vote of node 0").await;
+    cluster.kill_all_nodes();
+    cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
+    cluster.start_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "has_lost_state=true").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let export = || invoke_export(&cluster, node_id, "--ignore-counter");
+    export().expect_error(1, "may lack the last blocks").await;
+    fs::remove_file(cluster.get_state_path(node_id, StatePart::Data).join("log.dirty")).unwrap();
+    export().run().await.expect_exit_code(0);
 }
 
 #[tokio::test]
