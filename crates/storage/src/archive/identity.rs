@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter};
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Manifest};
 use crate::file_id::FileId;
+use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 /// Holds the ledger ID as text: directly below the URL, and as the marker below a log's prefix.
@@ -60,8 +61,11 @@ impl ArchiveWriter {
     }
 
     fn claim_url(&mut self, is_empty: bool) -> Result<(), StorageError> {
-        if let Some(directory) = self.archive.bucket.find_directory().filter(|_| is_empty) {
-            file::create_directory(&directory)?;
+        if is_empty {
+            self.check_other_parts()?;
+            if let Some(directory) = self.archive.bucket.find_directory() {
+                file::create_directory(&directory)?;
+            }
         }
         let has_ledger_id = self.run_request(self.check_ledger_id())?;
         self.run_request(self.check_segments())?;
@@ -71,6 +75,19 @@ impl ArchiveWriter {
         }
         let url = self.url.clone();
         self.update_manifest(|manifest| manifest.url = url)
+    }
+
+    /// A part of the log that has archived nothing uses only a URL that the other parts have confirmed.
+    fn check_other_parts(&self) -> Result<(), StorageError> {
+        for part in [LogPart::First].into_iter().chain(LogPart::list_joined(&self.data_directory)?)
+        {
+            let manifest = Manifest::read(&self.data_directory, part)?;
+            if let Some(manifest) = manifest.filter(|it| it.archived_bytes > 0) {
+                let archive = Archive::from_manifest(self.archive.bucket.clone(), &manifest);
+                self.run_request(archive.read_marker())?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the URL has the ID of another ledger, and returns whether it has this one's.

@@ -28,7 +28,7 @@ const MAX_TAGS_BYTES: u64 = 2 << 20;
 /// The only handle that changes an archive or its manifest. It blocks, outside any async task.
 pub(crate) struct ArchiveWriter {
     pub archive: Arc<Archive>,
-    data_directory: PathBuf,
+    pub(super) data_directory: PathBuf,
     manifest: Manifest,
     /// The manifest gets it once it is known to name this log's archive.
     pub(super) url: String,

@@ -9,8 +9,8 @@ use std::path::Path;
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot};
 use nuvale_storage::{
-    ArchiveOptions, Ledger, LogOffset, LogReader, RecordKind, StorageError, StorageOptions,
-    install_join_snapshot,
+    ArchiveFault, ArchiveOptions, Ledger, LogOffset, LogReader, RecordKind, StorageError,
+    StorageOptions, install_join_snapshot,
 };
 use nuvale_types::fixtures::{build_certificate, sign_configuration_record};
 use nuvale_types::merkle::{SubtreeSource, prove_consistency, prove_inclusion};
@@ -216,6 +216,30 @@ fn an_archived_copy_has_the_part_of_every_join() {
         copies.iter().map(|(_, parts)| parts.len()).eq([3])
     });
     history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn a_new_part_moves_nothing_to_an_unmounted_archive() {
+    let (history, directory, root) =
+        (History::with_blocks(600), tempdir().unwrap(), tempdir().unwrap());
+    let [mount_point, unmounted] = ["archive", "unmounted"].map(|name| root.path().join(name));
+    let (_, options) = build_archive_options(&mount_point);
+    let get_status = |node: &TestNode| node.storage.ledger.get_status().archive.unwrap();
+    let mut retaining_options = options.clone();
+    retaining_options.archive.as_mut().unwrap().max_local_bytes = 1 << 30;
+    let node = join_and_commit(&history, 10..300, directory.path(), retaining_options);
+    wait_until("a segment is archived", || get_status(&node).archived_bytes > 0);
+    drop(node);
+
+    fs::rename(&mount_point, &unmounted).unwrap();
+    let node = join(&history, 310, directory.path(), options);
+    wait_until("several rounds fail", || {
+        get_status(&node).get_error_total(ArchiveFault::Foreign) > 10
+    });
+    assert!(!mount_point.exists());
+    fs::rename(&unmounted, &mount_point).unwrap();
+    let segment_path = directory.path().join("log/joined000002-0000000000.segment");
+    wait_until("the new part is evicted", || !segment_path.exists());
 }
 
 /// Also returns the archive's URL. Every sealed segment is evicted.
