@@ -77,6 +77,10 @@ async fn the_backup_of_a_joined_node_is_complete_and_no_part_of_it_passes_as_com
         let report = audit_copy(&root, copy_segments(&segments[..count]).path()).await;
         assert_eq!(report["may_be_incomplete"], true, "up to {:?}", segments[count - 1]);
     }
+    let copy = copy_segments(&segments[..1]);
+    fs::copy(backup.join("log/join.snapshot"), copy.path().join("log/join.snapshot")).unwrap();
+    let audit = Invocation::new("audit").with_path("--cluster", &root);
+    audit.with_path("--data-dir", copy.path()).run().await.expect_exit_code(3);
 
     cluster.start_and_wait().await;
     cluster.kill_nodes(&[restored]).unwrap();

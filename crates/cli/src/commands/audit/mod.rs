@@ -194,7 +194,8 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
             _ => UnavailableError(error.into()).into(),
         },
         AuditError::Client(error) => error.into(),
-        AuditError::MissingBlock { .. } | AuditError::Storage(StorageError::MissingHistory) => {
+        AuditError::MissingBlock { .. }
+        | AuditError::Storage(StorageError::MissingHistory | StorageError::MissingJoinedLog(_)) => {
             UnavailableError(error.into()).into()
         }
         _ => error.into(),
