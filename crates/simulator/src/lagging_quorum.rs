@@ -6,7 +6,7 @@ use std::time::Duration;
 use nuvale_consensus::NodeState;
 use nuvale_execution::LogRecord;
 
-use crate::{Fault, HostIndex, Simulation, StatePart, Violation};
+use crate::{HostIndex, Simulation, StatePart, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -50,9 +50,10 @@ impl Simulation {
 
         let size = self.environment.checker.get_ledger_size();
         self.submit_entries(0, server, 1);
-        // A restarted host needs its peers' clock announcements (B1) before it can vote.
-        let has_wrong_clocks = self.environment.scenario.faults.contains(&Fault::WrongClocks);
-        let timeout = if has_wrong_clocks { SETUP_TIMEOUT } else { RESUMPTION_TIMEOUT };
+        // B1: the others count the stopped hosts' clocks for 3.5 s, so with more than `f` wrong ones
+        // the restarted host can take another median.
+        let may_disagree_on_time = self.environment.checker.clocks.has_exceeded_fault_model;
+        let timeout = if may_disagree_on_time { SETUP_TIMEOUT } else { RESUMPTION_TIMEOUT };
         let transfer_time =
             Duration::from_secs_f64(lag_bytes / (MIN_LINK_UTILIZATION * bytes_per_second));
         self.require_progress(
