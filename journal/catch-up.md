@@ -157,6 +157,20 @@ Three guesses were wrong.
 - **That the lowest round trip is always low.** A restarted node's only sample can have waited in the queue, which inflates the capacity.
   Samples from a saturated link are now left out.
 
+### What a faulty peer gains from saturation
+
+At first a saturated node also deferred its timeouts, and a peer's backlog counted up to 40 MiB. In the simulator, one faulty peer that sent
+padding at 1 MB/s then stopped appends for the whole 20 s of the test: as the leader, or while the needed node lacked one batch.
+
+| Option | Result |
+|---|---|
+| Defer timeouts without a limit, for 1 s per view, or not at all | Seven real processes on a busy machine, one run each: 6 MB at 1 MB/s took 8.3, 7.8 and 8.1 s with killed peers, and 10.0, 9.0 and 9.6 s with slow ones. The deferral was removed |
+| Remove the saturation rule | The simulated link was one queue, where no proposal overtook its batches, so the rule looked useless. With priority for control messages, the useful share is 33% at worst without the rule, and 73% with it |
+| Count 3 MiB beyond the batches that blocks need | Chosen. One batch of 2 MiB is the least, because a frame shows nothing until it is complete |
+
+With two connected and silent peers, a simulated burst of 10 MB at 1 MB/s ends up to 8 s after its transfer, and up to 7 s with the deferral. The views that
+fail during the burst raise the timeout to 4 s, which each of those leaders then uses.
+
 ### Resuming between sites
 
 With 60 ms between all nodes, a restarted node waited `REJOIN_TIMEOUT` after its transfer, and views then failed at the minimum

@@ -43,6 +43,14 @@ impl Packet {
             }
     }
 
+    fn is_payload(&self) -> bool {
+        matches!(self, Self::Batch(_)) || self.is_message_of(Channel::Payload)
+    }
+
+    fn is_message_of(&self, channel: Channel) -> bool {
+        self.find_message().is_some_and(|message| message.get_channel() == channel)
+    }
+
     pub fn find_message(&self) -> Option<&Message> {
         match self {
             Self::Message(envelope) => Some(&envelope.message),
@@ -70,6 +78,13 @@ struct InboundLink {
     bytes_per_second: f64,
     idle_at: Timestamp,
     carried_bytes: usize,
+    has_control_priority: bool,
+}
+
+impl InboundLink {
+    fn is_prioritized(&self, packet: &Packet) -> bool {
+        self.has_control_priority && packet.is_message_of(Channel::Control)
+    }
 }
 
 #[derive(Default)]
@@ -91,6 +106,12 @@ impl Simulation {
         self.network.inbound_links.entry(index).or_default().bytes_per_second = bytes_per_second;
     }
 
+    /// Control messages then overtake the queue of the host's link, as their own connections let them.
+    pub fn prioritize_control_messages(&mut self, index: HostIndex) {
+        let link = self.network.inbound_links.get_mut(&index).expect("the link has a rate");
+        link.has_control_priority = true;
+    }
+
     /// What has entered the host's link since it got a rate.
     pub fn get_carried_bytes(&self, index: HostIndex) -> usize {
         self.network.inbound_links[&index].carried_bytes
@@ -108,8 +129,9 @@ impl Network {
             .map_or(Duration::ZERO, |link| link.idle_at.saturating_sub(now))
     }
 
-    pub fn is_congested(&self, index: HostIndex, now: Timestamp) -> bool {
+    pub fn is_congested(&self, index: HostIndex, packet: &Packet, now: Timestamp) -> bool {
         self.get_queue_delay(index, now) > MAX_LIVE_QUEUE_DELAY
+            && !self.inbound_links[&index].is_prioritized(packet)
     }
 
     /// What the recipient's transport reports while its link carries `packet`, which entered it last.
@@ -121,10 +143,8 @@ impl Network {
         flight: Range<Timestamp>,
         jitter: Duration,
     ) -> Vec<(Timestamp, Backlog)> {
-        let is_payload = matches!(packet, Packet::Batch(_))
-            || packet.find_message().is_some_and(|it| it.get_channel() == Channel::Payload);
         let queue_delay = self.get_queue_delay(recipient, flight.start);
-        if !is_payload || queue_delay < Backlog::REPORT_INTERVAL {
+        if !packet.is_payload() || queue_delay < Backlog::REPORT_INTERVAL {
             return Vec::new();
         }
         let (bytes, link) = (packet.measure_bytes(), &self.inbound_links[&recipient]);
@@ -164,6 +184,9 @@ impl Network {
             let duration = Duration::from_secs_f64(bytes as f64 / inbound.bytes_per_second);
             inbound.carried_bytes += bytes;
             inbound.idle_at = inbound.idle_at.max(now) + duration;
+            if inbound.is_prioritized(packet) {
+                return [Some(earliest + duration), None];
+            }
             earliest = inbound.idle_at + delay;
         }
         let last_arrival = self.last_arrivals.entry(link).or_default();

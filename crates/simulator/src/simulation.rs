@@ -233,7 +233,8 @@ impl Simulation {
         self.hosts[index].set_connections(connections, self.environment.now);
     }
 
-    fn send_packet(&mut self, from: HostIndex, recipients: Recipients, packet: &Packet) {
+    /// Sends `packet` through the network, as if the host `from` had.
+    pub fn send_packet(&mut self, from: HostIndex, recipients: Recipients, packet: &Packet) {
         let sender = self.hosts[from].identity.node_id();
         // The transport never loses this message, because a new connection repeats it.
         if let Some(Message::PauseLiveTraffic(is_paused)) = packet.find_message() {
@@ -244,7 +245,7 @@ impl Simulation {
             || packet.find_message().is_some_and(Message::is_live_traffic);
         for to in 0..self.hosts.len() {
             let refuses_live_traffic = self.hosts[to].is_live_traffic_paused
-                || self.network.is_congested(to, self.environment.now);
+                || self.network.is_congested(to, packet, self.environment.now);
             let addressee = Recipients::One(self.hosts[to].identity.node_id());
             if ![Recipients::All, addressee].contains(&recipients)
                 || !self.can_authenticate(from, to)

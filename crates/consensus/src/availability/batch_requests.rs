@@ -23,7 +23,7 @@ pub(crate) struct BatchRequests {
     pub link: InboundLink,
     /// The requested batches. A request has failed once a probe of this time is echoed on an idle link.
     echo_times: BTreeMap<Digest, Timestamp>,
-    next_echo_at: Timestamp,
+    echo_requested_at: Timestamp,
     /// Oldest first.
     offers: Vec<(NodeId, Digest)>,
     offered_digests: BTreeMap<NodeId, BTreeSet<Digest>>,
@@ -64,10 +64,13 @@ impl BatchRequests {
         let failed_until = self.link.get_echo_time(now);
         self.echo_times
             .retain(|digest, at| *at > failed_until && pool.find_batch(digest).is_none());
-        if let Some(&echo_at) = self.echo_times.values().min()
-            && environment.timers.is_due(Timer::Fetch, echo_at.max(self.next_echo_at))
-        {
-            self.next_echo_at = now + ECHO_INTERVAL.max(now - echo_at);
+        let Some(&echo_at) = self.echo_times.values().min() else { return };
+        // The probes for the oldest request back off.
+        let due_at = (self.echo_requested_at.checked_sub(echo_at))
+            .map_or(echo_at, |age| self.echo_requested_at + age)
+            .max(self.echo_requested_at + ECHO_INTERVAL);
+        if environment.timers.is_due(Timer::Fetch, due_at) {
+            self.echo_requested_at = now;
             self.link.request_echo(environment);
         }
     }

@@ -8,9 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use nuvale_flow::peer::Backlog;
-use nuvale_types::NodeId;
+use nuvale_types::limits::MAX_BATCH_BYTES;
+use nuvale_types::{Digest, NodeId};
 
+use super::batch_requests::RESPONSE_DELAY;
 use super::served::MIN_BYTES_PER_SECOND;
+use super::{Pool, PooledBatch};
 use crate::environment::Environment;
 use crate::timers::Timer;
 use crate::{Message, Timestamp};
@@ -19,9 +22,9 @@ use crate::{Message, Timestamp};
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same once all backlogs have drained. The transport reports the next one within this time.
 const DRAINED_TIMEOUT: Duration = Duration::from_millis(5);
-/// Above a sender's outbox and socket buffers. A longer backlog without a commit is a flood.
-const MAX_UNCOMMITTED_BYTES: usize = 40 << 20;
-/// How long the measured capacity and the uncommitted bytes outlast the saturation.
+/// A batch shows that it is needed only once it is complete. The rest is for padding and framing.
+const MAX_UNNEEDED_BYTES: usize = MAX_BATCH_BYTES + MAX_PADDING_BYTES;
+/// How long the measured capacity and the unneeded bytes outlast the saturation.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// From the start of a wait to its first padded probe. Each later interval is twice as long.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(5);
@@ -57,8 +60,8 @@ struct SaturatedPeriod {
 pub(crate) struct InboundLink {
     backlogged_peers: BTreeSet<NodeId>,
     saturated_until: Timestamp,
-    /// Each peer's backlog, less its batches that have committed.
-    uncommitted_bytes: BTreeMap<NodeId, usize>,
+    /// Each peer's backlog, less its batches that a block has needed.
+    unneeded_bytes: BTreeMap<NodeId, usize>,
     /// The highest rate at which a probe was answered.
     capacity_bytes_per_second: f64,
     period: Option<SaturatedPeriod>,
@@ -77,9 +80,9 @@ impl InboundLink {
     }
 
     pub fn record_backlog(&mut self, peer: NodeId, backlog: Backlog, now: Timestamp) {
-        let uncommitted_bytes = self.uncommitted_bytes.entry(peer).or_default();
-        *uncommitted_bytes += backlog.received_bytes;
-        if *uncommitted_bytes > MAX_UNCOMMITTED_BYTES {
+        let unneeded_bytes = self.unneeded_bytes.entry(peer).or_default();
+        *unneeded_bytes += backlog.received_bytes;
+        if *unneeded_bytes > MAX_UNNEEDED_BYTES {
             return self.end_backlog(peer, now);
         }
         let duration =
@@ -100,14 +103,21 @@ impl InboundLink {
         }
     }
 
-    /// Takes the sender and the length of each batch of a commit.
-    pub fn record_commit(&mut self, mut batches: impl Iterator<Item = (NodeId, usize)>) {
-        while !self.uncommitted_bytes.is_empty()
-            && let Some((sender, committed_bytes)) = batches.next()
+    /// Takes the batches of blocks that this node needs. Each batch in `pool` counts once.
+    pub fn record_needed_batches<'block>(
+        &mut self,
+        mut digests: impl Iterator<Item = &'block Digest>,
+        pool: &mut Pool,
+    ) {
+        while !self.unneeded_bytes.is_empty()
+            && let Some(digest) = digests.next()
         {
-            let bytes = self.uncommitted_bytes.remove(&sender);
-            let remaining_bytes = bytes.and_then(|bytes| bytes.checked_sub(committed_bytes));
-            self.uncommitted_bytes.extend(remaining_bytes.map(|bytes| (sender, bytes)));
+            let Some(PooledBatch { batch, source, .. }) = pool.mark_as_needed(digest) else {
+                continue;
+            };
+            let bytes = self.unneeded_bytes.remove(&source.sender);
+            let remaining_bytes = bytes.and_then(|bytes| bytes.checked_sub(batch.encoded().len()));
+            self.unneeded_bytes.extend(remaining_bytes.map(|bytes| (source.sender, bytes)));
         }
     }
 
@@ -127,7 +137,7 @@ impl InboundLink {
         if environment.timers.is_due(Timer::Fetch, self.saturated_until) {
             self.period.take_if(|_| now >= self.saturated_until + PROGRESS_TIMEOUT);
             if now >= self.saturated_until + MEASUREMENT_LIFETIME {
-                (self.capacity_bytes_per_second, self.uncommitted_bytes) = Default::default();
+                (self.capacity_bytes_per_second, self.unneeded_bytes) = Default::default();
             }
             return;
         }
@@ -202,8 +212,10 @@ impl InboundLink {
         };
         let index = self.probes.iter().position(is_match);
         let Some(probe) = index.and_then(|index| self.probes.remove(index)) else { return };
-        self.echoed_at = self.echoed_at.max(probe.sent_at);
         let elapsed = now - probe.sent_at;
+        // Long round trips vary by more than `RESPONSE_DELAY`, and this is the shortest of several.
+        let jitter = elapsed.min(ECHO_TIMEOUT).saturating_sub(RESPONSE_DELAY) / 2;
+        self.echoed_at = self.echoed_at.max(probe.sent_at.saturating_sub(jitter));
         let transmission_time = elapsed - round_trip.min(elapsed) * 7 / 8;
         let rate = bytes as f64 / transmission_time.as_secs_f64().max(1e-6);
         let previous_rate = self.get_saturating_rate();

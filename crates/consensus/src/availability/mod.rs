@@ -83,6 +83,14 @@ impl Availability {
         &mut self.batch_requests.link
     }
 
+    /// Call it at each step, before blocks are validated. A faulty node can propose in any later view.
+    pub fn measure_link(&mut self, view: View, chain: &Chain, environment: &mut Environment) {
+        let blocks = chain.iter_pending().filter(|pending| pending.id.view <= view);
+        let digests = blocks.flat_map(|pending| &pending.block.batch_digests);
+        self.batch_requests.link.record_needed_batches(digests, &mut self.pool);
+        self.batch_requests.link.measure_capacity(environment);
+    }
+
     /// Whether this node's link has been saturated for longer than a load peak lasts.
     pub fn is_waiting_for_link(&self, now: Timestamp) -> bool {
         self.batch_requests.link.get_saturated_duration(now)
@@ -197,9 +205,7 @@ impl Availability {
     pub fn apply_commit(&mut self, commit: &Commit, chain: &Chain, environment: &mut Environment) {
         for block in &commit.blocks {
             let digests = block.full_block.block.batch_digests.iter();
-            let pooled = digests.filter_map(|digest| self.pool.find_uncommitted(digest));
-            (self.batch_requests.link)
-                .record_commit(pooled.map(|it| (it.source.sender, it.batch.encoded().len())));
+            self.batch_requests.link.record_needed_batches(digests, &mut self.pool);
             self.pool.retire_batches(&block.full_block.batches);
         }
         let own_source = Source::from_origin(self.config.node_id);

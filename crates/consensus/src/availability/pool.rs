@@ -46,6 +46,7 @@ pub(crate) struct PooledBatch {
     pub source: Source,
     pub arrived_at: Timestamp,
     arrival_index: u64,
+    is_marked_as_needed: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -85,6 +86,12 @@ impl Pool {
         self.uncommitted.get(digest)
     }
 
+    /// Returns the uncommitted batch, unless an earlier call has.
+    pub fn mark_as_needed(&mut self, digest: &Digest) -> Option<&PooledBatch> {
+        let pooled = self.uncommitted.get_mut(digest)?;
+        (!std::mem::replace(&mut pooled.is_marked_as_needed, true)).then_some(pooled)
+    }
+
     pub fn iter_sources(&self) -> impl Iterator<Item = Source> {
         self.sources.keys().copied()
     }
@@ -114,8 +121,16 @@ impl Pool {
         queue.bytes += bytes;
         self.uncommitted_bytes += bytes;
         self.arrival_count += 1;
-        self.uncommitted
-            .insert(batch.digest(), PooledBatch { batch, source, arrived_at: now, arrival_index });
+        self.uncommitted.insert(
+            batch.digest(),
+            PooledBatch {
+                batch,
+                source,
+                arrived_at: now,
+                arrival_index,
+                is_marked_as_needed: false,
+            },
+        );
         std::iter::from_fn(|| self.evict_batch(source)).collect()
     }
 

@@ -217,6 +217,10 @@ impl Chain {
         })
     }
 
+    pub fn iter_pending(&self) -> impl Iterator<Item = &PendingBlock> {
+        self.pending.values()
+    }
+
     pub fn is_batch_awaited(&self, digest: &Digest) -> bool {
         self.pending.values().any(|pending| pending.block.batch_digests.contains(digest))
     }

@@ -109,7 +109,7 @@ impl Replica {
         self.set_time(now);
         let tick_at = self.environment.now() + self.config.settings.heartbeat_interval;
         self.environment.timers.reset(tick_at);
-        self.availability.link_mut().measure_capacity(&mut self.environment);
+        self.availability.measure_link(self.core.view(), self.core.chain(), &mut self.environment);
         self.commit_fetched_blocks();
         self.validate_blocks();
         self.advance_recovery_plans();
@@ -203,18 +203,13 @@ impl Replica {
         let is_behind = self.catch_up.is_transferring(chain) || chain.is_far_behind();
         self.availability.scan_pool(timeout, is_behind, chain, &mut self.environment);
         let offered_at = self.availability.find_oldest_offer_time();
-        // V1: the leader is not at fault while this node's own link delays the batches.
-        let is_waiting_for_link = self.availability.is_waiting_for_link(self.environment.now());
-        if is_waiting_for_link {
+        if self.availability.is_waiting_for_link(self.environment.now()) {
             self.pacemaker.record_saturated_link(self.environment.now());
-        } else {
-            self.pacemaker.check_leader(participation, offered_at, chain, &mut self.environment);
         }
+        self.pacemaker.check_leader(participation, offered_at, chain, &mut self.environment);
         self.pacemaker.send_recorded_timeout(self.core.counter(), &mut self.environment);
         // V1: while the others wait for this node, further views would only raise their backoff.
-        let may_join = participation.may_report
-            && !is_waiting_for_link
-            && !self.catch_up.is_transferring(chain)
+        let may_join = participation.may_report && !self.catch_up.is_transferring(chain)
             || self.catch_up.is_ledger_growing(&self.config.settings, self.environment.now());
         if let Some(view) = self.pacemaker.poll_next_view(may_join, &mut self.environment) {
             self.enter_view(view);

@@ -66,10 +66,13 @@ fn an_idle_link_delays_no_request() {
 }
 
 #[test]
-fn a_second_holder_is_asked_once_the_first_has_had_a_round_trip() {
-    for round_trip_ms in [1, 60] {
+fn a_second_holder_is_asked_once_the_first_has_had_a_round_trip_and_its_jitter() {
+    for (round_trip_ms, jitter_ms) in [(1, 0), (60, 40)] {
         let network = Network { round_trip_ms, ..FAST_NETWORK };
-        assert_eq!(measure_request_ms(network, &[FAULTY_PEER, HONEST_PEER]), 15 + round_trip_ms);
+        assert_eq!(
+            measure_request_ms(network, &[FAULTY_PEER, HONEST_PEER]),
+            15 + round_trip_ms + jitter_ms
+        );
     }
 }
 
@@ -89,5 +92,17 @@ fn a_saturated_link_delays_a_request_until_the_backlog_is_a_flood() {
     let network =
         Network { link_bytes_per_ms: 10_000, backlog_bytes_per_ms: 10_000, ..FAST_NETWORK };
     let delay_ms = measure_request_ms(network, &[HONEST_PEER]);
-    assert!((4194..4300).contains(&delay_ms), "{delay_ms} ms");
+    assert!((314..420).contains(&delay_ms), "{delay_ms} ms");
+}
+
+#[test]
+fn a_long_wait_does_not_delay_the_probes_for_the_next_request() {
+    let (mut requests, mut environment) = (BatchRequests::default(), build_environment(NodeId(0)));
+    for age in [Duration::from_millis(200), RESPONSE_DELAY] {
+        requests.send_request(HONEST_PEER, vec![Digest::ZERO], RESPONSE_DELAY, &mut environment);
+        environment.take_outputs();
+        environment.advance_time(age);
+        requests.expire_requests(&Pool::default(), &mut environment);
+        assert_eq!(environment.take_outputs().len(), 3, "after {age:?}");
+    }
 }
