@@ -29,3 +29,9 @@ A receipt of a later epoch needs every epoch proof, and each holds a whole confi
 keys. On every line they would multiply the output by more than ten. On the first line only, a single line
 copied from a small output would not verify. So lines carry them until 32 MiB is spent, and after that only the
 first line of each new epoch does.
+
+## SIGABRT after an error message
+
+10 of 4,000 failing `append` commands ended with SIGABRT on a loaded machine. AWS-LC's exit handler locks every thread's random generator.
+A thread that first uses its generator afterward takes its own lock twice, and the library aborts. The command line now exits without
+handlers. The SDK cannot do that to its application, so its handshakes take their randomness from the operating system.

@@ -124,23 +124,91 @@ drained at a fraction of the capacity. Writers judged nodes with probes, trials,
 latency estimators, and none of them knew a node's load.
 
 **Design.** Credit is a constant budget, divided by what each node has originated. A writer hedges after a fixed delay that only
-several nodes together can raise. Nodes shed writers by their share of the certificates. These adaptive rules are left in `flow`:
-
-| Rule | Why it is there |
-|---|---|
-| Earned credit | An equal split starves the node of the busiest member |
-| Its limit by the commit rate | The constant budget is a queue of seconds in a slow cluster |
-| Group interval | 4,000 writers saturate the processors, and the queue grows without bound: see `group-interval.md` |
-| Batch interval, and the forward and block intervals of a large cluster | Short batches verify slowly and cost wake-ups: see `event-loops.md` and `large-clusters.md` |
-| The writer's interval per submission in flight | A distant writer uses up its window at once, and then waits for a whole round trip |
-| Hedge delay | In a cluster that is slower than 25 ms, every submission is sent twice |
-| Placement | Writers stay on a slow node or on the leader while others have spare capacity |
-| Proximity | Writers use a node of another site |
-| The overload period | Every entry of an overloading member waits for its whole timeout |
-
-These are the reasons from the design and from the failures seen while building it. The rules were not removed one at a time afterwards.
+several nodes together can raise. Nodes shed writers by their share of the certificates.
 
 | Wrong guess | What happened |
 |---|---|
 | The retry budget bounds the connections of an outage | It is per process, and each member is a process. A pause of 3 s opened 4,550 connections for 700 writers, with 100 or with 70 retries a second. Quadrupling the standby timeout brought it under the test's limit of 4,200 (simulated) |
 | The node that answers first has done the work | A hedge's commit answers both calls, so a censoring node can answer first and keep its writer: p99 112 ms, simulated. A receipt for a hedged submission now counts for a standby that has won before. A complete fix needs the batch's origin in the response |
+
+## What fails without each adaptive rule
+
+The goal was at most 12 rules that adapt timing or routing to a measurement. **It is missed.** Counting each one that can be switched off
+alone, 57e29c2 had 48: 27 in `flow` and 21 in `consensus`. Three were deleted, which leaves 45. Fixed timeouts, the retry budget and
+plain retry backoffs are not counted. Nor are two rules of the SDK that no simulation runs: its turn interval, and its order of confirming nodes.
+
+Each rule was switched off alone at 57e29c2, for its crate's unit tests and for runs that aim at its purpose. **Every figure is simulated.**
+A run has 1 to 26 s of load and one seed, unless stated. Seeds differ by more than 25% on `measured`, so smaller differences are weak evidence.
+The default is 7 nodes on `lan`, and latencies are in ms. A test is listed where no run showed a difference.
+
+| Rule | Case | With | Without |
+|---|---|---|---|
+| **Ingress** | | | |
+| Earned credit | `measured`, one member sends 60% of 150,000/s | p99 794 | 2,224 |
+| Its limit by the commit rate | Five runs of overload or outage were no worse without it | | A unit test of lasting overload queues for 344 ms |
+| Group interval | `measured`, 4,000 writers | p50 108, p99 1,076 | 215, 3,559 |
+| Batch interval | `measured`, 31 nodes, 150,000/s | p99 96 | 351 |
+| Shedding writers | `measured`, 150,000/s | p99 99 | 889 |
+| **Relays** | `measured`, 31 nodes | | |
+| Forward interval | 150,000/s. No difference at 100,000/s or at 100 nodes | p99 96 | 113 |
+| Block interval | 100,000/s | p99 64 | 72 |
+| More relays for long batches | 150,000/s. Two overloaded runs had a lower p99 without it | p99 96 | 117 |
+| Avoiding relays without votes | 10 nodes pause | p99 392 | 1,271, and 2 leader changes |
+| Avoiding relays with slow votes | 100,000/s | p99 64 | 75 |
+| Demoting a relay after a fetch | `lan`, 10 silent or slow relays, last second | p99 9 | 34 |
+| **Writers and reads** | | | |
+| Hedging, and moving after two wins | One node withholds batches, one pauses | No failure | 8,068 appends fail |
+| Hedge delay | Round trips of 60 ms, 40 writers | 12 connections | 136, at the same latency |
+| Leaving a node that is late again | Two nodes send 40 ms late, last second | p99 12 | 103 |
+| Time allowed per byte in flight | The quorum needs a link of 100 Mbit/s, bursts, three seeds | p99 512 to 582 | 560 to 720 |
+| Hedge debt | The same | p50 176 to 225 | 256 to 281 |
+| Holding entries behind an overdue submission | Power loss of 3 s. After a partition it gained nothing | Pool of 4 MB | 13 MB |
+| Limit on the span in flight | `measured`, partition of 3 s | p99 3,631, pool of 38 MB | 4,051, 57 MB |
+| Interval per submission in flight | Round trips rise to 60 ms, the next second, three seeds | p99 158 to 257 | 295 to 350 |
+| Rejecting early under overload | `measured`, one member sends 83% of 200,000/s | 1.18 million fail | 1.54 million |
+| Proximity | `three-sites` | p99 26 | 36 |
+| Remembering faulty nodes | Two nodes are cut off | Reads have a p99 of 2 | 205 |
+| Returning to the preferred node | No difference after a restart, where shedding moves writers too | | Three unit tests: a writer never returns |
+| Retrying the preferred node first | No difference after a power loss | | In a unit test, 150 of 700 writers reach it, not 500 or more |
+| Reconnecting after another writer's reset | The same. Simulated restarts close every connection | | Two unit tests of a power loss |
+| Reading at the last fallback node | No clear difference in four runs. It is for a client without a writer, whose node lags | | Only its own unit test |
+| **Pacemaker** | | | |
+| Limits that follow the round delay | Round trips of 60 ms | p99 182 | 333, and 4 leader changes |
+| Backoff after failed views | Disks become 400 times slower, and the leader dies | No failure | No view commits, and 15,028 fail |
+| Replacing a slow leader | `slow-leader`, last second | p99 6 | 72 |
+| Suspending failed leaders | Two nodes run `abuse-rejoins` | p99 155 | 1,550 |
+| Six round trips for a view's first commit | Two tests of `slow_links.rs` | | Both fail, one with 14 leader changes |
+| Handover by a remote leader | It fired in none of four runs | | Only its own unit test |
+| **Proposer** | | | |
+| Waiting for the leader's disk | Disks 8 times slower, three seeds. On `measured`, two seeds of three had a lower p99 without it | p99 34 to 36 | 33 to 36. **Nothing needs it** |
+| Delay of the leader's own batches | `measured`, 31 nodes, 100,000/s | p99 64 | 96 |
+| Deferring late sources | Two nodes withhold batches | p50 4.6 | 35, and 2 leader changes. But see below |
+| **Availability** | | | |
+| Fetch delay by the round delay | The link of 100 Mbit/s | p99 545 | 1,120 |
+| Fetch delay by the commit latency | `measured`, 100 nodes. `large-clusters.md` has a larger effect on real machines | p99 88 | 95 |
+| Offer delay by the commit latency | The same | p99 88 | 97 |
+| No fetch on a saturated link | A test of `slow_links.rs` | | 3.4 MB carried for 2 MB, and 7 leader changes |
+| No fetch while a lagging node progresses | Five of six runs were equal, and one was better without it | | Only its own unit test |
+| **Catch-up** | | | |
+| Rate that includes the ledger's growth | A test of `catch_up.rs` | | The node loses ground |
+| Pausing the live traffic | The same, on a link of 1 MB/s | At least 2.1 MB of 3 MB stored | 0.24 MB |
+| Window per peer | Unit tests of transfers over modeled links | | Six fail |
+| Taking over a slow request | The same | | Two fail |
+| Suspending a slow peer | The same | | One fails |
+
+These three are now constants. No test needed them, and no run was clearly worse without them:
+
+| Deleted rule | Runs without it |
+|---|---|
+| The gap timeout followed the round delay | Equal at 31 and 100 nodes. With 10 of 31 killed at 150,000/s, p99 was 765 against 944, and with 10 paused 431 against 392 |
+| Catch-up started after twice the commit latency | Equal with slow links, slow processors and slow disks |
+| A read gave its first node twice the latency of the probe that answered | Equal latencies in four runs, and 1.6% more connections after a pause |
+
+The runs also showed two weaknesses, which are open:
+
+- **Two nodes that withhold batches keep a few writers for 3.5 s.** At 20,000/s, p99 is 2.6 s meanwhile, or 1.1 s with a process per member.
+  The faulty node answers each hedged submission first, so the standby never wins, and the backlog drains one hedge at a time. Counting every
+  receipt of a hedged submission for the standby cut that p99 to 208 ms. But it doubled the pool after a partition, left a node 50,000 entries
+  behind, and failed two unit tests. Two narrower conditions failed appends there. The writer needs to know the batch's origin.
+- **A leader that sent 10 ms late was not replaced in 26 s.** The likely cause, not confirmed: a node measures its distance only with its own
+  batches, and this one's writers had left.

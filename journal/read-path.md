@@ -114,3 +114,14 @@ An unreadable page is returned as bytes that fail every checksum, so all existin
 would pass for preallocated space. At the end of the log such a page counts as damage, not as a torn
 write, because it may hide a later write. The first test of two faults at once never finished: a page of
 the block table is rebuilt from blocks whose repair needs that page. That limit is in `docs/storage.md`.
+
+## Confirmations while nodes are down
+
+Seven nodes on one idle machine, 4,000 connections at 150,000/s, and two nodes killed: random reads had a p99 of 1,512 ms. A request for
+a confirmation was pinned to its node, so it retried a refused connection until 250 ms had passed, and only then asked the next node, which
+was dead too. Each of the clients learned that by itself. A node is now replaced at its first failure, and nodes with a fault that the
+process knows come last. The p99 is 28 ms. These are one run each.
+
+At 31 nodes, 100 random reads a second raise the generator's descriptors from 840 to 4,420, before and after. That is no leak: a connection
+belongs to one member's key, and each of about 360 members that read needs `max_faulty` = 10 more nodes to confirm a hidden leaf.
+A loaded machine had reached 7,105, probably through probes. Unanswered ones now close their connections. That case was not measured again.

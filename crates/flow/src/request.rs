@@ -11,7 +11,7 @@ use rand::SeedableRng;
 
 use crate::health::Fault;
 use crate::router::Rotation;
-use crate::timeouts::{MAX_PROBES, draw_probe_timeout, get_trial_timeout};
+use crate::timeouts::{MAX_PROBES, SLOW_LATENCY, draw_probe_timeout};
 use crate::{Failure, Random, Router, Timestamp};
 
 /// Which nodes a request tries.
@@ -169,11 +169,10 @@ impl Request {
         let get_latency = |started_at| now.saturating_sub(started_at + self.wait);
         let own =
             self.attempts.iter().find(|(id, _)| *id == node_id).expect("the attempt has started");
-        let timeout = get_trial_timeout(get_latency(own.1));
         let slower = self
             .attempts
             .iter()
-            .filter(|(_, start)| *start < own.1 && get_latency(*start) > timeout);
+            .filter(|(_, start)| *start < own.1 && get_latency(*start) > SLOW_LATENCY);
         let unresponsive: Vec<_> = slower.map(|(id, _)| *id).collect();
 
         let router = &self.rotation.router;

@@ -35,11 +35,6 @@ pub fn draw_probe_timeout(node_count: usize, probe_count: u32, random: &mut Rand
     timeout.mul_f64(random.random_range(1.0..1.25))
 }
 
-/// How long a node may take before one that has answered in `latency` counts as doing better.
-pub fn get_trial_timeout(latency: Duration) -> Duration {
-    (2 * latency).clamp(SLOW_LATENCY, MAX_PROBE_TIMEOUT)
-}
-
 /// The delay after `failure_count` consecutive attempts have ended with an error.
 pub fn draw_retry_delay(failure_count: u32, is_pinned: bool, random: &mut Random) -> Duration {
     let immediate_count = if is_pinned { 0 } else { IMMEDIATE_RETRY_COUNT };
