@@ -186,12 +186,12 @@ impl Archive {
 /// Returns `timeout` once the upload of `payload` has not advanced for that long. The library has no
 /// callback for progress, but its connection holds a reference to just the chunks that it is sending.
 async fn wait_for_stall(payload: &PutPayload, timeout: Duration) -> Duration {
-    let (mut last_index, mut last_progress_time) = (None, Instant::now());
+    let (mut last_index, mut last_progress_time) = (None, tokio::time::Instant::now());
     while last_progress_time.elapsed() < timeout {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL.min(timeout)).await;
         let index = payload.iter().position(|chunk| !chunk.is_unique());
         if index != last_index {
-            (last_index, last_progress_time) = (index, Instant::now());
+            (last_index, last_progress_time) = (index, tokio::time::Instant::now());
         }
     }
     timeout
@@ -199,9 +199,10 @@ async fn wait_for_stall(payload: &PutPayload, timeout: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
-    use std::net::TcpListener;
-    use std::thread;
+    use std::sync::mpsc;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
 
     use super::*;
     use crate::archive::{Bucket, CHUNK_BYTES, FileSet, s3};
@@ -212,21 +213,26 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(3);
 
     /// Sends one request to a server that reads `read_chunk_count` chunks, and responds if that is all.
-    fn upload_to_slow_server(read_chunk_count: usize) -> Result<(), ArchiveFault> {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    /// The paused clock advances by `READ_INTERVAL` per chunk, and runs freely once the server stalls.
+    async fn upload_to_slow_server(read_chunk_count: usize) -> Result<(), ArchiveFault> {
+        // While a blocking task runs, waiting for a socket does not advance the paused clock.
+        let (clock_guard, receiver) = mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let _server = thread::spawn(move || {
-            let (mut socket, _) = listener.accept().unwrap();
+        let _server = tokio::spawn(async move {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            let mut chunk = vec![0; CHUNK_BYTES];
             for _ in 0..read_chunk_count {
-                thread::sleep(READ_INTERVAL);
-                socket.read_exact(&mut [0; CHUNK_BYTES]).unwrap();
+                tokio::time::advance(READ_INTERVAL).await;
+                socket.read_exact(&mut chunk).await.unwrap();
             }
-            if read_chunk_count == CHUNK_COUNT {
-                socket
-                    .write_all(b"HTTP/1.1 200 OK\r\netag: 1\r\ncontent-length: 0\r\n\r\n")
-                    .unwrap();
+            let is_complete = read_chunk_count == CHUNK_COUNT;
+            if is_complete {
+                let response = b"HTTP/1.1 200 OK\r\netag: 1\r\ncontent-length: 0\r\n\r\n";
+                socket.write_all(response).await.unwrap();
             }
-            socket
+            (socket, is_complete.then_some(clock_guard))
         });
         let variables = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
         let store = s3::build_s3_store("s3://b", variables.map(|it| (it.into(), endpoint.clone())));
@@ -236,16 +242,18 @@ mod tests {
             PutPayload::from_iter((0..CHUNK_COUNT).map(|_| Bytes::from(vec![0; CHUNK_BYTES])));
         let path = bucket.get_path("object");
         let request = archive.run_write("object", &payload, store.put(&path, payload.clone()));
-        bucket.get_runtime().block_on(request).map(drop).map_err(|error| error.fault)
+        let (started_at, result) = (tokio::time::Instant::now(), request.await);
+        assert!(started_at.elapsed() >= TIMEOUT, "{result:?} after {:?}", started_at.elapsed());
+        result.map(drop).map_err(|error| error.fault)
     }
 
-    #[test]
-    fn an_upload_that_advances_outlasts_the_timeout() {
-        assert_eq!(upload_to_slow_server(CHUNK_COUNT), Ok(()));
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_advances_outlasts_the_timeout() {
+        assert_eq!(upload_to_slow_server(CHUNK_COUNT).await, Ok(()));
     }
 
-    #[test]
-    fn an_upload_that_stalls_times_out() {
-        assert_eq!(upload_to_slow_server(10), Err(ArchiveFault::Slow));
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_stalls_times_out() {
+        assert_eq!(upload_to_slow_server(10).await, Err(ArchiveFault::Slow));
     }
 }
