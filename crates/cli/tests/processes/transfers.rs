@@ -21,8 +21,16 @@ async fn start_with_lag(node_count: u16, lag_bytes: usize) -> TestCluster {
 
 /// Uses a node with a fast link, so that only the inbound link of `LAGGING_ID` limits the commits.
 fn append_bytes(cluster: &TestCluster, byte_count: usize) -> impl Future<Output = ()> + use<> {
+    append_bytes_with_options(cluster, byte_count, "--node 2")
+}
+
+fn append_bytes_with_options(
+    cluster: &TestCluster,
+    byte_count: usize,
+    options: &str,
+) -> impl Future<Output = ()> + use<> {
     let input = ("x".repeat(ENTRY_BYTES) + "\n").repeat(byte_count / ENTRY_BYTES);
-    let append = cluster.invoke_as_member(1, "append --node 2 --timeout 60s --lines -");
+    let append = cluster.invoke_as_member(1, &format!("append --timeout 60s --lines - {options}"));
     async move {
         append.with_input(input).run().await.expect_exit_code(0);
     }
@@ -102,6 +110,7 @@ async fn check_catch_up(
         "{bytes_per_second} B/s, {fault:?}: current after {transfer_time:?}, next commit after {:?}",
         started_at.elapsed()
     );
+    append_bytes_with_options(&cluster, ENTRY_BYTES, "").await;
 }
 
 #[tokio::test]
@@ -111,7 +120,7 @@ async fn a_node_that_the_quorum_needs_catches_up() {
 
 async fn check_every_rate(fault: PeerFault) {
     for (bytes_per_second, lag_bytes) in
-        [(1e6, 10_000_000), (15e6, 100_000_000), (250e6, 250_000_000)]
+        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 250_000_000)]
     {
         check_catch_up(7, bytes_per_second, lag_bytes, fault).await;
     }
@@ -165,6 +174,23 @@ async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize,
 #[tokio::test]
 async fn a_burst_commits_although_the_quorum_needs_a_node_on_a_slow_link() {
     check_burst(4, 1e6, 3_000_000, PeerFault::Killed).await;
+}
+
+/// The writer may move to the node on the slow link, and send it the entries again.
+#[tokio::test]
+async fn a_burst_commits_over_a_slow_link_if_the_writer_chooses_its_nodes() {
+    const BURST_BYTES: usize = 3_000_000;
+    let mut cluster = TestCluster::start_with_shaped_links(4).await;
+    apply_fault(&mut cluster, PeerFault::Killed);
+    cluster.append_lines(0, "first\n").await;
+    let links = cluster.get_links().unwrap();
+    links.set_shape(LAGGING_ID, build_shape(1e6));
+    // The last entry follows all copies that are still queued.
+    for byte_count in [BURST_BYTES, ENTRY_BYTES] {
+        append_bytes_with_options(&cluster, byte_count, "").await;
+    }
+    let carried_bytes = links.get_received_bytes(LAGGING_ID) as usize;
+    assert!(carried_bytes < 8 * BURST_BYTES, "carried {carried_bytes} bytes");
 }
 
 #[tokio::test]
