@@ -48,7 +48,10 @@ fn on_one_chain_the_highest_block_in_two_reports_is_the_base() {
 #[test]
 fn a_higher_view_outranks_a_longer_chain() {
     let old = "p1 a2 a3 a4";
-    assert_base([(1, 1, old), (2, 1, old), (3, 1, old), (4, 1, old), (5, 2, "b2 b3")], "b2");
+    for (new, expected) in [("p1 b2", "p1"), ("b2 b3", "b2")] {
+        assert_base([(1, 1, old), (2, 1, old), (3, 1, old), (4, 1, old), (5, 2, new)], expected);
+    }
+    assert_base([(1, 1, old), (2, 1, old), (3, 1, old), (4, 2, "p1 b2"), (5, 2, "p1 b2")], "b2");
 }
 
 #[test]
