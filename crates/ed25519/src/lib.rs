@@ -1,12 +1,18 @@
 //! Confirms valid Ed25519 signatures of frequently used keys, several times faster than a general
-//! verifier. It needs AVX-512 IFMA, and confirms nothing without it. See `journal/signatures.md`.
+//! verifier. It needs AVX-512 IFMA or AVX2, and otherwise confirms nothing. See `journal/signatures.md`.
 //!
 //! A ledger has few keys and many signatures. With a table of a key's multiples, `[s]B - [k]A` takes
-//! 96 additions and 7 doublings, eight at a time. This crate never rejects a signature: the caller
+//! 96 additions and 7 doublings, four or eight at a time. This crate never rejects a signature: the caller
 //! passes the unconfirmed ones to `curve25519-dalek`. It handles no secret.
 
 #[cfg(target_arch = "x86_64")]
-mod ifma;
+mod evaluation;
+#[cfg(target_arch = "x86_64")]
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod point;
+#[cfg(target_arch = "x86_64")]
+mod table;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::Scalar;
@@ -27,22 +33,48 @@ pub struct Equation {
     pub k: Scalar,
 }
 
+/// An instruction set for which this crate has field arithmetic.
+#[derive(Clone, Copy, Debug)]
+pub enum Backend {
+    Ifma,
+    Avx2,
+}
+
+impl Backend {
+    pub fn is_supported(self) -> bool {
+        cfg_select! {
+            target_arch = "x86_64" => match self {
+                Self::Ifma => is_x86_feature_detected!("avx512ifma"),
+                Self::Avx2 => is_x86_feature_detected!("avx2"),
+            },
+            _ => false,
+        }
+    }
+
+    /// Like [`confirm_equations`]. An unsupported backend confirms nothing.
+    pub fn confirm_equations(self, equations: &[Equation]) -> Vec<bool> {
+        #[cfg(target_arch = "x86_64")]
+        if self.is_supported() {
+            // SAFETY: `is_supported` has detected the backend's target feature, and each implies AVX2.
+            #[expect(unsafe_code)]
+            return unsafe {
+                match self {
+                    Self::Ifma => {
+                        evaluation::confirm_equations::<field::ifma::IfmaElements, _>(equations)
+                    }
+                    Self::Avx2 => {
+                        evaluation::confirm_equations::<field::avx2::Avx2Elements, _>(equations)
+                    }
+                }
+            };
+        }
+        vec![false; equations.len()]
+    }
+}
+
 /// Returns one item per equation. `true` means that `r` is the canonical encoding of `[s]B - [k]A`,
 /// which every variant of Ed25519 accepts. `false` means that the caller must decide.
 pub fn confirm_equations(equations: &[Equation]) -> Vec<bool> {
-    #[cfg(target_arch = "x86_64")]
-    if is_supported() {
-        // SAFETY: `is_supported` has detected the only target feature that the function enables.
-        #[expect(unsafe_code)]
-        return unsafe { ifma::confirm_equations(equations) };
-    }
-    vec![false; equations.len()]
-}
-
-/// Whether this processor can confirm equations.
-pub fn is_supported() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
-        _ => false,
-    }
+    let backend = if Backend::Ifma.is_supported() { Backend::Ifma } else { Backend::Avx2 };
+    backend.confirm_equations(equations)
 }

@@ -4,7 +4,7 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use nuvale_ed25519::{
-    Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT, confirm_equations, is_supported,
+    Backend, Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT, confirm_equations,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -53,10 +53,12 @@ fn generate_equation() -> impl Strategy<Value = (Equation, bool)> {
 proptest! {
     #[test]
     fn exactly_the_true_equations_of_frequent_keys_are_confirmed(cases in vec(generate_equation(), 0..40)) {
-        let (equations, expected): (Vec<_>, Vec<_>) =
-            cases.into_iter().map(|(equation, holds)| (equation, holds && is_supported())).unzip();
-        confirm_equations(&equations.repeat(MIN_USE_COUNT as usize));
-        prop_assert_eq!(confirm_equations(&equations), expected);
+        let (equations, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();
+        // The first backend builds the tables for both.
+        for backend in [Backend::Avx2, Backend::Ifma].into_iter().filter(|it| it.is_supported()) {
+            backend.confirm_equations(&equations.repeat(MIN_USE_COUNT as usize));
+            prop_assert_eq!(&backend.confirm_equations(&equations), &expected, "{:?}", backend);
+        }
     }
 }
 
@@ -65,9 +67,11 @@ proptest! {
     #[test]
     fn exactly_the_true_equations_of_a_bulk_call_are_confirmed(cases in vec(generate_equation(), 100..108)) {
         let (equations, expected): (Vec<_>, Vec<_>) =
-            cases.into_iter().map(|(equation, holds)| (equation, holds && is_supported())).unzip();
+            cases.into_iter().unzip();
         let copy_count = 4 * MIN_BULK_EQUATION_COUNT / equations.len();
-        prop_assert_eq!(confirm_equations(&equations.repeat(copy_count)), expected.repeat(copy_count));
+        for backend in [Backend::Avx2, Backend::Ifma].into_iter().filter(|it| it.is_supported()) {
+            prop_assert_eq!(backend.confirm_equations(&equations.repeat(copy_count)), expected.repeat(copy_count));
+        }
     }
 }
 
@@ -80,7 +84,8 @@ fn a_key_without_a_table_does_not_shift_the_other_results() {
     assert!(!confirm_equations(&first_uses).contains(&true));
     let forged = Equation { s: Scalar::ONE, ..frequent };
     let actual = confirm_equations(&[rare, frequent, forged, rare, frequent]);
-    assert_eq!(actual, [false, is_supported(), false, false, is_supported()]);
+    let is_supported = Backend::Avx2.is_supported();
+    assert_eq!(actual, [false, is_supported, false, false, is_supported]);
 }
 
 #[test]
@@ -92,13 +97,16 @@ fn a_key_that_is_not_a_point_is_never_confirmed() {
 }
 
 #[test]
-fn ifma_is_detected_or_its_tests_are_reported_as_skipped() {
-    let has_ifma =
-        std::fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| text.contains("avx512ifma"));
-    assert_eq!(is_supported(), has_ifma);
-    if !has_ifma {
-        // The test harness captures `eprintln!`, but not this.
-        let message = "skipped: the tests of the IFMA arithmetic need AVX-512 IFMA\n";
-        std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
+fn each_backend_is_detected_or_its_tests_are_reported_as_skipped() {
+    for (backend, feature) in [(Backend::Ifma, "avx512ifma"), (Backend::Avx2, "avx2")] {
+        let has_feature =
+            std::fs::read_to_string("/proc/cpuinfo").is_ok_and(|text| text.contains(feature));
+        assert_eq!(backend.is_supported(), has_feature);
+        if !has_feature {
+            // The test harness captures `eprintln!`, but not this.
+            let message =
+                format!("skipped: the tests of the {backend:?} arithmetic need {feature}\n");
+            std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
+        }
     }
 }

@@ -213,7 +213,7 @@ impl<'key> SignatureBatch<'key> {
     }
 
     /// Succeeds if libsodium and OpenSSL accept every signature too: `R` is the canonical encoding of
-    /// `[s]B - [k]A`, and is not of small order. Without AVX-512 IFMA it takes twice the time.
+    /// `[s]B - [k]A`, and is not of small order. Without tables it takes twice the time.
     pub fn verify_strictly(self) -> Result<(), VerifyError> {
         static SMALL_ORDER_POINTS: LazyLock<[CompressedEdwardsY; 8]> =
             LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress()));

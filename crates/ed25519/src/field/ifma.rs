@@ -1,7 +1,4 @@
-//! Arithmetic modulo `p = 2^255 - 19` on eight elements at a time.
-
-#[cfg(test)]
-mod tests;
+//! Eight field elements on the 52-bit multipliers of AVX-512 IFMA.
 
 use std::arch::x86_64::{
     __m512i, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_madd52hi_epu64,
@@ -12,11 +9,9 @@ use std::arch::x86_64::{
 
 use bytemuck::must_cast;
 
-use super::LANE_COUNT;
+use super::{Elements, Encoding, implement_elements};
 
-/// A little-endian integer. Bit 255 is not part of a field element.
-pub type Encoding = [u8; 32];
-
+const LANE_COUNT: usize = 8;
 const LIMB_BITS: u32 = 51;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 /// `2p`, whose every limb is above that of any element.
@@ -42,15 +37,14 @@ fn deinterleave_lanes(low: __m512i, high: __m512i) -> [__m512i; 2] {
 ///
 /// Invariant: every limb is below `2^51 + 2^18`, so it fits the 52 bits that a multiplier reads.
 #[derive(Clone, Copy)]
-pub struct Elements([__m512i; 5]);
+pub struct IfmaElements(pub(super) [__m512i; 5]);
 
-impl Elements {
-    pub const ZERO: Self = Self([splat(0); 5]);
-    pub const ONE: Self = Self([splat(1), splat(0), splat(0), splat(0), splat(0)]);
+implement_elements!(IfmaElements, LANE_COUNT, "avx512ifma");
 
+impl IfmaElements {
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn decode(encodings: [Encoding; LANE_COUNT]) -> Self {
+    fn decode(encodings: [Encoding; LANE_COUNT]) -> Self {
         let vectors: [__m512i; 4] = must_cast(encodings);
         let [low_even, low_odd] = deinterleave_lanes(vectors[0], vectors[1]);
         let [high_even, high_odd] = deinterleave_lanes(vectors[2], vectors[3]);
@@ -69,9 +63,8 @@ impl Elements {
         Self(limbs)
     }
 
-    /// Returns the canonical encodings, which are below `p`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn encode(&self) -> [Encoding; LANE_COUNT] {
+    fn encode(&self) -> [Encoding; LANE_COUNT] {
         // An element is below `2p`. It is at least `p` exactly if adding 19 carries into bit 255.
         let mut quotient = splat(19);
         for limb in self.0 {
@@ -109,7 +102,7 @@ impl Elements {
 
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn add(&self, other: &Self) -> Self {
+    fn add(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for (limb, other) in limbs.iter_mut().zip(&other.0) {
             *limb = add(*limb, *other);
@@ -119,7 +112,7 @@ impl Elements {
 
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn subtract(&self, other: &Self) -> Self {
+    fn subtract(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..5 {
             limbs[index] = subtract(add(limbs[index], splat(TWICE_P[index])), other.0[index]);
@@ -129,7 +122,7 @@ impl Elements {
 
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn multiply(&self, other: &Self) -> Self {
+    fn multiply(&self, other: &Self) -> Self {
         // Each sums at most five halves of products, so it is below `5 * 2^52`.
         let (mut low_halves, mut high_halves) = ([splat(0); 10], [splat(0); 10]);
         for left_index in 0..5 {
@@ -151,36 +144,9 @@ impl Elements {
         Self::propagate_carries(limbs)
     }
 
-    /// Returns `self^(2^square_count) * factor`.
-    #[target_feature(enable = "avx512ifma")]
-    fn square_and_multiply(&self, square_count: u32, factor: &Self) -> Self {
-        let mut power = *self;
-        for _ in 0..square_count {
-            power = power.multiply(&power);
-        }
-        power.multiply(factor)
-    }
-
-    /// Raises to the power `p - 2 = (2^250 - 1) * 2^5 + 11`. The exponent of `ones_n` is `2^n - 1`.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn invert(&self) -> Self {
-        let power_5 = self.square_and_multiply(2, self);
-        let power_11 = power_5.square_and_multiply(1, self);
-        let ones_5 = power_5.square_and_multiply(2, &power_11);
-        let ones_10 = ones_5.square_and_multiply(5, &ones_5);
-        let ones_20 = ones_10.square_and_multiply(10, &ones_10);
-        let ones_25 = ones_20.square_and_multiply(5, &ones_5);
-        let ones_50 = ones_25.square_and_multiply(25, &ones_25);
-        let ones_100 = ones_50.square_and_multiply(50, &ones_50);
-        let ones_125 = ones_100.square_and_multiply(25, &ones_25);
-        let ones_250 = ones_125.square_and_multiply(125, &ones_125);
-        ones_250.square_and_multiply(5, &power_11)
-    }
-
-    /// Negates lane `i` if bit `i` of `lane_mask` is set.
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn negate_lanes(&self, lane_mask: u8) -> Self {
+    fn negate_lanes(&self, lane_mask: u8) -> Self {
         let mut result = Self::ZERO.subtract(self);
         for (negated, original) in result.0.iter_mut().zip(&self.0) {
             *negated = _mm512_mask_blend_epi64(lane_mask, *original, *negated);
@@ -188,13 +154,12 @@ impl Elements {
         result
     }
 
-    /// Returns the even and the odd lanes of the 16 in `self` and `high`.
     #[target_feature(enable = "avx512ifma")]
     #[inline]
-    pub fn deinterleave_lanes(&self, high: &Self) -> [Self; 2] {
+    fn deinterleave_lanes(&self) -> [Self; 2] {
         let (mut even, mut odd) = (Self::ZERO, Self::ZERO);
         for index in 0..5 {
-            [even.0[index], odd.0[index]] = deinterleave_lanes(self.0[index], high.0[index]);
+            [even.0[index], odd.0[index]] = deinterleave_lanes(self.0[index], self.0[index]);
         }
         [even, odd]
     }

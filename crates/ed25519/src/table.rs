@@ -13,9 +13,8 @@ use std::sync::LazyLock;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 
-use super::LANE_COUNT;
-use super::field::{Elements, Encoding};
-use super::point::Addends;
+use crate::field::{Elements, Encoding};
+use crate::point::Addends;
 
 /// `i`: the even square root of -1.
 const SQRT_MINUS_ONE: Encoding = bytemuck::must_cast([
@@ -30,7 +29,7 @@ pub const PASS_COUNT: usize = 8;
 const TEETH_PER_PASS: usize = 256 / PASS_COUNT;
 
 /// Returns the signs of the powers of two whose sum is `scalar`, by pass. A set bit stands for `+`.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx2")]
 pub fn convert_to_signs(scalar: &Scalar) -> [u32; PASS_COUNT] {
     /// `(2^256 - 1) / 2`.
     static OFFSET: LazyLock<Scalar> =
@@ -69,8 +68,7 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
     const ENTRIES_PER_COMB: usize = 1 << (TOOTH_COUNT - 1);
 
     /// Returns `None` unless `point` is of prime order, because the signs are modulo that order.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn new(point: EdwardsPoint) -> Option<Self> {
+    pub fn new<Field: Elements<LANES>, const LANES: usize>(point: EdwardsPoint) -> Option<Self> {
         if !point.is_torsion_free() {
             return None;
         }
@@ -90,12 +88,12 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
                 }
             }
         }
-        Some(Self(convert_to_entries(&sums)))
+        Some(Self(convert_to_entries::<Field, LANES>(&sums)))
     }
 
     /// Appends one term per comb, for the `signs` of one pass. Each entry is prefetched, because a table is
     /// rarely in the processor's cache.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx2")]
     #[inline]
     pub fn push_terms<'table>(&'table self, signs: u32, terms: &mut Vec<Term<'table>>) {
         for comb_index in 0..Self::COMB_COUNT {
@@ -111,10 +109,12 @@ impl<const TOOTH_COUNT: usize> Table<TOOTH_COUNT> {
 }
 
 /// Loads the term at `index` of each lane.
-#[target_feature(enable = "avx512ifma")]
-#[inline]
-pub fn load_addends(terms_by_lane: &[&[Term]; LANE_COUNT], index: usize) -> Addends {
-    let [mut y_plus_x, mut y_minus_x, mut twice_dxy] = [[[0; 32]; LANE_COUNT]; 3];
+#[inline(always)]
+pub fn load_addends<Field: Elements<LANES>, const LANES: usize>(
+    terms_by_lane: &[&[Term]; LANES],
+    index: usize,
+) -> Addends<Field, LANES> {
+    let [mut y_plus_x, mut y_minus_x, mut twice_dxy] = [[[0; 32]; LANES]; 3];
     let mut negation_mask = 0;
     for (lane, terms) in terms_by_lane.iter().enumerate() {
         let Term { entry, is_negative } = terms[index];
@@ -124,26 +124,27 @@ pub fn load_addends(terms_by_lane: &[&[Term]; LANE_COUNT], index: usize) -> Adde
         negation_mask |= u8::from(is_negative) << lane;
     }
     Addends {
-        y_plus_x: Elements::decode(y_plus_x),
-        y_minus_x: Elements::decode(y_minus_x),
-        twice_dxy: Elements::decode(twice_dxy).negate_lanes(negation_mask),
+        y_plus_x: Field::decode(y_plus_x),
+        y_minus_x: Field::decode(y_minus_x),
+        twice_dxy: Field::decode(twice_dxy).negate_lanes(negation_mask),
     }
 }
 
 /// `curve25519-dalek` reveals only a point's `y`. Adding the point `(i, 0)` to `(x, y)` gives
 /// `(iy, ix)`, which reveals `x` too.
-#[target_feature(enable = "avx512ifma")]
-fn convert_to_entries(points: &[EdwardsPoint]) -> Vec<Entry> {
+fn convert_to_entries<Field: Elements<LANES>, const LANES: usize>(
+    points: &[EdwardsPoint],
+) -> Vec<Entry> {
     let offset = CompressedEdwardsY([0; 32]).decompress().expect("(i, 0) is on the curve");
     let translated: Vec<_> = points.iter().map(|point| point + offset).collect();
     let [y, ix] = [points, &translated].map(EdwardsPoint::compress_batch_alloc);
-    let inverse_i = Elements::ZERO.subtract(&Elements::decode([SQRT_MINUS_ONE; LANE_COUNT]));
+    let inverse_i = Field::ZERO.subtract(&Field::decode([SQRT_MINUS_ONE; LANES]));
     let decode_y =
-        |points: &[CompressedEdwardsY; LANE_COUNT]| Elements::decode(points.map(|point| point.0));
+        |points: &[CompressedEdwardsY; LANES]| Field::decode(points.map(|point| point.0));
     let mut entries = Vec::with_capacity(points.len());
     for (y, ix) in y.as_chunks().0.iter().zip(ix.as_chunks().0) {
         let (x, y) = (decode_y(ix).multiply(&inverse_i), decode_y(y));
-        let addends = Addends::from_coordinates(&x, &y, &x.multiply(&y));
+        let addends = Addends::<Field, LANES>::from_coordinates(&x, &y, &x.multiply(&y));
         let (sums, differences) = (addends.y_plus_x.encode(), addends.y_minus_x.encode());
         for (lane, twice_dxy) in addends.twice_dxy.encode().into_iter().enumerate() {
             entries.push(Entry { sum_and_difference: [sums[lane], differences[lane]], twice_dxy });

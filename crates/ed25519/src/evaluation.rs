@@ -1,8 +1,4 @@
-//! Evaluates equations with the 52-bit multipliers of AVX-512 IFMA.
-
-mod field;
-mod point;
-mod table;
+//! Evaluates equations in the lanes of any [`Elements`].
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -12,11 +8,10 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::sync::Cache;
 
-use self::point::Points;
-use self::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
+use crate::field::Elements;
+use crate::point::Points;
+use crate::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
 use crate::{Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT};
-
-const LANE_COUNT: usize = 8;
 
 /// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint. In short calls with hundreds of
 /// keys, more teeth cost more in cache misses than they save in additions.
@@ -39,13 +34,15 @@ struct CachedKey<const TOOTH_COUNT: usize> {
     table: OnceLock<Option<Table<TOOTH_COUNT>>>,
 }
 
-#[target_feature(enable = "avx512ifma")]
-pub fn confirm_equations(equations: &[Equation]) -> Vec<bool> {
+#[target_feature(enable = "avx2")]
+pub fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
+    equations: &[Equation],
+) -> Vec<bool> {
     let mut results = vec![false; equations.len()];
     if equations.len() >= MIN_BULK_EQUATION_COUNT {
-        LARGE_TABLES.confirm_equations(equations, &mut results);
+        LARGE_TABLES.confirm_equations::<Field, LANES>(equations, &mut results);
     }
-    SMALL_TABLES.confirm_equations(equations, &mut results);
+    SMALL_TABLES.confirm_equations::<Field, LANES>(equations, &mut results);
     results
 }
 
@@ -58,14 +55,20 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
     }
 
     /// Evaluates each equation whose item of `results` is false, if its key has a table.
-    #[target_feature(enable = "avx512ifma")]
-    fn confirm_equations(&self, equations: &[Equation], results: &mut [bool]) {
+    #[target_feature(enable = "avx2")]
+    fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
+        &self,
+        equations: &[Equation],
+        results: &mut [bool],
+    ) {
         // Each key is looked up once. Threads that verify the same keys would contend for its cache entry.
         let mut indexes: Vec<_> = (0..equations.len()).filter(|index| !results[*index]).collect();
         let get_key = |index: &usize| -> [u64; 4] { bytemuck::must_cast(equations[*index].key.0) };
         indexes.sort_unstable_by_key(|index| get_key(index)[0]);
         let keys: Vec<_> = (indexes.chunk_by(|left, right| get_key(left) == get_key(right)))
-            .map(|group| (group, self.record_key_uses(&equations[group[0]].key, group.len())))
+            .map(|group| {
+                (group, self.record_key_uses::<Field, LANES>(&equations[group[0]].key, group.len()))
+            })
             .collect();
         let mut tables = Vec::with_capacity(indexes.len());
         for (group, key) in &keys {
@@ -73,25 +76,39 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
                 tables.extend(group.iter().map(|index| (*index, table)));
             }
         }
-        let chunks = split_into_chunks(&tables);
-        let mut terms = Vec::with_capacity(LANE_COUNT * PASS_COUNT * Self::TERMS_PER_PASS);
+        if tables.is_empty() {
+            return;
+        }
+        let basepoint_table = self.basepoint.get_or_init(|| {
+            Table::new::<Field, LANES>(ED25519_BASEPOINT_POINT)
+                .expect("the basepoint is of prime order")
+        });
+        let chunks = split_into_chunks(&tables, LANES);
+        let mut terms = Vec::with_capacity(LANES * PASS_COUNT * Self::TERMS_PER_PASS);
         let mut evaluate_chunk = |chunk: &[(usize, _)]| {
             terms.clear();
             for &(index, table) in chunk {
-                self.push_terms(&equations[index], table, &mut terms);
+                Self::push_terms(&equations[index], table, basepoint_table, &mut terms);
             }
-            Self::sum_terms(&terms)
+            Field::vectorize(
+                #[inline(always)]
+                || Self::sum_terms::<Field, LANES>(&terms),
+            )
         };
         let points: Vec<_> = chunks.iter().map(|chunk| evaluate_chunk(chunk)).collect();
-        for (chunk, encodings) in chunks.iter().zip(Points::compress_all(&points)) {
+        let encodings = Field::vectorize(
+            #[inline(always)]
+            || Points::compress_all(&points),
+        );
+        for (chunk, encodings) in chunks.iter().zip(encodings) {
             for (&(index, _), actual) in chunk.iter().zip(encodings) {
                 results[index] = actual == equations[index].r.0;
             }
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
-    fn record_key_uses(
+    #[target_feature(enable = "avx2")]
+    fn record_key_uses<Field: Elements<LANES>, const LANES: usize>(
         &self,
         key: &CompressedEdwardsY,
         use_count: usize,
@@ -101,22 +118,19 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
         let record_use =
             |_| cached.use_count.fetch_add(1, Ordering::Relaxed) + 1 == self.min_use_count;
         if cached.table.get().is_none() && (0..use_count).any(record_use) {
-            cached.table.get_or_init(|| Table::new(-key.decompress()?));
+            cached.table.get_or_init(|| Table::new::<Field, LANES>(-key.decompress()?));
         }
         cached
     }
 
     /// Appends the terms of `[s]B - [k]A`, by pass.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx2")]
     fn push_terms<'table>(
-        &'table self,
         equation: &Equation,
         key_table: &'table Table<KEY_TEETH>,
+        basepoint_table: &'table Table<BASEPOINT_TEETH>,
         terms: &mut Vec<Term<'table>>,
     ) {
-        let basepoint_table = self.basepoint.get_or_init(|| {
-            Table::new(ED25519_BASEPOINT_POINT).expect("the basepoint is of prime order")
-        });
         for (k, s) in convert_to_signs(&equation.k).into_iter().zip(convert_to_signs(&equation.s)) {
             key_table.push_terms(k, terms);
             basepoint_table.push_terms(s, terms);
@@ -124,14 +138,16 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
     }
 
     /// Lane `i` of the result is the sum of the terms of equation `i`, in which pass `j` counts `2^j`
-    /// times. Fewer than five equations each spread over several lanes, if those divide a pass.
-    #[target_feature(enable = "avx512ifma")]
-    fn sum_terms(terms: &[Term]) -> Points {
+    /// times. A few equations each spread over several lanes, if those divide a pass.
+    #[inline(always)]
+    fn sum_terms<Field: Elements<LANES>, const LANES: usize>(
+        terms: &[Term],
+    ) -> Points<Field, LANES> {
         let terms_per_equation = PASS_COUNT * Self::TERMS_PER_PASS;
         let equation_count = terms.len() / terms_per_equation;
-        let lanes_per_equation = (LANE_COUNT / equation_count.next_power_of_two().max(2))
+        let lanes_per_equation = (LANES / equation_count.next_power_of_two())
             .min(1 << Self::TERMS_PER_PASS.trailing_zeros());
-        let terms_by_lane: [_; LANE_COUNT] = std::array::from_fn(|lane| {
+        let terms_by_lane: [_; LANES] = std::array::from_fn(|lane| {
             let equation_index = lane / lanes_per_equation % equation_count;
             &terms[equation_index * terms_per_equation + lane % lanes_per_equation..]
         });
@@ -153,10 +169,10 @@ impl<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> Tables<KEY_TEETH, BAS
 }
 
 /// A chunk costs as much as one of 2, 4 or 8 equations, so each is at most one short of those.
-fn split_into_chunks<T>(mut items: &[T]) -> Vec<&[T]> {
+fn split_into_chunks<T>(mut items: &[T], lane_count: usize) -> Vec<&[T]> {
     let mut chunks = Vec::new();
     while !items.is_empty() {
-        let capacity = LANE_COUNT.min(1 << (items.len() + 1).ilog2());
+        let capacity = lane_count.min(1 << (items.len() + 1).ilog2());
         chunks.extend(items.split_off(..capacity.min(items.len())));
     }
     chunks
