@@ -124,7 +124,10 @@ impl Proposer {
     ) -> Option<(Header, Execution)> {
         let scaled = SendInterval::Block
             .get_duration(self.config.quorums().node_count, inputs.commit_latency);
-        let interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy).max(scaled);
+        let interval = match self.is_second_round_due(inputs.chain, inputs.votes) {
+            true => self.config.settings.block_interval,
+            false => self.config.settings.get_proposal_interval(inputs.is_disk_busy).max(scaled),
+        };
         if !self.has_pipeline_capacity(inputs.chain, inputs.votes)
             || !environment.timers.is_due(Timer::Proposal, self.proposed_at + interval)
         {
@@ -226,6 +229,15 @@ impl Proposer {
         let unreplicated_count = self.unprepared.len() - replicated.map_or(0, |index| index + 1);
         chain.find_extendable(get_ref_key(self.tip)).is_some()
             && (unreplicated_count as u64) < self.config.settings.pipeline_depth
+    }
+
+    /// S5: while commits take two rounds, a new quorum starts the second one at once. Otherwise the
+    /// fast quorum is about to follow. A leader that alone gets the votes would propose too often.
+    fn is_second_round_due(&self, chain: &Chain, votes: &VoteCollector) -> bool {
+        self.config.settings.vote_routing == VoteRouting::All
+            && chain.highest_certificate().is_some_and(|last| last.path() == CommitPath::TwoRounds)
+            && self.content_height > self.prepared.height
+            && self.find_highest_with_votes(votes, self.config.quorums().quorum).is_some()
     }
 
     /// The highest proposal with a quorum of votes, if the next block should carry its certificate.
