@@ -57,8 +57,8 @@ impl Task for Driver {
     fn run_turn(&mut self, registry: &Registry) -> TaskState {
         let runtime = self.runtime.clone();
         let _context = runtime.enter();
-        let is_closed = self.inbox.take_entries(&mut self.arrivals);
-        self.writer.handle_entries(self.arrivals.drain(..), read_time());
+        let (arrival_time, is_closed) = self.inbox.take_entries(&mut self.arrivals);
+        self.writer.handle_entries(self.arrivals.drain(..), arrival_time.unwrap_or_else(read_time));
         self.calls.read_responses();
         while let Some((call_id, node_id, event)) = self.calls.poll_event(registry) {
             match event {

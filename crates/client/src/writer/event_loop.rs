@@ -34,8 +34,12 @@ pub(super) enum TaskState {
     Finished,
 }
 
-/// A task to start, or none to wake the one with this token.
-type Message = (Token, Option<Box<dyn Task>>);
+enum Command {
+    Start(Box<dyn Task>),
+    WakeAt(Instant),
+}
+
+type Message = (Token, Command);
 
 #[derive(Clone)]
 pub(super) struct TaskHandle {
@@ -74,45 +78,79 @@ impl TaskHandle {
     }
 
     pub fn start_task(&self, task: impl Task + 'static) {
-        self.mailbox.send_message((self.token, Some(Box::new(task))));
+        self.mailbox.send_message((self.token, Command::Start(Box::new(task))));
     }
 
     pub fn wake_task(&self) {
-        self.mailbox.send_message((self.token, None));
+        self.wake_task_at(Instant::now());
+    }
+
+    /// An earlier turn of the task takes the place of this one.
+    pub fn wake_task_at(&self, time: Instant) {
+        self.mailbox.send_message((self.token, Command::WakeAt(time)));
     }
 }
 
+type Timers = BinaryHeap<Reverse<(Instant, Token)>>;
+
 struct Slot {
     task: Box<dyn Task>,
-    /// Its earliest entry in the timer heap.
     wake_time: Option<Instant>,
+    /// Its earliest entry in the timer heap, which is not after `wake_time`.
+    armed_time: Option<Instant>,
+}
+
+impl Slot {
+    fn set_wake_time(&mut self, wake_time: Option<Instant>, token: Token, timers: &mut Timers) {
+        self.wake_time = wake_time;
+        if let Some(time) =
+            wake_time.filter(|time| self.armed_time.is_none_or(|armed| *time < armed))
+        {
+            self.armed_time = Some(time);
+            timers.push(Reverse((time, token)));
+        }
+    }
 }
 
 fn run_tasks(mut event_loop: EventLoop<Message>) -> ! {
-    let mut slots = HashMap::<Token, Slot>::default();
-    let mut timers = BinaryHeap::<Reverse<(Instant, Token)>>::new();
+    let (mut slots, mut timers) = (HashMap::<Token, Slot>::default(), Timers::new());
     let (mut events, mut due_tokens) = (Vec::new(), Vec::new());
     loop {
         event_loop.wait_for_events(timers.peek().map(|Reverse((time, _))| *time), &mut events);
         let now = Instant::now();
-        due_tokens.extend(events.drain(..).map(|event| match event {
-            LoopEvent::Message((token, task)) => {
-                slots.extend(task.map(|task| (token, Slot { task, wake_time: None })));
-                token
+        for event in events.drain(..) {
+            match event {
+                LoopEvent::Message((token, Command::Start(task))) => {
+                    slots.insert(token, Slot { task, wake_time: None, armed_time: None });
+                    due_tokens.push(token);
+                }
+                LoopEvent::Message((token, Command::WakeAt(time))) => {
+                    if let Some(slot) = slots.get_mut(&token) {
+                        slot.set_wake_time(
+                            slot.wake_time.into_iter().chain([time]).min(),
+                            token,
+                            &mut timers,
+                        );
+                    }
+                }
+                LoopEvent::Socket(readiness) => {
+                    slots
+                        .entry(readiness.token)
+                        .and_modify(|slot| slot.task.handle_readiness(readiness));
+                    due_tokens.push(readiness.token);
+                }
             }
-            LoopEvent::Socket(readiness) => {
-                slots
-                    .entry(readiness.token)
-                    .and_modify(|slot| slot.task.handle_readiness(readiness));
-                readiness.token
-            }
-        }));
+        }
         while let Some(&Reverse((time, token))) = timers.peek().filter(|timer| timer.0.0 <= now) {
             timers.pop();
-            let armed = slots
-                .get_mut(&token)
-                .and_then(|slot| slot.wake_time.take_if(|armed| *armed == time));
-            due_tokens.extend(armed.map(|_| token));
+            if let Some(slot) = slots.get_mut(&token)
+                && slot.armed_time.take_if(|armed| *armed == time).is_some()
+            {
+                match slot.wake_time {
+                    Some(time) if time <= now => due_tokens.push(token),
+                    later => slot.set_wake_time(later, token, &mut timers),
+                }
+            }
         }
         due_tokens.sort_unstable();
         due_tokens.dedup();
@@ -121,13 +159,9 @@ fn run_tasks(mut event_loop: EventLoop<Message>) -> ! {
             let Some(slot) = slots.get_mut(&token) else { continue };
             // A panic in one writer's callback must not end the others.
             match catch_unwind(AssertUnwindSafe(|| slot.task.run_turn(event_loop.get_registry()))) {
-                Ok(TaskState::Waiting(Some(time)))
-                    if slot.wake_time.is_none_or(|armed| time < armed) =>
-                {
-                    slot.wake_time = Some(time);
-                    timers.push(Reverse((time, token)));
+                Ok(TaskState::Waiting(wake_time)) => {
+                    slot.set_wake_time(wake_time, token, &mut timers)
                 }
-                Ok(TaskState::Waiting(_)) => {}
                 Ok(TaskState::Finished) | Err(_) => drop(slots.remove(&token)),
             }
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
-use crate::clock::read_time;
+use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, Cluster, CommittedEntry, Rejection, StreamOptions};
 
 /// A caller that waits for space keeps the queue this short, which fills the send window and leaves
@@ -39,6 +39,8 @@ pub(super) enum Admission {
 struct State {
     entries: Vec<QueuedEntry<Recipient>>,
     entry_bytes: usize,
+    /// Of the first of `entries`.
+    arrival_time: Option<Timestamp>,
     /// What the task published before it slept.
     backlog: Backlog,
     max_entry_bytes: usize,
@@ -72,6 +74,7 @@ impl Inbox {
         let state = State {
             entries: Vec::new(),
             entry_bytes: 0,
+            arrival_time: None,
             backlog: Backlog::default(),
             max_entry_bytes: get_max_entry_bytes(client.cluster()),
             has_rejected: false,
@@ -102,13 +105,15 @@ impl Inbox {
                 reject(recipient, rejection);
                 continue;
             }
+            state.arrival_time.get_or_insert(now);
             state.entry_bytes += get_queue_cost(&payload);
             state.entries.push(QueuedEntry::new(payload, now + self.timeout, recipient));
         }
         let must_wake = state.backlog.wake_time.take_if(|time| *time <= now).is_some();
+        let due_time = now + state.backlog.group_delay;
         drop(state);
         if must_wake {
-            self.writer.wake_task();
+            self.writer.wake_task_at(convert_to_instant(due_time).into_std());
         }
     }
 
@@ -162,13 +167,17 @@ impl Inbox {
         self.state.lock().max_entry_bytes = get_max_entry_bytes(&self.cluster);
     }
 
-    /// Swaps the queued entries into the empty `entries`. Returns whether the writer is dropped.
-    pub fn take_entries(&self, entries: &mut Vec<QueuedEntry<Recipient>>) -> bool {
+    /// Swaps the queued entries into the empty `entries`. Returns when the first arrived, and whether
+    /// the writer is dropped.
+    pub fn take_entries(
+        &self,
+        entries: &mut Vec<QueuedEntry<Recipient>>,
+    ) -> (Option<Timestamp>, bool) {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.entries, entries);
         state.backlog.queued_bytes += std::mem::take(&mut state.entry_bytes);
         state.backlog.wake_time = None;
-        state.is_closed
+        (state.arrival_time.take(), state.is_closed)
     }
 
     pub fn publish_backlog(&self, backlog: Backlog, now: Timestamp) {

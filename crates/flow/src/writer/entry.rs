@@ -90,6 +90,9 @@ pub struct Backlog {
     /// From when a new entry needs [`crate::Writer::advance`] at once. `None` if it could not be
     /// sent anyway.
     pub wake_time: Option<Timestamp>,
+    /// How long that entry waits for its group. A driver may hand it over this much later, with its
+    /// time of arrival.
+    pub group_delay: std::time::Duration,
 }
 
 /// The limit that leaves no space for another entry.

@@ -157,9 +157,10 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         entries: impl IntoIterator<Item = QueuedEntry<Recipient>>,
         now: Timestamp,
     ) {
-        let entries = entries.into_iter();
-        let entries =
-            entries.inspect(|entry| self.overload.timeout = entry.deadline.saturating_sub(now));
+        let mut entries = entries.into_iter().peekable();
+        if let Some(first) = entries.peek() {
+            self.overload.timeout = first.deadline.saturating_sub(now);
+        }
         self.machine.push_entries(entries, now);
     }
 
@@ -293,6 +294,13 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         Backlog {
             queued_bytes: self.machine.queued_bytes(),
             overload_limit: self.overload.get_limit(),
+            group_delay: match self.machine.has_unsigned_entries() {
+                true => Duration::ZERO,
+                false => self
+                    .machine
+                    .pacing
+                    .get_first_entry_delay(self.machine.has_submission_in_flight(), now),
+            },
             // Arrivals clock a busy writer, because timers tick only once per millisecond.
             wake_time: match self.machine.has_unsigned_entries() {
                 true => self.get_send_time(),

@@ -55,14 +55,22 @@ impl Pacing {
     /// Counts the interval from a group's first entry: the longest wait stays, and groups grow. A
     /// caller that awaits each receipt before its next entry never waits.
     pub fn record_first_entry(&mut self, has_submission_in_flight: bool, now: Timestamp) {
+        let due_time = now + self.get_first_entry_delay(has_submission_in_flight, now);
         if has_submission_in_flight {
             self.busy_end = now + BUSY_DURATION;
+            self.next_group_time = self.next_group_time.max(due_time);
         } else {
-            self.next_group_time = now;
+            self.next_group_time = due_time;
         }
-        if now < self.busy_end {
-            self.next_group_time = self.next_group_time.max(now + self.suggested_interval);
-        }
+    }
+
+    pub fn get_first_entry_delay(
+        &self,
+        has_submission_in_flight: bool,
+        now: Timestamp,
+    ) -> Duration {
+        let is_busy = has_submission_in_flight || now < self.busy_end;
+        if is_busy { self.suggested_interval } else { Duration::ZERO }
     }
 
     pub fn record_group(&mut self, in_flight_count: usize, now: Timestamp) {
