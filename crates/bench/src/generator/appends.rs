@@ -11,7 +11,7 @@ use nuvale_types::StreamId;
 
 use super::clock::MIN_DISPATCH_INTERVAL_NS;
 use super::reads::{ReadKind, ReadRequest, ScheduledReads, Session};
-use super::recorder::{OfferedEntry, Recorder, SharedRecorder};
+use super::recorder::{OfferedEntry, SharedRecorder};
 use super::worker::RunContext;
 use crate::BenchError;
 use crate::history::Record;
@@ -20,10 +20,9 @@ use crate::schedule::{
     Arrival, ConnectionPlan, Purpose, Schedule, SizeSampler, get_max_queued_bytes, seed_random,
     sum_shares,
 };
+use crate::statistics::Observed;
 use crate::workload::Reads;
 
-/// A thread that is behind schedule lets the writers record outcomes after this many entries.
-const MAX_ENTRIES_PER_DISPATCH: u32 = 1024;
 const MAX_CONCURRENT_OPENS: usize = 16;
 
 struct Connection {
@@ -90,26 +89,20 @@ impl AppendLoad {
     /// Blocks until the last arrival.
     pub fn run(&mut self) {
         let clock = self.recorder.lock().clock;
-        let (mut next_arrival, mut earliest_ns) = (self.schedule.next(), 0);
-        while let Some(arrival) = next_arrival {
-            let due_at = clock.get_instant(arrival.time_ns.max(earliest_ns));
-            std::thread::sleep(due_at.saturating_duration_since(std::time::Instant::now()));
-            let now_ns = clock.get_time_ns();
-            let (mut recorder, mut entry_count) = (self.recorder.lock(), 0);
-            while let Some(due) = next_arrival.filter(|arrival| arrival.time_ns <= now_ns)
-                && entry_count < MAX_ENTRIES_PER_DISPATCH
-            {
-                self.connections[due.local_index].offer_entries(
-                    due,
-                    &mut self.sizes,
-                    &mut recorder,
-                    now_ns,
-                );
-                entry_count += due.entry_count;
-                next_arrival = self.schedule.next();
+        let (mut observed, mut now_ns) = (Observed::default(), 0);
+        for arrival in &mut self.schedule {
+            if arrival.time_ns >= now_ns {
+                let due_at =
+                    clock.get_instant(arrival.time_ns.max(now_ns + MIN_DISPATCH_INTERVAL_NS));
+                std::thread::sleep(due_at.saturating_duration_since(std::time::Instant::now()));
+                now_ns = clock.get_time_ns();
             }
-            earliest_ns = now_ns + MIN_DISPATCH_INTERVAL_NS;
+            observed
+                .schedule_lag
+                .record_ns(clock.get_time_ns() - arrival.time_ns, arrival.entry_count.into());
+            self.connections[arrival.local_index].offer_entries(arrival, &mut self.sizes);
         }
+        self.recorder.lock().observed.merge(&observed);
     }
 }
 
@@ -129,6 +122,7 @@ impl Connection {
             connection_index,
             local_index,
             recorder: recorder.clone(),
+            pending_entries: Arc::default(),
             timeout_ns: context.options.get_timeout_ns(),
             acknowledged_size: AtomicU64::new(0),
         });
@@ -141,18 +135,12 @@ impl Connection {
         })?;
         let (stream, payloads) = (writer.stream(), PayloadSeries { first_counter: rand::random() });
         recorder.lock().push_record(Record::Connection { connection_index, stream, payloads });
+        recorder.lock().pending_entries.push(session.pending_entries.clone());
         Ok(Self { session, writer, payloads, offered_count: 0 })
     }
 
-    fn offer_entries(
-        &mut self,
-        arrival: Arrival,
-        sizes: &mut SizeSampler,
-        recorder: &mut Recorder,
-        now_ns: u64,
-    ) {
+    fn offer_entries(&mut self, arrival: Arrival, sizes: &mut SizeSampler) {
         let Arrival { time_ns: scheduled_ns, entry_count, .. } = arrival;
-        recorder.observed.schedule_lag.record_ns(now_ns - scheduled_ns, entry_count.into());
         for _ in 0..entry_count {
             let (connection_index, entry_index) =
                 (self.session.connection_index, self.offered_count);
@@ -161,9 +149,13 @@ impl Connection {
             let mut payload = vec![0; sizes.draw_length()];
             self.payloads.fill_payload(entry_index, &mut payload);
             let entry = OfferedEntry { connection_index, entry_index, scheduled_ns };
-            let tag = recorder.pending_entries.insert(entry) as u64;
+            let tag = self.session.pending_entries.lock().insert(entry) as u64;
             if let Err(error) = self.writer.append_tagged(payload.into(), tag) {
-                recorder.complete_entry(tag, Err(&error), now_ns);
+                record_completions(
+                    &self.session,
+                    &[Completion { tag, result: Err(error) }],
+                    Reads::default(),
+                );
             }
         }
     }
@@ -192,7 +184,11 @@ fn record_completions(session: &Arc<Session>, completions: &[Completion], reads:
     let now_ns = recorder.clock.get_time_ns();
     let mut acknowledged_size = 0;
     for Completion { tag, result } in completions {
-        recorder.complete_entry(*tag, result.as_ref(), now_ns);
+        // The run may have abandoned it.
+        let Some(entry) = session.pending_entries.lock().try_remove(*tag as usize) else {
+            continue;
+        };
+        recorder.complete_entry(entry, result.as_ref(), now_ns);
         let Ok(committed) = result else { continue };
         acknowledged_size = acknowledged_size.max(committed.position.next().0);
         if reads.own_entry_read_rate > 0.0 {

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
 
 use super::clock::MIN_DISPATCH_INTERVAL_NS;
-use super::recorder::{Recorder, SharedRecorder};
+use super::recorder::{PendingEntries, Recorder, SharedRecorder};
 use crate::schedule::convert_to_ns;
 
 /// Above this many reads in progress on one thread, a further read is dropped and counts as failed.
@@ -44,6 +44,8 @@ pub struct Session {
     /// Among the connections of its thread.
     pub local_index: usize,
     pub recorder: SharedRecorder,
+    /// Locked after `recorder`.
+    pub pending_entries: PendingEntries,
     pub timeout_ns: u64,
     /// The highest acknowledged position plus 1.
     pub acknowledged_size: AtomicU64,

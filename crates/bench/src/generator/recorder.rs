@@ -18,7 +18,7 @@ use crate::statistics::Observed;
 /// A client that has seen a fork fails every later operation with it. Only the first are described.
 const MAX_FORK_RECORDS: u64 = 16;
 
-/// The generator locks it once per dispatch or read, and the SDK's writer threads once per response.
+/// The SDK's threads lock it once per response, so it must not be held across a system call.
 pub type SharedRecorder = Arc<Mutex<Recorder>>;
 
 #[derive(Clone, Copy)]
@@ -28,12 +28,14 @@ pub struct OfferedEntry {
     pub scheduled_ns: u64,
 }
 
+/// One connection's entries without an outcome. Their keys are the SDK's tags.
+pub type PendingEntries = Arc<Mutex<Slab<OfferedEntry>>>;
+
 pub struct Recorder {
     /// Replaced when the run starts, before any operation.
     pub clock: Clock,
     pub observed: Observed,
-    /// The entries without an outcome. Their keys are the SDK's tags.
-    pub pending_entries: Slab<OfferedEntry>,
+    pub pending_entries: Vec<PendingEntries>,
     pub pending_read_count: usize,
     pub acknowledged_entries: AcknowledgedEntries,
     batch: RecordBatch,
@@ -46,7 +48,7 @@ impl Recorder {
         Self {
             clock: Clock { start: Instant::now() },
             observed: Observed { thread_count: 1, ..Observed::default() },
-            pending_entries: Slab::new(),
+            pending_entries: Vec::new(),
             pending_read_count: 0,
             acknowledged_entries: AcknowledgedEntries::default(),
             batch: RecordBatch::default(),
@@ -71,14 +73,12 @@ impl Recorder {
         }
     }
 
-    /// Ends the pending entry with the key `tag`.
     pub fn complete_entry(
         &mut self,
-        tag: u64,
+        entry: OfferedEntry,
         result: Result<&CommittedEntry, &AppendError>,
         completed_ns: u64,
     ) {
-        let entry = self.pending_entries.remove(tag as usize);
         let outcome = match result {
             Ok(committed) => self.record_receipt(committed),
             Err(error) => self.classify_failure(error),
@@ -89,8 +89,10 @@ impl Recorder {
     /// Ends every pending entry as unknown.
     pub fn abandon_entries(&mut self) {
         let now_ns = self.clock.get_time_ns();
-        for (_, entry) in std::mem::take(&mut self.pending_entries) {
-            self.record_outcome(entry, Outcome::Unknown, now_ns);
+        for pending in std::mem::take(&mut self.pending_entries) {
+            for entry in pending.lock().drain() {
+                self.record_outcome(entry, Outcome::Unknown, now_ns);
+            }
         }
     }
 

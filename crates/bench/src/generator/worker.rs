@@ -130,7 +130,8 @@ async fn run_appends(
     let deadline = Instant::now() + context.options.timeout + DRAIN_MARGIN;
     let has_pending_operations = || {
         let recorder = recorder.lock();
-        !recorder.pending_entries.is_empty() || recorder.pending_read_count > 0
+        recorder.pending_entries.iter().any(|pending| !pending.lock().is_empty())
+            || recorder.pending_read_count > 0
     };
     while has_pending_operations() && Instant::now() < deadline {
         sleep(DRAIN_POLL_INTERVAL).await;
