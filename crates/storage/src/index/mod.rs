@@ -6,7 +6,7 @@ mod rows;
 mod table;
 mod unsplit;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::slice::Iter;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ const FLUSH_PAGE_COUNT: u64 = 128;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct IndexState {
     tables: Vec<TableState>,
-    streams: BTreeMap<StreamKey, Arc<StreamChain>>,
+    streams: HashMap<StreamKey, Arc<StreamChain>>,
     first_block_rows: Vec<u64>,
     pub committed_end: LogOffset,
 }
@@ -92,7 +92,8 @@ impl IndexState {
 pub(crate) struct Index {
     tables: Vec<Table>,
     /// Shared with a snapshot until the stream changes, so that capturing one copies little.
-    pub streams: BTreeMap<StreamKey, Arc<StreamChain>>,
+    pub streams: HashMap<StreamKey, Arc<StreamChain>>,
+    pub sorted_streams: BTreeSet<StreamKey>,
     pub stream_heads: HashMap<StreamKey, StreamHead>,
     /// The row of the block at height 1 of each epoch.
     pub first_block_rows: Vec<u64>,
@@ -112,6 +113,7 @@ impl Index {
                 .zip(tables)
                 .map(|(id, table)| Table::new(id, table, id.get_first_row(initial_tip)))
                 .collect(),
+            sorted_streams: streams.keys().copied().collect(),
             streams,
             stream_heads: state.streams().iter_heads().collect(),
             first_block_rows,
@@ -205,7 +207,10 @@ impl Index {
         parent_hashes: &mut Iter<Digest>,
     ) {
         let row = Count(self.get_table(TableId::Submissions).get_row_count());
-        let chain = self.streams.entry(submission.stream()).or_default();
+        let chain = self.streams.entry(submission.stream()).or_insert_with_key(|stream| {
+            self.sorted_streams.insert(*stream);
+            Arc::default()
+        });
         let (previous_row, jump_row) = Arc::make_mut(chain).push(row);
         self.stream_heads.insert(submission.stream(), submission.get_next_head());
         let first_position = Count(self.size());

@@ -70,7 +70,12 @@ impl Ledger {
     pub fn list_streams(&self, member_id: MemberId) -> Vec<StreamId> {
         let [first, last] =
             [0, u32::MAX].map(|id| StreamKey { member_id, stream_id: StreamId(id) });
-        self.index.read().streams.range(first..=last).map(|(stream, _)| stream.stream_id).collect()
+        self.index
+            .read()
+            .sorted_streams
+            .range(first..=last)
+            .map(|stream| stream.stream_id)
+            .collect()
     }
 }
 
