@@ -76,7 +76,7 @@ impl Settings {
             pipeline_depth: overrides.pipeline_depth.unwrap_or(if is_small { 16 } else { 4 }),
             max_attachment_bytes: overrides
                 .max_attachment_bytes
-                .unwrap_or(512 << 10)
+                .unwrap_or(usize::MAX)
                 .min(nuvale_enclave::MAX_ATTACHMENT_BYTES),
             heartbeat_interval: min_view_timeout / 5,
             min_view_timeout,

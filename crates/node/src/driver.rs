@@ -85,6 +85,9 @@ impl Driver {
             }
             self.readers.read_connections(|inputs| queue_inputs(&mut self.stage, inputs));
             let status = self.stage.finish_turn(&mut self.host)?;
+            if status.is_waiting_for_log {
+                self.host.log.request_flush();
+            }
             self.host.status.publish_status(status);
             self.host.timings.record_step(clock.read_time());
         }

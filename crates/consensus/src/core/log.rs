@@ -14,6 +14,10 @@ use crate::output::Outbox;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// How far the log may trail the attachments. The oldest needed one may also have durable blocks.
 const MAX_ATTACHED_BYTES: usize = RETAINED_ATTACHMENT_BYTES - MAX_ATTACHMENT_BYTES;
+/// A log that trails by more may share a saturated disk with the counter. Until it has trailed by at most half of
+/// that for this many bytes, only attachments that are `SATURATION_DIVISOR` times shorter are worth a second copy.
+const SATURATION_BYTES: usize = 256 << 20;
+const SATURATION_DIVISOR: usize = 8;
 
 #[derive(Clone, Debug)]
 struct UnsyncedRecord {
@@ -29,6 +33,8 @@ pub(super) struct Log {
     durable_height: Height,
     backlog: VecDeque<UnsyncedRecord>,
     backlog_bytes: usize,
+    /// What remains of `SATURATION_BYTES`.
+    saturation_bytes: usize,
     /// Of this many records, the enclave has every block that is not durable in the log.
     pub attached_count: u64,
     /// C3: the enclave signs nothing until this many records are durable.
@@ -43,6 +49,7 @@ impl Log {
             durable_height: Height(0),
             backlog: VecDeque::new(),
             backlog_bytes: 0,
+            saturation_bytes: 0,
             attached_count: 0,
             epoch_record_count: 0,
             logged_vote,
@@ -61,8 +68,17 @@ impl Log {
             LogRecord::Certificate(_) => {}
         }
         self.backlog_bytes += unsynced.bytes;
+        let max_backlog_bytes = MAX_ATTACHED_BYTES / if self.is_saturated() { 2 } else { 1 };
+        self.saturation_bytes = match self.backlog_bytes > max_backlog_bytes {
+            true => SATURATION_BYTES,
+            false => self.saturation_bytes.saturating_sub(unsynced.bytes),
+        };
         self.backlog.push_back(unsynced);
         outbox.push(Output::Append(record));
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.saturation_bytes > 0
     }
 
     /// The records from the first that is neither durable nor attached, each with the count that it ends.
@@ -74,6 +90,7 @@ impl Log {
 
     /// S3: how many records a vote can rest on if its attachment has at most `max_bytes`.
     pub fn get_attachable_count(&self, max_bytes: usize) -> u64 {
+        let max_bytes = max_bytes / if self.is_saturated() { SATURATION_DIVISOR } else { 1 };
         let mut bytes = 0;
         let attachable = self.iter_unattached().take_while(|(_, record)| {
             bytes += record.bytes;

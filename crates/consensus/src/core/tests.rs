@@ -220,5 +220,7 @@ fn attaching_stops_before_the_enclave_would_drop_a_block_that_the_log_lacks() {
             .contains(&log.attached_count)
     );
     log.set_durable_count(1);
-    assert_eq!(log.get_attachable_count(200_000), log.get_record_count());
+    assert_eq!(log.get_attachable_count(1 << 20), log.get_record_count());
+    // The disk may be saturated, so the limit is lower for a while.
+    assert_eq!(log.get_attachable_count(200_000), log.attached_count);
 }

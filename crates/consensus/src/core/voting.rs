@@ -205,6 +205,11 @@ impl Core {
         }
     }
 
+    pub fn is_waiting_for_log(&self) -> bool {
+        self.log.get_attachable_count(self.config.settings.max_attachment_bytes)
+            < self.log.get_record_count()
+    }
+
     pub fn can_request_proposal(&self, permission: SigningPermission) -> bool {
         !self.enclave.is_proposal_in_flight && self.can_sign(permission)
     }

@@ -79,7 +79,7 @@ impl LogWriter {
             // The channel closes only after `on_durable` has reported the error.
             self.worker.sender.send(append).ok();
             if !has_only_blocks || self.get_write_index(start) != self.get_write_index(self.end) {
-                self.flush_requests.try_send(()).ok();
+                self.request_flush();
             }
         }
     }
@@ -100,6 +100,11 @@ impl LogWriter {
             / self.delayed_write_bytes.max(1)
     }
 
+    /// Has the queued records written now, without waiting for more.
+    pub fn request_flush(&self) {
+        self.flush_requests.try_send(()).ok();
+    }
+
     /// Ends the log with a segment that has only an empty padding record. Returns the log's end.
     pub(crate) fn seal_segment(&mut self) -> LogOffset {
         let (padding, mut append) = (RecordContent::Padding { body_bytes: 0 }, Append::new());
@@ -108,7 +113,7 @@ impl LogWriter {
             self.end = LogOffset::from_segment(self.end.segment + 1);
             self.assign_extent(padding, &mut append);
             self.worker.sender.send(append).ok();
-            self.flush_requests.try_send(()).ok();
+            self.request_flush();
         }
         self.end
     }
