@@ -13,7 +13,7 @@ use rustls::AlertDescription;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Changes with the encoding or the meaning of any frame or message.
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 /// Protocol 1 has no hello, and the name `nuvale-peer/1`.
 pub const ALPN_PROTOCOL: &[u8] = b"nuvale-peer";
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);

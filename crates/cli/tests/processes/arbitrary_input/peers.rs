@@ -21,7 +21,7 @@ use crate::support::{TIMEOUT, TestCluster};
 
 /// The node with the highest ID opens all of its connections.
 const IMPERSONATED_ID: NodeId = NodeId(3);
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 const PING_FRAME_KIND: u8 = 0;
 const MESSAGE_FRAME_KIND: u8 = 1;
 const BATCH_FRAME_KIND: u8 = 2;
@@ -198,7 +198,7 @@ async fn a_peer_of_another_protocol_or_ledger_is_told_so_and_logged() {
     let (cluster, signer) = start_without_one_node().await;
     let (ledger_id, other_id) = (signer.committee.ledger_id(), Digest([7; 32]));
     let cases = [
-        ((2, ledger_id, 0), "peer protocol 2, and this node has 3".to_owned()),
+        ((2, ledger_id, 0), "peer protocol 2, and this node has 4".to_owned()),
         (
             (PROTOCOL_VERSION, other_id, 0),
             format!("ledger {other_id}, and this node has ledger {ledger_id}"),
@@ -229,6 +229,6 @@ async fn a_peer_of_protocol_1_is_refused_whichever_node_dials() {
     let socket = TcpStream::connect(&nodes[0].peer_address).await.unwrap();
     assert!(connector.connect(get_server_name(), socket).await.is_err());
     for node_id in [0, 2].map(NodeId) {
-        cluster.wait_for_log(node_id, "peer protocol 1, and this node has 3").await;
+        cluster.wait_for_log(node_id, "peer protocol 1, and this node has 4").await;
     }
 }
