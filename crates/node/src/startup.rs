@@ -357,8 +357,7 @@ impl Wiring {
             events: self.events.clone(),
         });
         let worker_count = self.settings.get_worker_thread_count();
-        // Verification is most of a node's work, and one thread should not have to verify for two peers.
-        let payload_loops = self.start_payload_loops("payload", 2 * worker_count, &driver)?;
+        let payload_loops = self.start_payload_loops("payload", worker_count, &driver)?;
         let catch_up_loops =
             self.start_payload_loops("catch-up", worker_count.div_ceil(2), &driver)?;
         let start_reading = move |connection: OpenConnection| {

@@ -124,10 +124,10 @@ impl Proposer {
     ) -> Option<(Header, Execution)> {
         let scaled = SendInterval::Block
             .get_duration(self.config.quorums().node_count, inputs.commit_latency);
-        let interval = match self.is_second_round_due(inputs.chain, inputs.votes) {
-            true => self.config.settings.block_interval,
-            false => self.config.settings.get_proposal_interval(inputs.is_disk_busy).max(scaled),
-        };
+        let mut interval = self.config.settings.get_proposal_interval(inputs.is_disk_busy);
+        if !self.is_second_round_due(inputs.chain, inputs.votes) {
+            interval = interval.max(scaled);
+        }
         if !self.has_pipeline_capacity(inputs.chain, inputs.votes)
             || !environment.timers.is_due(Timer::Proposal, self.proposed_at + interval)
         {

@@ -11,6 +11,8 @@ const MIN_LARGE_CLUSTER_NODES: usize = 20;
 const MAX_INTERVAL: Duration = Duration::from_millis(20);
 /// About the commit latency of a small cluster with idle processors. Only the excess is a queue.
 const UNLOADED_LATENCY: Duration = Duration::from_millis(3);
+/// The part of it that a vote's write takes.
+const UNLOADED_WRITE_LATENCY: Duration = Duration::from_millis(1);
 const SMALL_CLUSTER_SENDS_PER_LATENCY: u32 = 4;
 const MAX_SMALL_CLUSTER_INTERVAL: Duration = Duration::from_millis(4);
 /// Each channel but [`Channel::Control`] pings at most this many peers per `PING_INTERVAL`.
@@ -34,12 +36,14 @@ pub enum SendInterval {
 impl SendInterval {
     pub fn get_duration(self, node_count: usize, commit_latency: Duration) -> Duration {
         if !is_large_cluster(node_count) {
-            return match self {
-                Self::Batch => (commit_latency.saturating_sub(UNLOADED_LATENCY)
-                    / SMALL_CLUSTER_SENDS_PER_LATENCY)
-                    .min(MAX_SMALL_CLUSTER_INTERVAL),
-                Self::Forward | Self::Block => Duration::ZERO,
+            let unloaded_latency = match self {
+                Self::Batch => UNLOADED_LATENCY,
+                Self::Block => UNLOADED_WRITE_LATENCY,
+                Self::Forward => return Duration::ZERO,
             };
+            return (commit_latency.saturating_sub(unloaded_latency)
+                / SMALL_CLUSTER_SENDS_PER_LATENCY)
+                .min(MAX_SMALL_CLUSTER_INTERVAL);
         }
         let sends_per_latency = match self {
             Self::Batch => 6,

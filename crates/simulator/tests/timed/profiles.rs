@@ -56,6 +56,14 @@ fn no_append_crosses_to_the_far_site_twice() {
 }
 
 #[test]
+fn the_second_round_does_not_wait_for_the_block_interval() {
+    let faults = r#"steps = [{ at_s = 0, action = "kill", nodes = ["leader+1", "leader+2"] }]"#;
+    let report = build_simulation("three-sites", 2.0, faults).run().unwrap();
+    // Both rounds need the far site. With the wait, the median is 31 ms.
+    assert!(report.clients.total.latency.p50_ms < 30.2, "{report}");
+}
+
+#[test]
 fn a_paused_leader_is_replaced_and_catches_up() {
     let faults = r#"steps = [{ at_s = 1, action = "pause", nodes = ["leader"], duration_s = 1 }]"#;
     let report = build_simulation("lan", 3.0, faults).run().unwrap();
