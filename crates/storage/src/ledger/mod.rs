@@ -55,8 +55,8 @@ use crate::{DiskSpace, StorageError};
 /// finds the others again.
 const MAX_PENDING_REPAIRS: usize = 1 << 16;
 
-/// 64 MiB of table pages, which is every page of the newest million entries.
-const CACHED_PAGE_COUNT: usize = 16_384;
+/// 32 MiB of table pages, which is every page of the newest 500,000 entries.
+const CACHED_PAGE_COUNT: usize = 8_192;
 /// 5 MB of headers.
 const CACHED_HEADER_COUNT: usize = 16_384;
 
