@@ -75,3 +75,17 @@ Runs of 4 s on 32 cores without IFMA, three each, with a batch interval of an ei
 
 The optimum is flat: what a longer wait saves in commit time, it costs in waiting. Tuning on a machine with IFMA alone had suggested
 2.5 µs, which together with two payload threads gave spikes of 100 to 500 ms without it.
+
+## No wait up to 400 submissions
+
+Cheaper verification and fewer turns in the SDK moved the optimum. At the peak, a trace showed the oldest entry of a group waiting 3.4 ms of 12.6.
+The interval is now 10 µs × `k` × (1 + `k` / 600), where `k` counts only the submissions beyond 400. Single runs of 3 s with IFMA, on 4,000 connections:
+
+| Interval | p50 / p99 | Submissions a second |
+|---|---|---|
+| 40 µs for each beyond 450 | 37.6 / 57.3 | 84,000 |
+| 25 µs | 37.5 / 58.3 | 88,000 |
+| 15 µs | 33.5 / 57.1 | 97,000 |
+| 10 µs, minutes later on a faster host | 23.2 / 49.3 | 111,000 |
+
+The host's speed matters more than the constant. The quadratic term stays for slower processors: without IFMA the same load needs an interval of about 35 ms.

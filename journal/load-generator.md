@@ -60,6 +60,12 @@ offered, with a p99 lag of 20 to 56 ms.
 Each payload is its own allocation. Slices of a shared buffer would let one stalled stream retain the
 payloads of all others, and the queue limits would no longer bound memory.
 
+## The recorder's lock
+
+The pacing thread held the recorder's lock while it passed entries to the SDK, which can wake a thread. The SDK's threads need that lock for
+each receipt. On 4,000 connections a trace showed 14.6 ms from a node's index to the recorded receipt, and 2.1 ms once the lock covered no such call.
+Figures of earlier commits include that wait, which no real client had.
+
 ## Histories
 
 Storing payloads or even their hashes would make a history grow by 5 to 75 MB/s at the peak. Instead a

@@ -92,9 +92,14 @@ A whole node gains much less than the loop suggests. On seven 4-core machines at
 | Not used | Why |
 |---|---|
 | `ed25519-simd`, which publishes 4 µs | It selects AVX-512 at compile time, so one binary could not serve every processor |
-| The same design for AVX2 | Counting operations gave 15 µs against the library's 18 to 23. Not built |
 
-Processors without IFMA, such as AMD family 25 before Genoa, gain nothing.
+### The same tables on AVX2: kept
+
+Counting operations had predicted 15 µs against the library's 18 to 23, so this was at first not built. It takes 9 to 11 µs in
+batches of 8 to 32, beside 18 to 24 for the library, on a loaded machine. Both backends share the comb and the point formulas.
+
+The inversion was a chain of 254 squarings in vectors whose other lanes were idle. The variable-time scalar one of `crypto-bigint`
+took a single signature with IFMA from 18 to 13.4 µs, and one in a batch of 8 from 4.8 to 3.2 µs.
 
 ## Decoding a submission
 
