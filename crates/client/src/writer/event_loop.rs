@@ -172,3 +172,92 @@ fn run_tasks(mut event_loop: EventLoop<Message>) -> ! {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, Receiver, Sender};
+
+    use mio::Interest;
+    use mio::net::UdpSocket;
+
+    use super::*;
+
+    const SHORT_DELAY: Duration = Duration::from_millis(50);
+    const LONG_DELAY: Duration = Duration::from_secs(86_400);
+
+    /// Reports each turn, and waits for each of `wake_times` before it finishes.
+    struct ScriptedTask {
+        wake_times: std::array::IntoIter<Option<Instant>, 2>,
+        /// It is writable, so its registration in the first turn causes the second.
+        socket: Option<UdpSocket>,
+        turns: Sender<()>,
+    }
+
+    impl Task for ScriptedTask {
+        fn handle_readiness(&mut self, _: Readiness) {
+            self.socket = None;
+        }
+
+        fn run_turn(&mut self, registry: &Registry) -> TaskState {
+            if let Some(socket) = &mut self.socket {
+                registry.register(socket, Token(0), Interest::WRITABLE).unwrap();
+            }
+            self.turns.send(()).unwrap();
+            self.wake_times.next().map_or(TaskState::Finished, TaskState::Waiting)
+        }
+    }
+
+    /// A task on its own thread, whose socket makes it replace its first wake time.
+    struct RescheduledTask {
+        handle: TaskHandle,
+        turns: Receiver<()>,
+    }
+
+    impl RescheduledTask {
+        fn new(first_time: Instant, second_time: Option<Instant>) -> Self {
+            let (event_loop, (sender, turns)) = (EventLoop::new().unwrap(), mpsc::channel());
+            let handle = TaskHandle { mailbox: event_loop.get_mailbox(), token: Token(0) };
+            handle.start_task(ScriptedTask {
+                wake_times: [Some(first_time), second_time].into_iter(),
+                socket: Some(UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap()),
+                turns: sender,
+            });
+            thread::spawn(|| run_tasks(event_loop));
+            Self { handle, turns }
+        }
+
+        /// Counts the new turns once a task with a higher token has run twice at or after `time`.
+        /// Every turn that is due by `time` precedes that, however late the thread runs.
+        fn count_turns_until(&self, time: Instant) -> usize {
+            let (wake_times, (turns, receiver)) = ([Some(time); 2].into_iter(), mpsc::channel());
+            let sentinel = TaskHandle { token: Token(1), ..self.handle.clone() };
+            sentinel.start_task(ScriptedTask { wake_times, socket: None, turns });
+            assert_eq!(receiver.iter().count(), 3);
+            self.turns.try_iter().count()
+        }
+    }
+
+    #[test]
+    fn a_replaced_wake_time_causes_no_turn_and_wake_task_at_causes_one() {
+        for second_time in [Some(Instant::now() + LONG_DELAY), None] {
+            let first_time = Instant::now() + SHORT_DELAY;
+            let task = RescheduledTask::new(first_time, second_time);
+            assert_eq!(task.count_turns_until(first_time), 2);
+
+            task.handle.wake_task_at(first_time + LONG_DELAY / 2);
+            assert_eq!(task.count_turns_until(first_time), 0);
+
+            let wake_time = Instant::now() + SHORT_DELAY;
+            task.handle.wake_task_at(wake_time);
+            task.handle.wake_task_at(wake_time + LONG_DELAY);
+            assert_eq!(task.count_turns_until(wake_time), 1);
+        }
+    }
+
+    #[test]
+    fn a_task_runs_at_its_postponed_wake_time() {
+        let first_time = Instant::now() + SHORT_DELAY;
+        let task = RescheduledTask::new(first_time, Some(first_time + SHORT_DELAY));
+        assert_eq!(task.count_turns_until(first_time + SHORT_DELAY), 3);
+    }
+}
