@@ -28,7 +28,6 @@ pub struct Route {
 /// The routes of one node in one configuration.
 #[derive(Debug, Default)]
 pub struct Routes {
-    /// The leader first, because the other nodes need a batch only once it has proposed it.
     peer_ids: Vec<NodeId>,
     /// This node's group first. Empty unless batches are relayed.
     groups: Vec<RelayGroup>,
@@ -89,7 +88,6 @@ impl Routes {
         commit_latency: Duration,
     ) {
         self.commit_latency = commit_latency;
-        self.peer_ids.sort_by_key(|node_id| *node_id != leader_id);
         for Candidate { node_id, is_leader, missed_certificate_count: missed_count, .. } in
             self.iter_candidates()
         {

@@ -76,12 +76,3 @@ fn fetches_move_an_origin_off_every_silent_relay() {
     }
     assert!((1..=33).contains(&lost_count), "lost_count is {lost_count}");
 }
-
-#[test]
-fn the_leader_gets_a_batch_first() {
-    let mut routes = Routes::new(&[0, 1, 2, 3].map(NodeId), NodeId(0), None);
-    routes.record_commit(NodeId(3), |_| true, Duration::ZERO);
-    let recipients =
-        routes.route_batch(Digest::ZERO, 1, |_| true).into_iter().map(|route| route.node_id.0);
-    assert_eq!(Vec::from_iter(recipients), [3, 1, 2]);
-}
