@@ -134,7 +134,7 @@ several nodes together can raise. Nodes shed writers by their share of the certi
 ## What fails without each adaptive rule
 
 The goal was at most 12 rules that adapt timing or routing to a measurement. **It is missed.** Counting each one that can be switched off
-alone, 57e29c2 had 48: 27 in `flow` and 21 in `consensus`. Three were deleted, which leaves 45. Fixed timeouts, the retry budget and
+alone, 57e29c2 had 48: 27 in `flow` and 21 in `consensus`. One was deleted, which leaves 47. The limit on attachments for a saturated disk came later, and makes 48 again: see `one-write.md`. Fixed timeouts, the retry budget and
 plain retry backoffs are not counted. Nor are two rules of the SDK that no simulation runs: its turn interval, and its order of confirming nodes.
 
 Each rule was switched off alone at 57e29c2, for its crate's unit tests and for runs that aim at its purpose. **Every figure is simulated.**
@@ -180,7 +180,7 @@ The default is 7 nodes on `lan`, and latencies are in ms. A test is listed where
 | Six round trips for a view's first commit | Two tests of `slow_links.rs` | | Both fail, one with 14 leader changes |
 | Handover by a remote leader | It fired in none of four runs | | Only its own unit test |
 | **Proposer** | | | |
-| Waiting for the leader's disk | Disks 8 times slower, three seeds. On `measured`, two seeds of three had a lower p99 without it | p99 34 to 36 | 33 to 36. **Nothing needs it** |
+| Waiting for the leader's disk | Disks 8 times slower, three seeds. On `measured`, two seeds of three had a lower p99 without it | p99 34 to 36 | 33 to 36. One real machine needed it: see `event-loops.md` |
 | Delay of the leader's own batches | `measured`, 31 nodes, 100,000/s | p99 64 | 96 |
 | Deferring late sources | Two nodes withhold batches | p50 4.6 | 35, and 2 leader changes. But see below |
 | **Availability** | | | |
@@ -196,9 +196,10 @@ The default is 7 nodes on `lan`, and latencies are in ms. A test is listed where
 | Taking over a slow request | The same | | Two fail |
 | Suspending a slow peer | The same | | One fails |
 
-These three are now constants. No test needed them, and no run was clearly worse without them:
+No test needed the next three, and no simulated run was clearly worse without them. The last is deleted. The first two were deleted and restored:
+on separate machines with 75,000 entries of 2 KB a second, three alternating runs had a p50 of 44, 54 and 40 ms without them, and of 38, 39 and 41 ms with them.
 
-| Deleted rule | Runs without it |
+| Rule | Runs without it |
 |---|---|
 | The gap timeout followed the round delay | Equal at 31 and 100 nodes. With 10 of 31 killed at 150,000/s, p99 was 765 against 944, and with 10 paused 431 against 392 |
 | Catch-up started after twice the commit latency | Equal with slow links, slow processors and slow disks |

@@ -23,6 +23,7 @@ pub(crate) struct CatchUpInputs {
     /// C5: the height of the rebuilt chain, if the operators ended the epoch.
     pub recovered_height: Option<Height>,
     pub is_cut_off_from_leader: bool,
+    pub commit_latency: Duration,
     /// The missing batches may be queued on the link, where a transfer would add copies.
     pub is_waiting_for_link: bool,
     /// J3: the node expects a snapshot.
@@ -115,8 +116,10 @@ impl CatchUp {
         self.request_certificate(inputs, settings, environment);
         let certified_height =
             inputs.recovered_height.map_or(chain.get_certified_height(), |height| height.next());
+        let stall_timeout =
+            settings.retry_interval.max(2 * inputs.commit_latency.min(settings.max_view_timeout));
         self.stall.take_if(|_| inputs.is_waiting_for_link);
-        self.start_transfer(certified_height, settings.retry_interval, chain, now);
+        self.start_transfer(certified_height, stall_timeout, chain, now);
 
         let is_transferring = self.is_transferring(chain);
         if is_transferring {

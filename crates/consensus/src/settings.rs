@@ -99,8 +99,8 @@ impl Settings {
     /// How long the leader waits for a batch that a later one has overtaken. In a small cluster only a
     /// loss causes that. In a large one relays do all the time, and a skip there costs the stream's
     /// successors too: see `journal/faulty-load.md`.
-    pub(crate) fn get_gap_timeout(&self) -> Duration {
+    pub(crate) fn get_gap_timeout(&self, round_delay: Duration) -> Duration {
         let round_count = if self.vote_routing == VoteRouting::Leader { 4 } else { 1 };
-        round_count * self.fetch_delay
+        round_count * self.fetch_delay.max(round_delay)
     }
 }

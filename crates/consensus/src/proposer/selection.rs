@@ -35,7 +35,7 @@ impl BatchDelays {
     pub fn new(config: &EpochConfig, round_delay: Duration) -> Self {
         let is_relayed = is_large_cluster(config.quorums().node_count);
         Self {
-            gap_timeout: config.settings.get_gap_timeout(),
+            gap_timeout: config.settings.get_gap_timeout(round_delay),
             own_batch_delay: if is_relayed { round_delay / 2 } else { Duration::ZERO },
         }
     }

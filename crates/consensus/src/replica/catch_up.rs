@@ -30,6 +30,7 @@ impl Replica {
         let inputs = CatchUpInputs {
             recovered_height: self.find_recovered_height(),
             is_cut_off_from_leader: self.pacemaker.is_cut_off_from_leader(offered_at, now),
+            commit_latency: self.pacemaker.get_commit_latency(),
             is_waiting_for_link: self.availability.is_waiting_for_link(now),
             is_suspended: self.is_fetching_suspended,
         };
