@@ -168,8 +168,56 @@ padding at 1 MB/s then stopped appends for the whole 20 s of the test: as the le
 | Remove the saturation rule | The simulated link was one queue, where no proposal overtook its batches, so the rule looked useless. With priority for control messages, the useful share is 33% at worst without the rule, and 73% with it |
 | Count 3 MiB beyond the batches that blocks need | Chosen. One batch of 2 MiB is the least, because a frame shows nothing until it is complete |
 
-With two connected and silent peers, a simulated burst of 10 MB at 1 MB/s ends up to 8 s after its transfer, and up to 7 s with the deferral. The views that
-fail during the burst raise the timeout to 4 s, which each of those leaders then uses.
+### Faulty leaders after a burst
+
+With two connected and silent peers, a simulated burst of 10 MB at 1 MB/s ended up to 8 s after its transfer, and up to 7 s with the deferral. The views that
+fail during the burst raise the timeout to 4 s, which each of those leaders then used.
+
+Each cell is the longest time from the transfer to the last commit in 20 simulated runs of one seed: 6 and 10 MB, five pairs of faulty nodes,
+with and without priority for control messages. Its two figures are for round trips of 0.4 and 60 ms.
+
+| Design | The peers send nothing | They send only timeouts | Verdict |
+|---|---|---|---|
+| Before | 10.5 s, 6.4 s | 7.5 s, 5.5 s | |
+| The backoff doubles every third failed view | 2.6 s, 4.8 s | 3.3 s, 3.6 s | Still grows with the burst, and adapts three times slower |
+| At most three doublings | 2.0 s, 3.0 s | 2.5 s, 3.4 s | A delay above 800 ms that the round delay misses would stop commits for good |
+| **No backoff for a leader without a timeout since the last commit** | 0.5 s, 2.9 s | 7.5 s, 5.5 s | Chosen |
+| The same, and no round delay for that leader | 0.7 s, 3.7 s | 7.5 s, 5.5 s | No gain. The guess that late acknowledgements caused the 2.9 s was wrong |
+| The chosen one, and offers without the backoff | 0.5 s, 2.3 s | 7.2 s, 5.1 s | The worst useful share falls from 77% to 59% |
+
+The backoff itself remains the bottleneck. To the other nodes, a voter that is still receiving looks like one with a long delay, which
+needs the backoff. If they took its word for the difference, a faulty node could hold the backoff down.
+
+### Many writers that hedge
+
+The useful share of a link of 1 MB/s, simulated with two nodes down and one submission per writer, without and with priority for control messages.
+One run each.
+
+| Design | 8 writers of 250 kB | 40 of 250 kB | 200 of 50 kB | Cost, by argument |
+|---|---|---|---|---|
+| **Unchanged** | 41%, 40% | 56%, 75% | 66%, 60% | |
+| A submission's own bytes delay its first hedge, like a debt | 48%, 69% | 63%, 70% | 66%, 60% | A silent node holds a long submission for 1.5 s instead of 28 ms |
+| From the third standby on, the writer sends only a query | 65%, 64% | 85%, 80% | 89%, 70% | A writer whose first three nodes have lost the submission never resends it |
+| A node holds a submission while a peer's uncommitted batch has it | 85%, 84% | 87%, 79% | 89%, 74% | An origin that withholds its batch from the leader alone disables the hedge until the standby offers that batch |
+
+Only the last reaches 70%. Its prototype searched the pool from the simulator's host, which the append stage of a real node cannot do,
+because another thread owns the pool. It needs an index of every peer's submissions, on the path of each healthy append, and was not adopted.
+
+### Padding during catch-up
+
+A node was 6 MB behind at 1 MB/s, and two peers sent padding. At 20% of the link's rate, the node stored as little as 62% of all carried bytes.
+The guess was that the padding explained all of that. But the commit also came up to 3.9 s after the transfer. The probe intervals had doubled throughout it,
+while each probe waited behind pages and measured too little, so the padding then passed for saturation. The intervals now restart after the transfer.
+Each cell covers four simulated runs.
+
+| Padding | Stored share of the other bytes, before | After | Longest wait after the transfer, before | After |
+|---|---|---|---|---|
+| 20% | 85% to 92% | 93% to 94% | 3.9 s | 0.5 s |
+| 50% | 81% to 89% | 91% to 93% | 0.6 s | 0.7 s |
+| 80% | 65% to 69% | 72% to 83% | 2.0 s | 4.2 s |
+
+The figures after the change are of its first version, which restarted the intervals after every transfer. That left a node that no quorum
+needed 6 entries behind the live traffic, where its test allows 3. The restart now applies only if the ledger has stopped growing.
 
 ### Resuming between sites
 

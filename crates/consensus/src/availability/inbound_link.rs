@@ -153,6 +153,10 @@ impl InboundLink {
         }
     }
 
+    pub fn reset_probe_interval(&mut self) {
+        self.period = None;
+    }
+
     /// The response to a request before this time has had time to start.
     pub fn get_echo_time(&self, now: Timestamp) -> Timestamp {
         let expired_until = now.saturating_sub(ECHO_TIMEOUT);

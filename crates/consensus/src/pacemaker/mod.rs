@@ -164,15 +164,24 @@ impl Pacemaker {
         self.baseline.placement.get_min_round_trip(peer)
     }
 
-    /// V1: the time within which a batch commits under an honest leader, and at least `minimum`.
-    fn get_limit(&self, path: CommitPath, minimum: Duration, now: Timestamp) -> Duration {
+    /// V1: the time within which a batch commits under an honest leader, without the backoff.
+    fn get_base_commit_limit(&self, path: CommitPath, now: Timestamp) -> Duration {
         let settings = &self.config.settings;
         let mut expected =
             settings.commit_allowance + ROUNDS_PER_COMMIT * self.get_round_delay(now);
         if path == CommitPath::OneRound {
             expected -= ROUNDS_WITHOUT_WRITES * self.baseline.get_vote_latency(now);
         }
-        Backoff::new(expected.max(minimum), settings.max_view_timeout)
+        expected.min(settings.max_view_timeout)
+    }
+
+    fn get_base_view_timeout(&self, now: Timestamp) -> Duration {
+        self.get_base_commit_limit(CommitPath::TwoRounds, now)
+            .max(self.config.settings.min_view_timeout)
+    }
+
+    fn apply_backoff(&self, limit: Duration) -> Duration {
+        Backoff::new(limit, self.config.settings.max_view_timeout)
             .get_delay(self.get_backoff_level())
     }
 
@@ -181,7 +190,16 @@ impl Pacemaker {
     }
 
     pub fn get_view_timeout(&self, now: Timestamp) -> Duration {
-        self.get_limit(CommitPath::TwoRounds, self.config.settings.min_view_timeout, now)
+        self.apply_backoff(self.get_base_view_timeout(now))
+    }
+
+    /// V1: whether views have ended since the last commit, and the leader has sent a timeout for none.
+    fn is_leader_silent(&self, chain: &Chain) -> bool {
+        let certified_view = chain.highest_certificate().map_or(View(0), |it| it.header.view);
+        let leader_id = self.config.committee.get_leader(self.view);
+        certified_view < self.view
+            && leader_id != self.config.node_id
+            && !self.timeouts.has_timed_out(leader_id, certified_view)
     }
 
     /// Whether this node has found the leader faulty for so long that the others are probably staying
@@ -230,7 +248,7 @@ impl Pacemaker {
     /// knows that it sent those to all nodes.
     pub fn record_own_commit(&mut self, sent_at: Timestamp, path: CommitPath, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now);
-        let limit = self.get_limit(path, Duration::ZERO, now);
+        let limit = self.apply_backoff(self.get_base_commit_limit(path, now));
         self.watchdog.record_commit_delay(delay, limit, now);
     }
 
@@ -272,7 +290,10 @@ impl Pacemaker {
         {
             return self.end_view(environment);
         }
-        let mut timeout = self.get_view_timeout(now);
+        let mut timeout = match !participation.has_view_started && self.is_leader_silent(chain) {
+            true => self.get_base_view_timeout(now),
+            false => self.get_view_timeout(now),
+        };
         // After an outage no round delay is current.
         if !chain.has_certificate_in(view) {
             let round_trip = self.baseline.placement.get_quorum_round_trip();

@@ -167,6 +167,32 @@ fn limits_double_from_the_third_failed_view_on_and_decay_while_views_commit() {
 }
 
 #[test]
+fn the_backoff_applies_only_to_a_leader_that_has_sent_a_timeout_or_started_its_view() {
+    let (leader_id, committee) = (NodeId(6), build_config(NODE_ID).committee);
+    for (timeout_view, has_view_started, expected_ms) in
+        [(View(0), false, 100), (View(1), false, 800), (View(0), true, 800)]
+    {
+        let Follower { mut pacemaker, chain, mut environment } = Follower::new();
+        let timeout =
+            Timeout::sign(&committee, leader_id, timeout_view, &derive_host_key(leader_id));
+        pacemaker.handle_timeouts(leader_id, &[timeout], &mut environment).unwrap();
+        (2..=6).for_each(|view| pacemaker.enter_view(View(view), START_TIME));
+        let participation = Participation {
+            has_view_started,
+            is_proposing: false,
+            must_hand_over: false,
+            may_report: true,
+        };
+        let timeout_ms = (1..=4000).find(|_| {
+            environment.advance_time(MILLISECOND);
+            pacemaker.check_leader(participation, None, &chain, &mut environment);
+            pacemaker.get_requested_timeout().is_some()
+        });
+        assert_eq!(timeout_ms, Some(expected_ms));
+    }
+}
+
+#[test]
 fn views_that_rejoin_records_end_raise_no_limit() {
     let mut follower = Follower::new();
     for view in (1..10).map(View) {

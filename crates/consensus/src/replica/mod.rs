@@ -123,7 +123,7 @@ impl Replica {
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
         self.advance_proposer();
         match self.advance_catch_up() {
-            true => self.availability.clear_offers(),
+            true => self.defer_fetches(),
             false => self.request_missing_data(),
         }
         self.advance_witness();
@@ -216,6 +216,15 @@ impl Replica {
             self.enter_view(view);
             // The new leader may be unusable too.
             self.environment.timers.wake_now();
+        }
+    }
+
+    /// Call it at each step of a transfer. If the quorum waits for this node, its first fetch afterward
+    /// needs a new measurement of the link, because probes now wait behind the pages.
+    fn defer_fetches(&mut self) {
+        self.availability.clear_offers();
+        if !self.catch_up.is_ledger_growing(&self.config.settings, self.environment.now()) {
+            self.availability.link_mut().reset_probe_interval();
         }
     }
 

@@ -36,15 +36,51 @@ fn measure_commit_time(
     Ok(simulation.get_time() - started_at)
 }
 
+/// Two hosts, by their offsets from the first leader.
+#[derive(Clone, Copy, Debug)]
+enum FaultyPeers {
+    Stopped([usize; 2]),
+    Silent([usize; 2]),
+}
+
+/// The `hosts` stay connected, and all that they send is dropped, except by [`send_padding`].
+fn silence_hosts(simulation: &mut Simulation, hosts: [HostIndex; 2]) {
+    simulation
+        .set_packet_filter(move |sender, _, packet| !hosts.contains(&sender) || is_padding(packet));
+}
+
+fn is_padding(packet: &Packet) -> bool {
+    matches!(packet.find_message(), Some(Message::ProbeReply { id: 0, .. }))
+}
+
+fn send_padding(
+    simulation: &mut Simulation,
+    sender: HostIndex,
+    recipient: HostIndex,
+    bytes: usize,
+) {
+    let message = Message::ProbeReply { id: 0, padding: vec![0; bytes] };
+    let packet = Packet::Message(Envelope { epoch: Epoch(0), message });
+    simulation.send_packet(sender, Recipients::One(NodeId(recipient as u16)), &packet);
+}
+
 /// If `is_missed`, the slow node is down when the origins send the burst.
 fn check_burst(
     (bytes_per_second, submission_count): (f64, u32),
     (delay_us, has_control_priority): (u64, bool),
+    faulty_peers: FaultyPeers,
     is_missed: bool,
 ) -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(0, delay_us)?;
-    let (leader, slow) = (hosts[0], hosts[4]);
-    hosts[1..3].iter().for_each(|host| simulation.stop_host(*host));
+    let slow = hosts[4];
+    let (FaultyPeers::Stopped(offsets) | FaultyPeers::Silent(offsets)) = faulty_peers;
+    let faulty = offsets.map(|offset| hosts[offset]);
+    match faulty_peers {
+        FaultyPeers::Stopped(_) => faulty.iter().for_each(|host| simulation.stop_host(*host)),
+        FaultyPeers::Silent(_) => silence_hosts(&mut simulation, faulty),
+    }
+    let origins: Vec<_> =
+        hosts.into_iter().filter(|host| *host != slow && !faulty.contains(host)).collect();
     simulation.set_link_rate(slow, bytes_per_second);
     if has_control_priority {
         simulation.prioritize_control_messages(slow);
@@ -53,7 +89,7 @@ fn check_burst(
         simulation.stop_host(slow);
     }
     for index in 0..submission_count {
-        let origin = hosts[[0, 3, 5, 6][index as usize % 4]];
+        let origin = origins[index as usize % origins.len()];
         simulation.start_pinned_client(index + 1, origin);
         simulation.submit_sized_entries(index + 1, origin, 5, ENTRY_BYTES);
     }
@@ -61,16 +97,18 @@ fn check_burst(
         simulation.run_for(Duration::from_secs(1))?;
         simulation.restart_host(slow);
     }
-    let (entry_count, view) = (5 * u64::from(submission_count), simulation.get_status(leader).view);
-    let resumption_time = measure_commit_time(&mut simulation, leader, 2)?;
-    let duration = resumption_time + measure_commit_time(&mut simulation, leader, 1 + entry_count)?;
+    let (entry_count, view) =
+        (5 * u64::from(submission_count), simulation.get_status(origins[0]).view);
+    let resumption_time = measure_commit_time(&mut simulation, origins[0], 2)?;
+    let duration =
+        resumption_time + measure_commit_time(&mut simulation, origins[0], 1 + entry_count)?;
     let (burst_bytes, carried_bytes) =
         (entry_count as f64 * ENTRY_BYTES as f64, simulation.get_carried_bytes(slow) as f64);
     let summary = format!(
         "{bytes_per_second} B/s, {delay_us} us, has_control_priority {has_control_priority}, \
-         is_missed {is_missed}: {burst_bytes} of \
+         {faulty_peers:?}, is_missed {is_missed}: {burst_bytes} of \
          {carried_bytes} bytes in {duration:?}, views {view} to {}",
-        simulation.get_status(leader).view
+        simulation.get_status(origins[0]).view
     );
     let transfer_time = Duration::from_secs_f64(carried_bytes / bytes_per_second);
     assert!(burst_bytes >= MIN_LINK_UTILIZATION * carried_bytes, "{summary}");
@@ -84,7 +122,9 @@ fn check_bursts(is_missed: bool) -> Result<(), Violation> {
     let bursts = [(1e6, 8), (1e6, 40), (15e6, 80), (250e6, 80)];
     let links = [(200, false), (200, true), (30_000, false), (30_000, true)];
     let cases: Vec<_> = bursts.iter().flat_map(|burst| links.map(|link| (*burst, link))).collect();
-    cases.into_par_iter().try_for_each(|(burst, link)| check_burst(burst, link, is_missed))
+    cases.into_par_iter().try_for_each(|(burst, link)| {
+        check_burst(burst, link, FaultyPeers::Stopped([1, 2]), is_missed)
+    })
 }
 
 /// `faulty` sends padding at 1 MB/s until `slow` has a second entry.
@@ -93,13 +133,11 @@ fn measure_commit_time_with_padding(
     faulty: HostIndex,
     slow: HostIndex,
 ) -> Result<Duration, Violation> {
-    let message = Message::ProbeReply { id: 0, padding: vec![0; 100_000] };
-    let packet = Packet::Message(Envelope { epoch: Epoch(0), message });
     let (started_at, timeout) = (simulation.get_time(), Duration::from_secs(20));
     while simulation.get_status(slow).committed_size < 2
         && simulation.get_time() < started_at + timeout
     {
-        simulation.send_packet(faulty, Recipients::One(NodeId(slow as u16)), &packet);
+        send_padding(simulation, faulty, slow, 100_000);
         simulation.run_for(Duration::from_millis(100))?;
     }
     Ok(simulation.get_time() - started_at)
@@ -115,9 +153,7 @@ fn check_padding(faulty_offset: usize, timeout: Duration) -> Result<(), Violatio
     simulation.prioritize_control_messages(slow);
     let mut has_lost_batch = faulty_offset == 0;
     simulation.set_packet_filter(move |sender, recipient, packet| match packet {
-        _ if sender == faulty => {
-            matches!(packet.find_message(), Some(Message::ProbeReply { id: 0, .. }))
-        }
+        _ if sender == faulty => is_padding(packet),
         Packet::Batch(_) if recipient == slow => std::mem::replace(&mut has_lost_batch, true),
         _ => true,
     });
@@ -126,6 +162,64 @@ fn check_padding(faulty_offset: usize, timeout: Duration) -> Result<(), Violatio
     let duration = measure_commit_time_with_padding(&mut simulation, faulty, slow)?;
     assert!(duration <= timeout, "committed after {duration:?}");
     Ok(())
+}
+
+/// The slow node is 6 MB behind, and two hosts fill `padding_share` of its link with padding.
+fn check_catch_up_with_padding(
+    faulty_offsets: [usize; 2],
+    (padding_share, delay_us): (f64, u64),
+) -> Result<(), Violation> {
+    let (bytes_per_second, entry_count, entry_bytes) = (1e6, 100, 60_000);
+    let (mut simulation, hosts) = start_cluster(1, delay_us)?;
+    let (faulty, origin, slow) = (faulty_offsets.map(|offset| hosts[offset]), hosts[3], hosts[4]);
+    simulation.stop_host(slow);
+    simulation.start_pinned_client(1, origin);
+    for _ in 0..entry_count {
+        simulation.submit_sized_entries(1, origin, 1, entry_bytes);
+        simulation.run_for(POLL_INTERVAL)?;
+    }
+    measure_commit_time(&mut simulation, origin, 1 + entry_count)?;
+    silence_hosts(&mut simulation, faulty);
+    simulation.submit_entries(1, origin, 1);
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.set_link_rate(slow, bytes_per_second);
+    simulation.prioritize_control_messages(slow);
+    simulation.restart_host(slow);
+
+    let (interval, mut duration) = (2 * POLL_INTERVAL, Duration::ZERO);
+    let padding_rate = padding_share * bytes_per_second;
+    let packet_bytes = (padding_rate * interval.as_secs_f64()) as usize / faulty.len();
+    while simulation.get_status(origin).committed_size < 2 + entry_count {
+        assert!(duration < Duration::from_secs(60), "no commit within {duration:?}");
+        faulty.iter().for_each(|host| send_padding(&mut simulation, *host, slow, packet_bytes));
+        simulation.run_for(interval)?;
+        duration += interval;
+    }
+    let honest_bytes =
+        simulation.get_carried_bytes(slow) as f64 - padding_rate * duration.as_secs_f64();
+    let summary = format!(
+        "faulty_offsets {faulty_offsets:?}, padding_share {padding_share}, {delay_us} us: \
+         {honest_bytes} bytes of honest peers in {duration:?}"
+    );
+    let stored_bytes = entry_count as f64 * entry_bytes as f64;
+    assert!(stored_bytes >= MIN_LINK_UTILIZATION * honest_bytes, "{summary}");
+    let transfer_time = Duration::from_secs_f64(honest_bytes / (bytes_per_second - padding_rate));
+    assert!(duration <= transfer_time + RESUMPTION_TIMEOUT, "{summary}");
+    Ok(())
+}
+
+#[test]
+fn catch_up_uses_the_capacity_that_padding_leaves() -> Result<(), Violation> {
+    let links = [(0.2, 200), (0.2, 30_000), (0.5, 200), (0.5, 30_000)];
+    let cases = [[0, 1], [5, 6]].map(|offsets| links.map(|link| (offsets, link))).concat();
+    cases.into_par_iter().try_for_each(|(offsets, link)| check_catch_up_with_padding(offsets, link))
+}
+
+#[test]
+fn silent_leaders_do_not_get_the_backoff_of_a_burst() -> Result<(), Violation> {
+    let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
+    let cases = [(200, false), (200, true)].map(|link| peers.map(|peers| (link, peers))).concat();
+    cases.into_par_iter().try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false))
 }
 
 #[test]
