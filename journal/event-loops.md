@@ -22,7 +22,7 @@ quarter of the machine.
 
 | Change | Without | With | Kept |
 |---|---|---|---|
-| Touch 160 MiB of heap at start, never purge, and give the log's buffer huge pages | 12.8 / 21, and up to 35 / 174 while the host had to supply pages. 202 MiB | 10.0 / 16.2, 265 to 294 MiB | Yes |
+| Touch 160 MiB of heap at start, never purge, and give the log's buffer huge pages | 12.8 / 21, and up to 35 / 174 while the host had to supply pages. 202 MiB | 10.0 / 16.2, 265 to 294 MiB | Only the huge pages: see [Memory](#memory) |
 | Transparent huge pages for the whole heap | 10.0 / 16.2 | 8.8 to 9.1 / 15 to 21, 351 MiB | No: over the memory goal, for no gain in p99 |
 | The leader waits up to 4 ms for its busy disk | 13.8 / 22 | 10.0 / 16.2 | Yes |
 | Fill segments with zeros, so that a write changes no metadata | 10.0 / 16.2 | 15.2 / 27.9 and 19.5 / 44 | No: it doubles the bytes on a disk that seven nodes share |

@@ -2,7 +2,6 @@
 //!
 //! Data goes to stdout through [`output`]. Progress, logs and errors go to stderr.
 
-mod allocator;
 mod checkpoint_file;
 mod commands;
 mod exit;
@@ -19,6 +18,9 @@ mod stderr;
 mod time_options;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An append-only ledger that stays consistent when enclaves are broken
 #[derive(Parser)]

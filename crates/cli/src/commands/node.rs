@@ -77,7 +77,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     crate::stderr::start_writer_thread()?;
     let options = load_options(arguments).or_usage_error()?;
-    crate::allocator::warm_heap();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.settings.get_worker_thread_count())
         .thread_name("network")

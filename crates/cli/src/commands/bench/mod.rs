@@ -84,7 +84,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let describe = || format!("cannot create {}", path.display());
         std::fs::File::create(path).with_context(describe).or_usage_error()?;
     }
-    crate::allocator::warm_heap();
     let options = RunOptions {
         directory: arguments.cluster_directory.get_directory(),
         history_path: arguments.history,
