@@ -25,6 +25,8 @@ use crate::identity::find_enclave_id;
 const STORE_DELAY: Duration = Duration::from_millis(2500);
 /// A longer time between two steps of a process is a pause.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// A limit of evidence: how many votes of one peer a node keeps for epochs that it has not reached.
+const MAX_EARLY_VOTE_COUNT: usize = 16_384;
 
 /// A statement that a host has received. Its signature may be invalid.
 #[derive(Clone, Debug)]
@@ -38,6 +40,7 @@ pub(crate) struct Observation {
 #[derive(Clone, Default)]
 pub(crate) struct Observations {
     recent: VecDeque<(Duration, Observation)>,
+    early_vote_counts: BTreeMap<(Epoch, NodeId), usize>,
     running_time: Duration,
     last_step_at: Timestamp,
 }
@@ -46,6 +49,13 @@ impl Observations {
     /// `epochs` are those that the process knows.
     pub fn observe_message(&mut self, sender: NodeId, envelope: &Envelope, epochs: &EpochChain) {
         let (epoch, committee) = (envelope.epoch, epochs.get_committee(envelope.epoch).ok());
+        if let (None, Message::Votes(votes)) = (committee, &envelope.message) {
+            let vote_count = self.early_vote_counts.entry((epoch, sender)).or_default();
+            *vote_count += votes.len();
+            if *vote_count > MAX_EARLY_VOTE_COUNT {
+                return;
+            }
+        }
         let mut observe = |signed: Option<SignedStatement>, header: Option<Header>| {
             let observation =
                 signed.map(|signed| Observation { epoch, signed, header: header.map(Box::new) });
@@ -217,11 +227,27 @@ fn find_conflict_kinds(
 
 #[cfg(test)]
 mod tests {
+    use nuvale_consensus::Vote;
     use nuvale_execution::fixtures::Branch;
-    use nuvale_types::Signature;
     use nuvale_types::fixtures::build_committee;
+    use nuvale_types::{Height, Signature, View};
 
     use super::*;
+
+    #[test]
+    fn a_flood_excuses_only_the_later_votes_of_an_epoch_that_is_not_reached() {
+        let epochs = EpochChain::new(build_committee(4, 1).configuration().clone()).unwrap();
+        let block = BlockId { view: View(1), height: Height(1), digest: Digest::ZERO };
+        let vote = Vote { block, signature: Signature::ZERO, proposal_signature: Signature::ZERO };
+        for (epoch, expected_count) in [(Epoch(0), 2 * (MAX_EARLY_VOTE_COUNT + 2)), (Epoch(1), 1)] {
+            let mut observations = Observations::default();
+            for vote_count in [1, MAX_EARLY_VOTE_COUNT, 1] {
+                let message = Message::Votes(vec![vote; vote_count]);
+                observations.observe_message(NodeId(0), &Envelope { epoch, message }, &epochs);
+            }
+            assert_eq!(observations.iter_recent().count(), expected_count);
+        }
+    }
 
     /// Hashing the linking headers of each pair would take about 10^9 digests.
     #[test]
