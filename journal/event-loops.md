@@ -55,6 +55,34 @@ carry the 150,000 entries:
 | `committer` | 2.5 | 0.5 |
 | `log-write` and the enclaves | 1.2 | 1.8 |
 
-A submission costs the SDK 75 µs, 30% of it in the kernel, and no function has over a tenth. The virtual disk serves one request at a time,
-about 20,000 a second, and a vote takes about six. An overwrite of 4 KiB takes 129 µs, and a first write 189 µs. Not built: recycled segments,
-which would avoid the metadata without the zeros, and one synchronous write per vote.
+A submission cost the SDK 75 µs, 30% of it in the kernel, and no function had over a tenth. The virtual disk serves one request at a time,
+about 20,000 a second. An overwrite of 4 KiB takes 129 µs, and a first write 189 µs.
+
+## Following the bottleneck
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| One write per vote, as an overwrite (`one-write.md`) | 12.3 / 19.4 | 10.6 / 17.9 | Yes |
+| Ed25519 tables of our own, against the library alone, three alternating pairs | 15.0 to 16.9 / 25.6 to 28.6 | 12.5 to 15.2 / 24.1 to 32.4 | Yes: the medians fall by 17% and 11% |
+| The same on 4,000 connections | 54 / 120 | 39 / 61 | |
+| The generator's lock (`load-generator.md`), on 4,000 connections | 14.6 ms from index to receipt | 2.1 ms | Yes |
+| A writer runs only when it is due, and streams are found by hash | | Not measured alone | Yes |
+| No group interval up to 400 submissions (`group-interval.md`), with the steps above | 12.5 / 20.4 | 10.2 / 16.6 | Yes |
+| Four payload threads in place of eight, on AVX2 | 15.7 / 29.4 | 15.3 / 27.2 | Yes |
+| One payload thread, on AVX2; none besides the consensus thread | | 24 / 164; 24 / 51 | No |
+| Pin each node to three cores; each thread to one | 12.5 / 20.4 | 10.9 / 18.0; 12.1 / 19.7 | No: within the noise |
+| The consensus thread spins, at 3,000/s | p50 4.3 | 3.7 | No: it costs a core |
+| jemalloc | | No gain in latency | No |
+
+A trace at the peak, before the last change to the group interval, had these means in ms: group 3.4, to the node 1.0, batch 0.25, to the leader 0.6,
+wait for a proposal 2.1, validation 0.5, write and votes 3.75, index 0.45, receipt 0.6. The shared disk was 70% busy, and no step dominates.
+
+## Memory
+
+The largest node at the peak is the one with the subscriber.
+
+| Heap | MiB after 8 to 15 s | p99 |
+|---|---|---|
+| 128 or 160 MiB touched at the start, never purged | 305 to 353 | 16.7, 19.4 and 22.9 |
+| 96 MiB touched, purged after 2 or 3 s | 299 to 322 | |
+| **The allocator's defaults** | 235 to 290 | 17.4, 37.0 and 20.7, alternating with the first row |

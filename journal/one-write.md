@@ -55,3 +55,47 @@ The log alone may then lack an acknowledged block, and nothing in it shows that.
 | Mark the log as complete at a clean stop | Not built. It refuses the logs of earlier releases |
 | Clear the mark whenever the ledger is idle | Not built. The first vote after each pause would wait for two writes |
 | **Mark the log as dirty before a process's first vote, until its clean stop** | Chosen. `--ignore-counter` refuses a dirty log |
+
+## Whole clusters
+
+p50 / p99 in ms at 150,000/s, from runs of 3 to 5 s. Each row alternated its variants, and rows are not comparable.
+
+| Machines | The log, then the counter | Attachments |
+|---|---|---|
+| One, with one disk | 12.7 / 20.3 and 12.3 / 19.4 | Up to 128 KiB: 10.6 / 16.8. 512 KiB: 12.0 to 13.6 / 20.4 to 24.1. 1 MiB: 10.6 / 17.9 |
+| Separate, first cluster | 33 / 62 and 41 / 62 | 128 KiB: 30 / 66. 512 KiB: 29 to 33 / 46 to 57. 1 MiB: 25 to 31 / 39 to 56 |
+| Another, three series of three runs, medians | 29 / 46, 30 / 46 and 38 / 73 | 1 MiB: 33 / 69, 29 / 68 and 36 / 60 |
+
+**The gain is far below the 16 ms that overlapping the two writes had suggested,** and p99 is often worse. That cause is not found. Shorter log writes,
+no backlog reports, longer groups and no block interval were each within the runs' spread.
+
+At 400,000/s the second copy saturates one machine's disk: 56 / 97 with attachments of 1 MiB. A log that trails by 3 MiB therefore lowers the limit to 128 KiB.
+Ending that after 256 MiB gave 46 / 69, and ending it only once the log has kept up gave 35 / 57, beside 36 / 59 before any attachment.
+
+## One append on separate machines
+
+Times in ms from a trace, on a cluster whose hosts withheld over a core from three nodes. The machines' clocks differ, so each step is timed on one.
+
+| Step | Ledger | Floor |
+|---|---|---|
+| The oldest entry of a group waits | 6.8 | 1 |
+| To the node and back | 7.6 | 4.0 |
+| Batch | 0.6 | 0.1 |
+| To the leader, and its proposal back | 8 to 14, of which 2.9 wait for the next proposal | Not reported |
+| A vote's writes | 2 to 6 on five nodes, 14 and 21 on the other two | 4.3 |
+| Proposal to certificate, at the leader | 19.6 | 10.0 to a quorum |
+| Index | 0.8 | |
+| p50 of the whole | 39 | 26 |
+
+**The bottleneck is the sixth vote.** The fifth reached the leader after 11 ms and the sixth after 23, so one round and two took about equally long.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Blocks at a quarter of the commit latency, for fewer packets | 25 to 31 / 39 to 56, against 34 / 58. No difference on a later cluster | Yes |
+| Votes to the leader alone | 38 / 128 | No |
+| BBR, with two nodes down | 84 / 250, against a p50 of 53 to 64 | No |
+| A batch goes to the leader first | No gain | No |
+| The second round ignores the leader's busy disk | No gain across sites. One machine with two nodes down: p99 1.5 to 2 ms higher in three pairs | No |
+| The second round ignores only the scaled block interval | Simulated sites with two nodes down: p50 29.4 against 31.0 | Yes |
+
+One lead is untested. With 2 KB entries at 154 MB/s, p50 was 31 to 41 without backlog reports and 40 to 54 with them. Probes may underestimate a fast link, which would hold back fetches.
