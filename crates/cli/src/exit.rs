@@ -58,7 +58,10 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
             NodeError::Invalid(VerifyError::WrongLedger { .. }) => 1,
             _ => 3,
         },
-        ClientError::NoAgreement | ClientError::TooFewStatuses { .. } | ClientError::Shutdown => 3,
+        ClientError::NoAgreement
+        | ClientError::TooFewStatuses { .. }
+        | ClientError::UnconfirmedChange(_)
+        | ClientError::Shutdown => 3,
         _ => 1,
     }
 }

@@ -1,4 +1,4 @@
-//! Status, evidence, blocks, configuration changes and fault injection.
+//! Status, evidence, blocks and fault injection.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,19 +10,16 @@ pub use nuvale_api::proto::NodeState;
 use nuvale_api::resolver::resolve_address;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{
-    Block, ConfigurationRecord, Digest, Epoch, Evidence, Height, NodeId, NodeIdentity,
-    VerifiedCertificate, VerifiedEvidence, VerifyError, View,
+    Block, Digest, Epoch, Evidence, Height, NodeId, NodeIdentity, VerifiedCertificate,
+    VerifiedEvidence, VerifyError, View,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
 
 /// How long [`Client::get_status`] waits for each node.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long one node gets to commit a configuration record, and how often it is asked.
-const EPOCH_WAIT: Duration = Duration::from_secs(1);
-const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One node's answer to [`Client::get_status`].
 #[derive(Clone, Debug)]
@@ -184,35 +181,6 @@ impl Client {
         self.retry(|node| node.read_blocks(request)).await
     }
 
-    /// Operators only. Submits the record and waits for the proof of its epoch (C3). Returns
-    /// [`Error::Refused`] if another record started that epoch, and [`Error::UnsafeChange`] if the new
-    /// voting nodes could not commit (C8) or too few would hold the history (J5).
-    pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
-        self.change_configuration_with(record, None).await
-    }
-
-    /// Like [`Client::change_configuration`], with `min_history_copies` in place of `max_faulty + 1`.
-    pub async fn change_configuration_with(
-        &self,
-        record: &ConfigurationRecord,
-        min_history_copies: Option<usize>,
-    ) -> Result<(), Error> {
-        self.retry(Node::fetch_epochs).await?;
-        let (current, change) = (self.cluster().get_committee(), &record.change);
-        if current.epoch() < change.epoch {
-            self.check_configuration(&current, &change.configuration, min_history_copies).await?;
-        }
-        self.change_configuration_unchecked(record).await
-    }
-
-    /// Like [`Client::change_configuration`] without its checks, so it can stop the ledger for good.
-    pub async fn change_configuration_unchecked(
-        &self,
-        record: &ConfigurationRecord,
-    ) -> Result<(), Error> {
-        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
-    }
-
     /// Operators only. Has the node hash entries among the first `size`, which `nonce` selects (J5).
     pub async fn challenge_history(
         &self,
@@ -299,30 +267,6 @@ impl Node {
             |block: proto::FullBlock| Ok::<_, VerifyError>((decode(&block.block)?, block.batches));
         let blocks = response.blocks.into_iter().map(decode_block).collect::<Result<_, _>>()?;
         Ok(BlockPage { node_id: self.id, blocks, certificate })
-    }
-
-    async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
-        let (change, encoded) = (&record.change, Bytes::from(encode(record)));
-        let request = proto::ChangeConfigurationRequest { record: encoded };
-        let submission = self.rpc.change_configuration(request).await;
-        let deadline = Instant::now() + EPOCH_WAIT;
-        while Instant::now() < deadline {
-            self.clone().fetch_epochs().await?;
-            // A refusal is expected if an earlier attempt has already committed the record.
-            match self.client.cluster().get_epochs().get_committee(change.epoch) {
-                Ok(committee) if *committee.configuration() == change.configuration => {
-                    return Ok(());
-                }
-                Ok(_) => {
-                    let detail = format!("epoch {} has another configuration", change.epoch);
-                    return Err(NodeError::Refused(detail));
-                }
-                Err(_) if submission.is_ok() => sleep(EPOCH_POLL_INTERVAL).await,
-                Err(_) => break,
-            }
-        }
-        submission?;
-        Err(NodeError::Unavailable("the configuration record is not committed".into()))
     }
 }
 

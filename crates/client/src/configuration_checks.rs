@@ -54,7 +54,8 @@ async fn wait_until_ready(
         let result = reference_size.and_then(|size| {
             check_readiness(current, next, &statuses, size).map(|()| size).map_err(build_refusal)
         });
-        if result.is_ok() || Instant::now() >= deadline {
+        let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
+        if result.is_ok() || has_epoch_ended || Instant::now() >= deadline {
             return result;
         }
     }
@@ -95,8 +96,8 @@ async fn run_challenge(
     }
     challenge.check_copies().map_err(|error| {
         build_refusal(format!(
-            "{error}. Wait until `nuvale status` shows no missing history, or pass \
-             --min-history-copies{failures}"
+            "{error}. Wait until `nuvale status` shows no missing history, or lower \
+             min_history_copies{failures}"
         ))
     })
 }

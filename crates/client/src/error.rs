@@ -114,6 +114,9 @@ pub enum Error {
     UnsafeChange(String),
     #[error("the change was not submitted: only {count} nodes of epoch {epoch} answered")]
     TooFewStatuses { count: usize, epoch: Epoch },
+    /// The configuration change has or may have committed. Its removed nodes must keep running.
+    #[error("the change is not confirmed: {0}")]
+    UnconfirmedChange(String),
     #[error("no max_faulty + 1 nodes gave the same answer")]
     NoAgreement,
     #[error("the runtime shut down")]

@@ -23,6 +23,7 @@ mod client;
 mod clock;
 mod cluster;
 mod committed;
+mod configuration_change;
 mod configuration_checks;
 mod confirmations;
 mod connection;

@@ -121,6 +121,7 @@ impl From<Error> for ApiError {
             Error::Timeout { .. }
             | Error::UnknownNode(_)
             | Error::TooFewStatuses { .. }
+            | Error::UnconfirmedChange(_)
             | Error::NoAgreement
             | Error::Shutdown => ErrorCode::Unavailable,
         };

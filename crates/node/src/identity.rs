@@ -8,6 +8,8 @@ use nuvale_execution::Recovered;
 use nuvale_storage::{LogReader, StorageError};
 use nuvale_types::{Epoch, EpochChain, NodeId, NodeIdentity, PublicKey};
 
+use crate::membership::find_outgoing_committee;
+
 /// Files that do not belong together. A restart does not fix it.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -38,6 +40,28 @@ impl IdentityCheck<'_> {
         }
         let file = self.directory.get_enclave_key_file(self.node_id);
         self.check_key(&file, identity.key, |node| node.enclave_key)
+    }
+
+    /// Each key may pass its own check while one is of the newest epoch and the other is retired.
+    pub fn check_key_pair(
+        &self,
+        host_key: PublicKey,
+        enclave_key: PublicKey,
+    ) -> Result<(), MismatchError> {
+        let newest = self.epochs.current();
+        let committees = [newest].into_iter().chain(find_outgoing_committee(self.epochs));
+        let nodes: Vec<_> = committees.filter_map(|it| it.find_node(self.node_id)).collect();
+        if nodes.is_empty()
+            || nodes.iter().any(|node| (node.host_key, node.enclave_key) == (host_key, enclave_key))
+        {
+            return Ok(());
+        }
+        Err(MismatchError(format!(
+            "{} has the public key {host_key}, and the enclave has {enclave_key}. Epoch {} has retired \
+             one of the two: stop the enclave, and run `nuvale keygen activate`",
+            self.directory.get_host_key_file(self.node_id).display(),
+            newest.epoch(),
+        )))
     }
 
     /// The log of any node of the ledger will do. Other errors are left to the replay.
@@ -86,7 +110,7 @@ impl IdentityCheck<'_> {
     }
 
     /// A node that no known epoch lists may have any key that is not in use, so that it can start
-    /// before the change that adds it.
+    /// before the change that adds it. C9: a key that the newest change has retired may still start.
     fn check_key(
         &self,
         file: &Path,
@@ -95,8 +119,10 @@ impl IdentityCheck<'_> {
     ) -> Result<(), MismatchError> {
         let (node_id, newest) = (self.node_id, self.epochs.current());
         let expected = newest.find_node(node_id).map(get_key);
+        let outgoing = find_outgoing_committee(self.epochs).and_then(|it| it.find_node(node_id));
         let cause = match (expected, self.find_owner(key)) {
             (Some(expected), _) if expected == key => return Ok(()),
+            _ if outgoing.map(get_key) == Some(key) => return Ok(()),
             (None, None) => return Ok(()),
             (_, Some((epoch, owner))) if owner.id == node_id && get_key(owner) == key => format!(
                 "The key was retired after epoch {epoch}: run `nuvale keygen activate` if it was \

@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{Committee, NodeId, PublicKey};
+use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, PublicKey};
 use tokio::sync::watch;
+
+/// C9: the committee that the newest configuration change has replaced. Its nodes may be the only
+/// holders of the epoch's end. A recovery plan carries that end itself, and its lost nodes must not run.
+pub fn find_outgoing_committee(epochs: &EpochChain) -> Option<&Arc<Committee>> {
+    let epoch = Epoch(epochs.current().epoch().0.checked_sub(1)?);
+    epochs.get_committee(epoch).ok().filter(|_| epochs.find_recovery_proof(epoch).is_none())
+}
 
 #[derive(Clone)]
 pub struct Membership {
     pub node_id: NodeId,
     host_key: PublicKey,
     committee: watch::Receiver<Arc<Committee>>,
-    /// The newest that epoch proofs have shown, which the readable ledger may not have reached.
-    known_committee: (watch::Sender<Arc<Committee>>, watch::Receiver<Arc<Committee>>),
+    /// All that epoch proofs have shown, which the readable ledger may not have reached.
+    known_epochs: (watch::Sender<EpochChain>, watch::Receiver<EpochChain>),
 }
 
 impl Membership {
@@ -20,9 +27,9 @@ impl Membership {
         node_id: NodeId,
         host_key: PublicKey,
         committee: watch::Receiver<Arc<Committee>>,
-        known_committee: Arc<Committee>,
+        known_epochs: EpochChain,
     ) -> Self {
-        Self { node_id, host_key, committee, known_committee: watch::channel(known_committee) }
+        Self { node_id, host_key, committee, known_epochs: watch::channel(known_epochs) }
     }
 
     /// The committee of the readable ledger's epoch.
@@ -33,16 +40,33 @@ impl Membership {
     /// The committee that tells which peers exist and where they are.
     pub fn get_newest_committee(&self) -> Arc<Committee> {
         std::cmp::max_by_key(
-            self.known_committee.1.borrow().clone(),
+            self.known_epochs.1.borrow().current().clone(),
             self.get_committee(),
             |committee| committee.epoch(),
         )
     }
 
-    pub fn publish_known_committee(&self, committee: &Arc<Committee>) {
-        if committee.epoch() > self.get_newest_committee().epoch() {
-            self.known_committee.0.send_replace(committee.clone());
+    /// The nodes of the newest committee. Until the readable ledger has reached its epoch, also the
+    /// nodes that it has removed (C9).
+    pub fn list_linked_nodes(&self) -> Vec<NodeIdentity> {
+        let (logged, known) = (self.get_committee(), self.known_epochs.1.borrow());
+        if logged.epoch() >= known.current().epoch() {
+            return logged.configuration().iter_all_nodes().cloned().collect();
         }
+        let removed = (find_outgoing_committee(&known).into_iter())
+            .flat_map(|outgoing| outgoing.configuration().iter_all_nodes())
+            .filter(|node| known.current().find_node(node.id).is_none());
+        known.current().configuration().iter_all_nodes().chain(removed).cloned().collect()
+    }
+
+    pub fn publish_known_epochs(&self, epochs: &EpochChain) {
+        self.known_epochs.0.send_if_modified(|known| {
+            let is_newer = epochs.current().epoch() > known.current().epoch();
+            if is_newer {
+                known.clone_from(epochs);
+            }
+            is_newer
+        });
     }
 
     /// Completes when either committee has changed since the previous call.
@@ -50,7 +74,7 @@ impl Membership {
         tokio::select! {
             biased;
             Ok(()) = self.committee.changed() => {}
-            _ = self.known_committee.1.changed() => {}
+            _ = self.known_epochs.1.changed() => {}
         }
     }
 

@@ -35,8 +35,9 @@ pub fn start_monitor(
         metrics: metrics.clone(),
     })?;
     // The log may have an epoch with another address, so only the attempt after the replay must succeed.
-    if let Err(error) =
-        options.get_monitor_address(committee).and_then(|address| monitor.listen_on(address))
+    if let Err(error) = options
+        .get_monitor_address(&options.known_epochs)
+        .and_then(|address| monitor.listen_on(address))
     {
         tracing::debug!("cannot serve the monitoring port during the start: {error:#}");
     }
@@ -66,7 +67,7 @@ fn serve_progress(
 ) -> impl Future<Output = ()> + use<> {
     let (committee, health) = (options.known_epochs.current().clone(), health.clone());
     let (node_id, host_key) = (options.node_id, options.host_key.clone());
-    let address = options.get_client_address(&committee);
+    let address = options.get_client_address(&options.known_epochs);
     let serve = async move {
         sleep(MIN_LONG_START).await;
         serve_start_status(bind_listener(address?)?, node_id, host_key, committee, health).await

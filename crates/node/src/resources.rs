@@ -23,6 +23,7 @@ use crate::events::{Event, EventSender};
 use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
+use crate::membership::find_outgoing_committee;
 use crate::recovery_files::get_received_epoch_file;
 use crate::settings::NodeSettings;
 
@@ -160,7 +161,11 @@ impl NodeOptions {
         declare_lost_state: bool,
     ) -> anyhow::Result<OpenedSession> {
         let options = SessionOptions {
-            check_identity: &|identity| Ok(self.build_check(epochs).check_enclave(identity)?),
+            check_identity: &|identity| {
+                let check = self.build_check(epochs);
+                check.check_enclave(identity)?;
+                Ok(check.check_key_pair(self.host_key.public_key(), identity.key)?)
+            },
             declare_lost_state,
             timeout: Some(ENCLAVE_START_TIMEOUT),
         };
@@ -184,35 +189,32 @@ impl NodeOptions {
         })?)
     }
 
-    pub(crate) fn bind_listeners(&self, committee: &Committee) -> anyhow::Result<Listeners> {
-        let peer_address = (self.settings.peer_listen_address).map_or_else(
-            || derive_listen_address(&self.find_identity(committee)?.peer_address),
-            Ok,
-        );
+    pub(crate) fn bind_listeners(&self, epochs: &EpochChain) -> anyhow::Result<Listeners> {
+        let peer_address = (self.settings.peer_listen_address)
+            .map_or_else(|| derive_listen_address(&self.find_identity(epochs)?.peer_address), Ok);
         Ok(Listeners {
-            limits: SocketLimits::from_process_limit(committee, &self.settings)?,
+            limits: SocketLimits::from_process_limit(epochs.current(), &self.settings)?,
             peers: bind_listener(peer_address?)?,
-            clients: bind_listener(self.get_client_address(committee)?)?,
+            clients: bind_listener(self.get_client_address(epochs)?)?,
         })
     }
 
-    pub(crate) fn get_client_address(&self, committee: &Committee) -> anyhow::Result<SocketAddr> {
-        (self.settings.client_listen_address).map_or_else(
-            || derive_listen_address(&self.find_identity(committee)?.client_address),
-            Ok,
-        )
+    pub(crate) fn get_client_address(&self, epochs: &EpochChain) -> anyhow::Result<SocketAddr> {
+        (self.settings.client_listen_address)
+            .map_or_else(|| derive_listen_address(&self.find_identity(epochs)?.client_address), Ok)
     }
 
-    pub(crate) fn get_monitor_address(&self, committee: &Committee) -> anyhow::Result<SocketAddr> {
+    pub(crate) fn get_monitor_address(&self, epochs: &EpochChain) -> anyhow::Result<SocketAddr> {
         let derive = || {
-            let port = self.get_client_address(committee)?.port().wrapping_add(1);
+            let port = self.get_client_address(epochs)?.port().wrapping_add(1);
             Ok((Ipv4Addr::LOCALHOST, port).into())
         };
         self.settings.monitor_listen_address.map_or_else(derive, Ok)
     }
 
-    fn find_identity<'a>(&self, committee: &'a Committee) -> anyhow::Result<&'a NodeIdentity> {
-        committee.find_node(self.node_id).context(
+    fn find_identity<'a>(&self, epochs: &'a EpochChain) -> anyhow::Result<&'a NodeIdentity> {
+        let mut committees = [epochs.current()].into_iter().chain(find_outgoing_committee(epochs));
+        committees.find_map(|committee| committee.find_node(self.node_id)).context(
             "no known configuration lists this node: add it with `nuvale configuration propose`, then run `nuvale configuration fetch`",
         )
     }

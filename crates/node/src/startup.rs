@@ -82,8 +82,8 @@ pub async fn run_node(
         // A start survives a crash at any point, so it need not finish.
         () = &mut shutdown => return Ok(NodeExit::Stop),
     };
-    let listeners = options.bind_listeners(epochs.current())?;
-    monitor.listen_on(options.get_monitor_address(epochs.current())?)?;
+    let listeners = options.bind_listeners(&epochs)?;
+    monitor.listen_on(options.get_monitor_address(&epochs)?)?;
     let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history } =
         storage;
     let (node_id, committed_size) = (options.node_id, recovered.state.tip().checkpoint.size);
@@ -106,7 +106,7 @@ pub async fn run_node(
             node_id,
             options.host_key.public_key(),
             committees,
-            epochs.current().clone(),
+            epochs.clone(),
         ),
         settings: Arc::new(options.settings.clone()),
         status: SharedStatus::new(replica.get_status()),

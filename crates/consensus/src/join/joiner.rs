@@ -75,6 +75,10 @@ impl Joiner {
         self.epochs.current()
     }
 
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.epochs
+    }
+
     /// J3: whether the replica should wait instead of fetching blocks. Only more than `f` peers, or
     /// a timeout, end that.
     pub fn is_snapshot_expected(&self, now: Timestamp) -> bool {

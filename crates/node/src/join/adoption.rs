@@ -92,7 +92,7 @@ impl Adoption {
         };
         self.joiner.committee().find_node(sender).filter(|node| node.host_key == host_key)?;
         let result = self.joiner.handle_reply(self.client.clock.read_time(), sender, reply);
-        self.membership.publish_known_committee(self.joiner.committee());
+        self.membership.publish_known_epochs(self.joiner.get_epochs());
         result.inspect_err(|error| tracing::debug!(%sender, %error, "refused a snapshot")).ok()?
     }
 }

@@ -110,8 +110,9 @@ impl Connector {
         tls: TlsConnector,
     ) -> Result<Connection, HandshakeError> {
         let committee = self.inbound.membership.get_newest_committee();
-        let peer =
-            committee.find_node(link.peer_id).ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+        let peer = (self.inbound.membership.list_linked_nodes().into_iter())
+            .find(|node| node.id == link.peer_id)
+            .ok_or(io::Error::from(io::ErrorKind::NotFound))?;
         let proxy_address =
             std::env::var(PROXY_VARIABLE).ok().filter(|_| committee.configuration().test_ledger);
         let addresses =

@@ -62,7 +62,8 @@ pub async fn run_peers(
             tracing::warn!(epoch = %committee.epoch(), "the newest epoch does not list this node's keys");
         }
         let relay_batches = connector.settings.tuning.relay_batches;
-        peers.apply_committee(&committee, node_id, relay_batches, |identity| {
+        let linked_nodes = membership.list_linked_nodes();
+        peers.apply_committee(&committee, &linked_nodes, node_id, relay_batches, |identity| {
             connector.start_link(identity)
         });
         tokio::select! {

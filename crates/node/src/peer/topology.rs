@@ -173,27 +173,30 @@ impl Peers {
         self.topology.read().links.values().find(|link| link.host_key == *host_key).cloned()
     }
 
-    /// Retires the links whose keys `committee` revokes, and starts the missing ones. A connection
+    /// Retires the links whose keys `linked_nodes` lacks, and starts the missing ones. A connection
     /// outlasts a change of the peer's address.
     pub(super) fn apply_committee(
         &self,
         committee: &Arc<Committee>,
+        linked_nodes: &[NodeIdentity],
         own_id: NodeId,
         relay_batches: Option<bool>,
         start_link: impl Fn(&NodeIdentity) -> Arc<Link>,
     ) {
         let mut topology = self.topology.write();
         let is_revoked = |node_id: &NodeId, link: &mut Arc<Link>| {
-            committee.find_node(*node_id).is_none_or(|node| node.host_key != link.host_key)
+            !linked_nodes.iter().any(|node| (node.id, node.host_key) == (*node_id, link.host_key))
         };
         for (_, link) in topology.links.extract_if(.., is_revoked) {
             link.retire();
         }
-        let nodes = || committee.configuration().iter_all_nodes();
-        for identity in nodes().filter(|identity| identity.id != own_id) {
+        for identity in linked_nodes.iter().filter(|identity| identity.id != own_id) {
             topology.links.entry(identity.id).or_insert_with(|| start_link(identity));
         }
-        let node_ids: Vec<_> = nodes().map(|identity| identity.id).collect();
+        // `linked_nodes` may be of a later epoch than `committee`, and every route needs a link.
+        let node_ids: Vec<_> = (committee.configuration().iter_all_nodes().map(|node| node.id))
+            .filter(|node_id| *node_id == own_id || topology.links.contains_key(node_id))
+            .collect();
         topology.routes = Routes::new(&node_ids, own_id, relay_batches).into();
         topology.committee = Some(committee.clone());
     }

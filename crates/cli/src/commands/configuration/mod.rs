@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use nuvale_api::epoch_file::{extend_epoch_file, get_epoch_file};
 use nuvale_api::files::{create_file, read_key_file};
-use nuvale_client::Client;
+use nuvale_client::{Client, Error as ClientError};
 use nuvale_types::{ConfigurationChange, ConfigurationRecord, EpochChain};
 
 pub use self::diff::describe_quorums;
@@ -216,21 +216,33 @@ async fn submit_change(
     };
     let record =
         ConfigurationRecord { change, signatures: proposal.get_quorum_signatures()?.to_vec() };
-    let (client, next) = (connect_client(options).await?, &record.change);
+    let (key, next) = (options.load_key().or_usage_error()?.public_key(), &record.change);
+    // The saved epochs may show already that this change has retired the key.
+    let client = match proposal.committee().find_role(&key) {
+        Some(_) => Session::load(options).or_usage_error()?.client,
+        None => connect_client(options).await?,
+    };
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
-        client.change_configuration_with(&record, min_history_copies).await?;
     }
+    let result = client.change_configuration_with(&record, min_history_copies).await;
     let epochs = client.cluster().get_epochs();
-    let committee = epochs.get_committee(next.epoch)?;
-    ensure!(
-        *committee.configuration() == next.configuration,
-        "another change has started epoch {}; propose this one again",
-        next.epoch
-    );
-    if let Err(error) = save_epochs(&options.cluster, &epochs) {
-        print_progress(format_args!("warning: cannot save the epoch proofs: {error:#}"));
+    if let Ok(committee) = epochs.get_committee(next.epoch) {
+        ensure!(
+            *committee.configuration() == next.configuration,
+            "another change has started epoch {}; propose this one again",
+            next.epoch
+        );
+        if let Err(error) = save_epochs(&options.cluster, &epochs) {
+            print_progress(format_args!("warning: cannot save the epoch proofs: {error:#}"));
+        }
     }
-    let size = committee.genesis_block().checkpoint.size;
+    result.map_err(|error| match error {
+        ClientError::UnsafeChange(cause) => {
+            ClientError::UnsafeChange(cause.replace("min_history_copies", "--min-history-copies"))
+        }
+        error => error,
+    })?;
+    let size = epochs.get_committee(next.epoch)?.genesis_block().checkpoint.size;
     print_line(format_args!("epoch {} started at position {size}", next.epoch))
 }

@@ -11,4 +11,5 @@ mod nodes;
 mod operators;
 mod proposals;
 mod replacement;
+mod retirement;
 mod standby;

@@ -1,0 +1,90 @@
+//! Changes that retire the keys of nodes, or of the operator who submits them.
+
+use std::fs;
+
+use nuvale_client::ClientOptions;
+use nuvale_types::{ConfigurationRecord, NodeId};
+use serde_json::{Value, json};
+
+use crate::support::{TIMEOUT, TestCluster, get_numbers};
+
+fn read_record(cluster: &TestCluster) -> ConfigurationRecord {
+    let text = fs::read_to_string(cluster.resolve_path("change.json")).unwrap();
+    let proposal: Value = serde_json::from_str(&text).unwrap();
+    let record =
+        json!({"change": proposal["action"]["change"], "signatures": proposal["signatures"]});
+    serde_json::from_value(record).unwrap()
+}
+
+/// All new voters are down from the checks of the change until all old voters have stopped.
+async fn restart_during_migration(is_proof_saved: bool) {
+    let mut cluster = TestCluster::start(4).await;
+    let (old_ids, new_ids) = ([0, 1, 2, 3].map(NodeId), [4, 5, 6, 7].map(NodeId));
+    cluster.start_standby_nodes(&new_ids.map(|node_id| node_id.0)).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.prepare_change("--replace 0=4 --replace 1=5 --replace 2=6 --replace 3=7").await;
+    cluster.kill_nodes(&new_ids).unwrap();
+    let mut receipts = cluster.append_lines(0, "only on the old voters").await;
+    let epoch_file = cluster.resolve_path("cluster.epochs.json");
+    let old_proofs = fs::read(&epoch_file).unwrap();
+    let record = read_record(&cluster);
+    cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 2s change.json");
+    submit.expect_error(3, "keep the removed nodes running").await;
+
+    cluster.stop_nodes(&old_ids).await.unwrap();
+    if !is_proof_saved {
+        fs::write(&epoch_file, old_proofs).unwrap();
+    }
+    new_ids.into_iter().chain(old_ids).for_each(|node_id| cluster.start_node(node_id).unwrap());
+    for node_id in new_ids {
+        cluster.wait_for_log(node_id, "entered epoch epoch=2").await;
+    }
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    cluster.kill_nodes(&old_ids).unwrap();
+    receipts.extend(cluster.append_lines(0, "after the migration").await);
+    assert_eq!(get_numbers(&receipts, "position"), [1, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+    let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
+    cluster.run_as_operator(audit).await;
+
+    cluster.change_configuration("--revoke member:3").await;
+    let node = cluster.invoke_in_directory("node --node 0");
+    node.expect_error(2, "The key was retired after epoch 1").await;
+}
+
+#[tokio::test]
+async fn removed_nodes_restart_and_serve_the_end_of_their_epoch() {
+    restart_during_migration(false).await;
+}
+
+#[tokio::test]
+async fn nodes_with_the_epoch_proof_fetch_its_blocks_from_removed_nodes() {
+    restart_during_migration(true).await;
+}
+
+#[tokio::test]
+async fn a_change_that_retires_the_submitters_key_is_not_reported_as_refused() {
+    let cluster = TestCluster::start(4).await;
+    cluster.generate_part("next.toml", "operator --id 0 --key next.key").await;
+    cluster.prepare_change("--rekey next.toml").await;
+    let submit = "configuration submit --timeout 60s change.json";
+    for _ in 0..2 {
+        cluster.invoke_as_operator(submit).expect_error(3, "an operator key of that epoch").await;
+    }
+    let output = cluster.run_as_operator(&format!("{submit} --key operators/1.key")).await;
+    assert!(output.contains("epoch 1 started"), "{output}");
+}
+
+#[tokio::test]
+async fn the_sdk_and_the_command_name_their_own_option_for_history_copies() {
+    let mut cluster = TestCluster::start(5).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.prepare_change("--remove 4").await;
+    let submit = "configuration submit --timeout 60s --min-history-copies 5 change.json";
+    cluster.invoke_as_operator(submit).expect_error(1, " --min-history-copies").await;
+    let options = ClientOptions { timeout: TIMEOUT, ..Default::default() };
+    let client = cluster.create_client(&cluster.resolve_path("operators/0.key"), options).unwrap();
+    let error = client.change_configuration_with(&read_record(&cluster), Some(5)).await;
+    assert!(error.unwrap_err().to_string().contains(" min_history_copies"));
+}

@@ -1,0 +1,133 @@
+//! Submits a configuration change, and confirms that its epoch has taken over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::select_ok;
+use nuvale_api::proto;
+use nuvale_types::encoding::encode;
+use nuvale_types::{ConfigurationChange, ConfigurationRecord, Epoch, Position};
+use tokio::time::{Instant, sleep};
+
+use crate::client::Node;
+use crate::{Client, Error, NodeError};
+
+/// How long one node gets to commit a configuration record, and how often it is asked.
+const EPOCH_WAIT: Duration = Duration::from_secs(1);
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Client {
+    /// Operators only. Submits the record, and waits for the proof of its epoch (C3) and for a commit in
+    /// that epoch, after which the removed nodes may stop (C9). Returns [`Error::Refused`] if another
+    /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8)
+    /// or too few would hold the history (J5), and [`Error::UnconfirmedChange`] if no such commit is seen.
+    pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+        self.change_configuration_with(record, None).await
+    }
+
+    /// Like [`Client::change_configuration`], with `min_history_copies` in place of `max_faulty + 1`.
+    pub async fn change_configuration_with(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        let change = &record.change;
+        let retires_own_key =
+            change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
+        match self.commit_record(record, min_history_copies).await {
+            Ok(()) => self.wait_for_first_commit(change).await,
+            // The refusal may be of the key, and so the result of the commit.
+            Err(Error::Refused { .. })
+                if retires_own_key && self.retry(Node::fetch_epochs).await.is_err() =>
+            {
+                Err(Error::UnconfirmedChange(format!(
+                    "the nodes no longer accept this key, which epoch {} retires, so the change may \
+                     have committed; submit it again with an operator key of that epoch",
+                    change.epoch
+                )))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`Client::change_configuration`] without its checks, so it can stop the ledger for good.
+    /// It waits only for the epoch proof.
+    pub async fn change_configuration_unchecked(
+        &self,
+        record: &ConfigurationRecord,
+    ) -> Result<(), Error> {
+        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
+    }
+
+    async fn commit_record(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        let ConfigurationChange { epoch, configuration, .. } = &record.change;
+        let epochs = self.cluster().get_epochs();
+        if epochs.get_committee(*epoch).is_ok_and(|known| known.configuration() == configuration) {
+            return Ok(());
+        }
+        self.retry(Node::fetch_epochs).await?;
+        let current = self.cluster().get_committee();
+        // Another operator may commit the record during the checks.
+        if current.epoch() < *epoch
+            && let Err(error) =
+                self.check_configuration(&current, configuration, min_history_copies).await
+            && self.cluster().get_committee().epoch() < *epoch
+        {
+            return Err(error);
+        }
+        self.change_configuration_unchecked(record).await
+    }
+
+    /// C9: a certificate of the epoch shows that a quorum of its voters has logged the previous one.
+    async fn wait_for_first_commit(&self, change: &ConfigurationChange) -> Result<(), Error> {
+        let (committee, epoch) = (self.cluster().get_committee(), change.epoch);
+        let requests = committee.configuration().nodes.iter().map(|voter| {
+            Box::pin(self.retry_on_node(voter.id, move |node| node.check_commit_in(epoch)))
+        });
+        match select_ok(requests).await {
+            Ok(_) => Ok(()),
+            Err(error @ Error::Fork(_)) => Err(error),
+            Err(error) => Err(Error::UnconfirmedChange(format!(
+                "it has committed, but no node has shown a commit in epoch {epoch} ({error}); keep \
+                 the removed nodes running, and submit it again with an operator key of that epoch"
+            ))),
+        }
+    }
+}
+
+impl Node {
+    async fn check_commit_in(self, epoch: Epoch) -> Result<(), NodeError> {
+        let certified_epoch = self.read(Position(0), 0, 0).await?.certificate.header.epoch;
+        (certified_epoch >= epoch).then_some(()).ok_or_else(|| {
+            NodeError::Unavailable(format!("its last commit is of epoch {certified_epoch}"))
+        })
+    }
+
+    async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
+        let (change, encoded) = (&record.change, Bytes::from(encode(record)));
+        let request = proto::ChangeConfigurationRequest { record: encoded };
+        let submission = self.rpc.change_configuration(request).await;
+        let deadline = Instant::now() + EPOCH_WAIT;
+        while Instant::now() < deadline {
+            self.clone().fetch_epochs().await?;
+            // A refusal is expected if an earlier attempt has already committed the record.
+            match self.client.cluster().get_epochs().get_committee(change.epoch) {
+                Ok(committee) if *committee.configuration() == change.configuration => {
+                    return Ok(());
+                }
+                Ok(_) => {
+                    let detail = format!("epoch {} has another configuration", change.epoch);
+                    return Err(NodeError::Refused(detail));
+                }
+                Err(_) if submission.is_ok() => sleep(EPOCH_POLL_INTERVAL).await,
+                Err(_) => break,
+            }
+        }
+        submission?;
+        Err(NodeError::Unavailable("the configuration record is not committed".into()))
+    }
+}
