@@ -1,8 +1,10 @@
+use std::io::Write;
 use std::sync::Arc;
 
 use nuvale_api::files::generate_key;
 use nuvale_api::tls::{
-    PemIdentity, build_client_config, build_server_config, get_peer_key, get_server_name,
+    FrameBuffer, MAX_READ_BYTES, PemIdentity, TlsSocket, build_client_config, build_server_config,
+    get_peer_key, get_server_name,
 };
 use nuvale_types::{PublicKey, SigningKey};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -121,4 +123,28 @@ fn a_server_needs_more_than_the_certificate_of_the_pinned_key() {
     let client = build_client_config(&client_key, server_key.public_key(), &[]);
     let error = connect_sides(client, server.into()).unwrap_err();
     assert_eq!(error, rustls::CertificateError::BadSignature.into());
+}
+
+/// Returns the client's side of an established connection, and the server's socket.
+async fn connect_socket() -> (TlsSocket, std::net::TcpStream) {
+    let key = generate_key();
+    let (tls, _) = run_handshake((&key, key.public_key()), (&key, key.public_key())).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (TlsSocket::new(tokio::io::BufReader::new(stream), tls).unwrap(), listener.accept().unwrap().0)
+}
+
+#[tokio::test]
+async fn a_write_after_an_invalid_record_returns_an_error() {
+    let (mut socket, mut server) = connect_socket().await;
+    socket.queue_bytes([b"before"]).unwrap();
+    server.write_all(&[&[23, 3, 3, 0, 32][..], &[0; 32]].concat()).unwrap();
+    let mut frames = FrameBuffer::new(Vec::new(), 0, u32::from_be_bytes);
+    while socket.read_into(&mut frames, MAX_READ_BYTES).is_ok() {
+        std::thread::yield_now();
+    }
+    assert!(socket.queue_bytes([b"after"]).is_err());
+    socket.queue_close_notify();
+    socket.flush_bytes().unwrap();
+    assert!(!socket.has_queued_bytes());
 }

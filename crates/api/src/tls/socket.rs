@@ -41,14 +41,12 @@ impl TlsSocket {
         registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    /// Encrypts `parts` for the next flush. The caller bounds what is queued.
-    pub fn queue_bytes<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) {
-        let length = self.tls.writer().write_vectored(&parts.map(IoSlice::new));
-        assert_eq!(
-            length.ok(),
-            Some(parts.iter().map(|part| part.len()).sum()),
-            "the buffer has no limit"
-        );
+    /// Encrypts `parts` for the next flush. The caller bounds what is queued. Fails once a read, by any
+    /// thread, has met an invalid record or a fatal alert.
+    pub fn queue_bytes<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) -> io::Result<()> {
+        let length = self.tls.writer().write_vectored(&parts.map(IoSlice::new))?;
+        let is_complete = length == parts.iter().map(|part| part.len()).sum::<usize>();
+        if is_complete { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
     }
 
     pub fn has_queued_bytes(&self) -> bool {

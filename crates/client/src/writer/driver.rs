@@ -82,6 +82,15 @@ impl Task for Driver {
             if self.calls.has_unread_data() { Some(now) } else { self.writer.get_wake_time() };
         TaskState::Waiting(wake_time.map(|time| convert_to_instant(time).into_std()))
     }
+
+    /// Gives every entry an outcome. Later entries are rejected at once.
+    fn handle_panic(&mut self) {
+        self.inbox.reject_later_entries();
+        self.inbox.take_entries(&mut self.arrivals);
+        self.writer.handle_entries(self.arrivals.drain(..), read_time());
+        self.writer.handle_permanent_error();
+        self.deliver_outcomes();
+    }
 }
 
 impl Driver {
@@ -235,6 +244,7 @@ impl Driver {
         let mut get_cause = || {
             let build_cause = || match (self.client.check_fork(), self.last_failure.clone()) {
                 (Err(fork), _) => Error::Fork(fork),
+                _ if self.inbox.has_task_failed() => Error::Shutdown,
                 (_, Some((node_id, cause))) => self.client.build_timeout_error(node_id, cause),
                 (_, None) => self.client.build_timeout_error(current_node, NodeError::Timeout),
             };
@@ -250,12 +260,13 @@ impl Driver {
             }
         }
         self.last_failure.take_if(|_| has_committed);
+        // Also removes them if the callback panics, so that it receives none twice.
+        let completions = self.completions.drain(..);
         if let Some(callback) = &self.options.on_completion
-            && !self.completions.is_empty()
+            && !completions.as_slice().is_empty()
         {
-            callback(&self.completions);
+            callback(completions.as_slice());
         }
-        self.completions.clear();
     }
 }
 

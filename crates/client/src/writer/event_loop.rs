@@ -26,6 +26,9 @@ pub(super) trait Task: Send {
 
     /// Does everything that is due.
     fn run_turn(&mut self, registry: &Registry) -> TaskState;
+
+    /// Follows a turn that has panicked. The task is then dropped.
+    fn handle_panic(&mut self) {}
 }
 
 pub(super) enum TaskState {
@@ -162,7 +165,11 @@ fn run_tasks(mut event_loop: EventLoop<Message>) -> ! {
                 Ok(TaskState::Waiting(wake_time)) => {
                     slot.set_wake_time(wake_time, token, &mut timers)
                 }
-                Ok(TaskState::Finished) | Err(_) => drop(slots.remove(&token)),
+                Ok(TaskState::Finished) => drop(slots.remove(&token)),
+                Err(_) => {
+                    catch_unwind(AssertUnwindSafe(|| slot.task.handle_panic())).ok();
+                    slots.remove(&token);
+                }
             }
         }
         if is_busy {

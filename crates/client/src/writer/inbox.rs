@@ -9,7 +9,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
 use crate::clock::{convert_to_instant, read_time};
-use crate::{AppendError, Client, Cluster, CommittedEntry, Rejection, StreamOptions};
+use crate::{AppendError, Client, Cluster, CommittedEntry, Error, Rejection, StreamOptions};
 
 /// A caller that waits for space keeps the queue this short, which fills the send window and leaves
 /// each entry most of its timeout.
@@ -46,6 +46,7 @@ struct State {
     max_entry_bytes: usize,
     has_rejected: bool,
     is_closed: bool,
+    has_task_failed: bool,
 }
 
 impl State {
@@ -79,6 +80,7 @@ impl Inbox {
             max_entry_bytes: get_max_entry_bytes(client.cluster()),
             has_rejected: false,
             is_closed: false,
+            has_task_failed: false,
         };
         Self {
             state: Mutex::new(state),
@@ -127,6 +129,8 @@ impl Inbox {
             Err(Rejection::Empty)
         } else if length > state.max_entry_bytes {
             Err(Rejection::TooLarge { length, limit: state.max_entry_bytes })
+        } else if state.has_task_failed {
+            Err(Rejection::NotSent(Error::Shutdown))
         } else if self.has_fixed_sequences && state.has_rejected {
             Err(Rejection::EarlierEntryRejected)
         } else if admission == Admission::IfSpace {
@@ -144,7 +148,8 @@ impl Inbox {
     }
 
     fn must_wait(&self, state: &State) -> bool {
-        state.get_backlog().queued_bytes >= BACKPRESSURE_BYTES || self.check_space(state).is_err()
+        let is_long = state.get_backlog().queued_bytes >= BACKPRESSURE_BYTES;
+        !state.has_task_failed && (is_long || self.check_space(state).is_err())
     }
 
     pub async fn wait_for_space(&self) {
@@ -160,6 +165,16 @@ impl Inbox {
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.writer.wake_task();
+    }
+
+    /// For a task that ends before its `StreamWriter` is dropped.
+    pub fn reject_later_entries(&self) {
+        self.state.lock().has_task_failed = true;
+        self.has_space.notify_waiters();
+    }
+
+    pub fn has_task_failed(&self) -> bool {
+        self.state.lock().has_task_failed
     }
 
     /// Applies the limit of the newest known epoch.

@@ -36,6 +36,7 @@ pub struct Completion {
 
 /// Receives the outcomes of one response or timeout, in the order of their appends. It runs on a
 /// thread that writers share, in the context of the runtime that opened the stream, and must not block.
+/// If it panics, the writer ends: its remaining entries fail with [`Error::Shutdown`].
 pub type CompletionCallback = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 
 #[derive(Clone)]

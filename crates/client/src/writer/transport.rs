@@ -115,7 +115,7 @@ impl Transport {
             Self::Framed { socket, .. } => {
                 let mut frame = BytesMut::new();
                 encode_frame(&request, &mut frame).map_err(convert_error)?;
-                socket.queue_bytes([&frame]);
+                socket.queue_bytes([&frame]).map_err(convert_error)?;
                 socket.flush_bytes().map_err(convert_error)
             }
             Self::Grpc { requests, .. } => requests.send(request).map_err(convert_error),

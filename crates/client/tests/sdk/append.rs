@@ -216,3 +216,22 @@ async fn stream_limit_needs_more_than_one_claim() {
     let result = client.open_stream(STREAM.stream_id, StreamOptions::default()).await;
     assert!(matches!(result, Err(Error::TooManyStreams { limit: 4 })));
 }
+
+#[tokio::test]
+async fn every_append_ends_after_a_panic_in_the_writer() {
+    let (mock, (sender, mut tags)) = (MockCluster::start().await, mpsc::unbounded_channel());
+    let on_completion = Arc::new(move |completions: &[Completion]| {
+        completions.iter().for_each(|completion| sender.send(completion.tag).unwrap());
+        panic!("the callback fails");
+    });
+    let options = StreamOptions { on_completion: Some(on_completion), ..StreamOptions::default() };
+    let writer = mock.build_client().open_stream(STREAM.stream_id, options).await.unwrap();
+    let mut accepted_count = 0;
+    while !tags.is_closed() {
+        accepted_count += u64::from(writer.append_tagged("entry".into(), accepted_count).is_ok());
+        tokio::task::yield_now().await;
+    }
+    assert!(std::iter::from_fn(|| tags.try_recv().ok()).eq(0..accepted_count));
+    let result = writer.append_when_ready("later".into()).await.await;
+    assert!(matches!(get_rejection(result), Rejection::NotSent(Error::Shutdown)));
+}

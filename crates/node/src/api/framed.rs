@@ -113,7 +113,7 @@ impl FramedCall {
 
     fn write_response(&self, result: Result<AppendResponse, Status>) -> Result<(), Status> {
         let (encoded, mut output) = (encode_response(result)?, self.output.lock());
-        output.socket.queue_bytes([&encoded]);
+        output.socket.queue_bytes([&encoded])?;
         output.flush_responses(encoded.len())
     }
 

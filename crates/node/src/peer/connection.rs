@@ -73,9 +73,6 @@ impl Connector {
                 }
                 None => accepted.recv().await.expect("the link holds the sender"),
             };
-            if channel == Channel::Payload {
-                *link.tag_keys.lock() = Some(TagKeys::export(&connection));
-            }
             tokio::select! {
                 Err(error) = self.run_connection(link, channel, connection) => {
                     // The other two connections usually end for the same reason.
@@ -141,6 +138,9 @@ impl Connector {
         channel: Channel,
         connection: Connection,
     ) -> anyhow::Result<Infallible> {
+        if channel == Channel::Payload {
+            *link.tag_keys.lock() = Some(TagKeys::export(&connection)?);
+        }
         let socket = match connection {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();

@@ -29,22 +29,21 @@ pub struct TagKeys {
 }
 
 impl TagKeys {
-    pub fn export<Socket>(connection: &TlsStream<Socket>) -> Self {
+    pub fn export<Socket>(connection: &TlsStream<Socket>) -> Result<Self, rustls::Error> {
         let mut secrets = [[0; 32]; 2];
         let output = secrets.as_flattened_mut();
-        let exported = match connection {
+        match connection {
             TlsStream::Client(stream) => {
                 stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)
             }
             TlsStream::Server(stream) => {
                 stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)
             }
-        };
-        exported.expect("the handshake is complete");
+        }?;
         if matches!(connection, TlsStream::Server(_)) {
             secrets.reverse();
         }
-        Self::new(secrets)
+        Ok(Self::new(secrets))
     }
 
     fn new(secrets: [[u8; 32]; 2]) -> Self {

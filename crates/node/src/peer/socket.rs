@@ -69,7 +69,7 @@ impl PeerSocket {
             for frame in frames.drain(..) {
                 let (header, body) = frame.encode_parts();
                 self.metrics.sent_bytes.inc_by((header.len() + body.len()) as u64);
-                socket.queue_bytes([&header, body]);
+                socket.queue_bytes([&header, body]).inspect_err(|_| socket.shut_down()).ok()?;
             }
         }
     }
