@@ -19,6 +19,14 @@ impl TrustedCheckpoint {
     pub(crate) fn can_link_later(&self) -> bool {
         self.certificate.is_some() || self.checkpoint.size == 0
     }
+
+    /// The checkpoint from which a response's consistency proof must start.
+    pub(crate) fn get_proof_base(&self, is_proof_omitted: bool) -> Self {
+        match is_proof_omitted && self.can_link_later() {
+            true => Self { checkpoint: Checkpoint::empty(), certificate: None },
+            false => self.clone(),
+        }
+    }
 }
 
 impl From<VerifiedCertificate> for TrustedCheckpoint {

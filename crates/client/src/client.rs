@@ -67,6 +67,8 @@ pub(crate) struct Node {
     pub client: Client,
     pub id: NodeId,
     pub rpc: Rpc,
+    /// Whether reads pass the node's read barrier.
+    pub awaits_validated_blocks: bool,
 }
 
 impl Client {
@@ -103,9 +105,7 @@ impl Client {
 
     /// Fetches newer epochs if the known ones do not list the key.
     pub async fn get_role(&self) -> Result<ClientRole, Error> {
-        if self.find_role().is_none() {
-            self.refresh_epochs().await?;
-        }
+        self.fetch_epochs_until(|| self.find_role().is_some()).await?;
         self.find_role().ok_or(Error::UnknownKey)
     }
 
@@ -114,6 +114,10 @@ impl Client {
             ClientRole::Member(member_id) => Ok(member_id),
             ClientRole::Auditor(_) | ClientRole::Operator(_) => Err(Error::NotMember),
         }
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.0.options.pinned_node.is_some()
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), Arc<Fork>> {
@@ -129,7 +133,7 @@ impl Client {
         let committee = self.cluster().get_committee();
         let identity = committee.find_node(id).ok_or(Error::UnknownNode(id))?;
         let rpc = self.0.connections.get_connection(identity, &self.0.key);
-        Ok(Node { client: self.clone(), id, rpc })
+        Ok(Node { client: self.clone(), id, rpc, awaits_validated_blocks: false })
     }
 
     /// Records a failed attempt of which no `Writer` or `Request` knows.

@@ -22,9 +22,9 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::NodeError;
 use crate::client::Node;
 use crate::read_channel::ReadChannel;
+use crate::{Client, NodeError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps firewalls from dropping the connection of an idle writer.
@@ -37,6 +37,7 @@ const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_FRAMED_CALLS: usize = 8;
 /// A caller that keeps asking a quorum keeps its read channels.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(250);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
@@ -46,6 +47,8 @@ pub(crate) type Connection = TlsStream<BufReader<TcpStream>>;
 
 pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
+    /// Held by the task that closes idle read channels.
+    cleanup_permit: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
     read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
 }
@@ -67,6 +70,7 @@ impl Default for ConnectionPool {
     fn default() -> Self {
         Self {
             framed_call_permits: Arc::new(Semaphore::new(MAX_FRAMED_CALLS)),
+            cleanup_permit: Arc::new(Semaphore::new(1)),
             connections: Mutex::default(),
             read_channels: Mutex::default(),
         }
@@ -117,18 +121,48 @@ impl ConnectionPool {
             }
         };
         if channels.len() > kept_count {
-            let idle = channels.values().filter(|pooled| pooled.is_idle(now));
-            if let Some(node_id) = idle.min_by_key(|pooled| pooled.used_at).map(|it| it.node.id) {
-                channels.remove(&node_id);
-            }
+            close_idle_channel(&mut channels, now);
         }
         channel
+    }
+
+    /// Returns whether at most `kept_count` channels remain.
+    fn close_idle_channels(&self, kept_count: usize) -> bool {
+        let (mut channels, now) = (self.read_channels.lock(), Instant::now());
+        while channels.len() > kept_count && close_idle_channel(&mut channels, now) {}
+        channels.len() <= kept_count
     }
 
     /// Makes the next request connect again. Calls in progress continue.
     pub fn discard_connection(&self, node_id: NodeId) {
         self.connections.lock().remove(&node_id);
         self.read_channels.lock().remove(&node_id);
+    }
+}
+
+/// Closes the channel that has been idle longest, and returns whether there was one.
+fn close_idle_channel(channels: &mut HashMap<NodeId, PooledChannel>, now: Instant) -> bool {
+    let idle = channels.values().filter(|pooled| pooled.is_idle(now));
+    let node_id = idle.min_by_key(|pooled| pooled.used_at).map(|pooled| pooled.node.id);
+    node_id.and_then(|node_id| channels.remove(&node_id)).is_some()
+}
+
+impl Client {
+    /// After a request to every node. A client that only appends makes no later read, which would
+    /// close those channels.
+    pub(crate) fn close_surplus_channels_later(&self) {
+        let Ok(permit) = self.0.connections.cleanup_permit.clone().try_acquire_owned() else {
+            return;
+        };
+        let state = Arc::downgrade(&self.0);
+        let kept_count = 1 + self.cluster().get_committee().quorums().max_faulty;
+        tokio::spawn(async move {
+            let _permit = permit;
+            while state.upgrade().is_some_and(|it| !it.connections.close_idle_channels(kept_count))
+            {
+                tokio::time::sleep(CLEANUP_INTERVAL).await;
+            }
+        });
     }
 }
 

@@ -69,7 +69,7 @@ impl Client {
     ) -> Result<VerifiedCertificate, Error> {
         let get_size = |page: &Page| page.certificate.checkpoint().size;
         let read = |node: Node| node.read(Position(0), 0, 0);
-        let pages = self.ask_quorum(read, |page| get_size(page) >= sufficient_size).await?;
+        let pages = self.read_from_quorum(read, |page| get_size(page) >= sufficient_size).await?;
         Ok(pages.into_iter().max_by_key(get_size).expect("a quorum has answered").certificate)
     }
 }

@@ -28,11 +28,6 @@ pub struct InclusionProof {
 }
 
 impl Client {
-    /// Fetches and verifies the epochs up to that of the newest certificate of some node.
-    pub async fn refresh_epochs(&self) -> Result<(), Error> {
-        self.retry(Node::fetch_epochs).await
-    }
-
     /// Proves that the leaf at `position` is in `checkpoint`, which the caller has verified.
     pub async fn get_inclusion_proof(
         &self,

@@ -19,6 +19,8 @@ use crate::{Client, Error, NodeError, TimeRange, TrustedCheckpoint};
 
 /// How often a follower searches again while the ledger has no entry in its time range.
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The limit for `Freshness::wait_ms`.
+const MAX_BARRIER_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leaf {
@@ -40,12 +42,28 @@ pub struct Page {
 
 impl Client {
     /// Reads up to `count` leaves from a prefix that extends the highest checkpoint and has at least
-    /// `min_size` leaves. The page is shorter at the end of the ledger or at about 2 MiB.
+    /// `min_size` leaves. The page is shorter at about 2 MiB, or where the ledger ends according to a quorum.
     ///
     /// If a leaf arrives as a hash, `max_faulty` further nodes are asked for its content. If the
     /// highest checkpoint has the whole range, the page is proved against that checkpoint, which
     /// needs no signature check. A `count` of 0 fetches a node's newest certificate.
     pub async fn read(&self, from: Position, count: u64, min_size: u64) -> Result<Page, Error> {
+        if count > 0 {
+            self.raise_checkpoint(from.0.saturating_add(count), min_size).await?;
+        }
+        self.read_page(from, count, min_size).await
+    }
+
+    /// Makes a later read with `min_size` reach `end`, or else every entry that is acknowledged by now.
+    async fn raise_checkpoint(&self, end: u64, min_size: u64) -> Result<(), Error> {
+        if end > self.get_highest_checkpoint().size.max(min_size) && !self.is_pinned() {
+            Box::pin(self.fetch_highest_certificate(end)).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Client::read`], from the prefix of any one node.
+    async fn read_page(&self, from: Position, count: u64, min_size: u64) -> Result<Page, Error> {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = min_size > self.get_highest_checkpoint().size;
         let wait = if is_long_poll { LONG_POLL_WAIT } else { Duration::ZERO };
@@ -83,8 +101,8 @@ impl Client {
         min_size: u64,
     ) -> Result<Page, Error> {
         loop {
-            let page = match self.read(from, count, min_size.max(from.next().0)).await {
-                Err(Error::Timeout { .. }) => self.read(from, count, min_size).await?,
+            let page = match self.read_page(from, count, min_size.max(from.next().0)).await {
+                Err(Error::Timeout { .. }) => self.read_page(from, count, min_size).await?,
                 result => result?,
             };
             if !page.leaves.is_empty() {
@@ -209,19 +227,32 @@ impl Reader {
         let (client, from, min_size) = (self.client.clone(), self.position, self.min_size);
         if self.is_following && count > 0 {
             self.prefetch.spawn(async move { client.wait_for_page(from, count, min_size).await });
+        } else if !self.is_following && count == 0 {
+            // The result is only the size of the ledger.
+            self.prefetch.spawn(async move {
+                client.raise_checkpoint(u64::MAX, min_size).await?;
+                client.read_page(from, 0, min_size).await
+            });
         } else {
             self.prefetch.spawn(async move { client.read(from, count, min_size).await });
         }
     }
 }
 
-pub(crate) fn build_freshness(known: &TrustedCheckpoint, min_size: u64) -> proto::Freshness {
-    let known_size = known.checkpoint.size;
-    let wait = if min_size > known_size { LONG_POLL_WAIT } else { CATCH_UP_WAIT };
-    proto::Freshness { known_size, min_size, wait_ms: wait.as_millis() as u32 }
-}
-
 impl Node {
+    pub fn build_freshness(&self, known: &TrustedCheckpoint, min_size: u64) -> proto::Freshness {
+        let known_size = known.checkpoint.size;
+        let wait = if self.awaits_validated_blocks {
+            // On a busy ledger, a retry would have to wait for later blocks.
+            self.client.0.options.timeout.min(MAX_BARRIER_WAIT)
+        } else if min_size > known_size {
+            LONG_POLL_WAIT
+        } else {
+            CATCH_UP_WAIT
+        };
+        proto::Freshness { known_size, min_size, wait_ms: wait.as_millis() as u32 }
+    }
+
     pub async fn read(
         mut self,
         from: Position,
@@ -231,12 +262,14 @@ impl Node {
         let known = self.client.get_trusted_checkpoint();
         let end = from.0.saturating_add(max_count).max(min_size);
         let request = proto::ReadRequest {
-            freshness: Some(build_freshness(&known, min_size)),
+            freshness: Some(self.build_freshness(&known, min_size)),
             from_position: from.0,
             max_count,
             use_known_size: known.certificate.is_some()
                 && max_count > 0
                 && end <= known.checkpoint.size,
+            awaits_validated_blocks: self.awaits_validated_blocks,
+            accepts_omitted_proof: known.can_link_later(),
         };
         let result = self.fetch_page(request, &known, min_size).await;
         if request.use_known_size && matches!(result, Err(NodeError::Invalid(_))) {
@@ -261,8 +294,18 @@ impl Node {
         let response = self.send_read(request).await?;
         let certificate = match (response.prefix, &known.certificate) {
             (None, Some(certificate)) if request.use_known_size => certificate.clone(),
-            (prefix, _) => self.verify_prefix(prefix, known, min_size).await?,
+            (prefix, _) => {
+                let base = known.get_proof_base(response.omits_consistency_proof);
+                self.verify_prefix(prefix, &base, min_size.max(known.checkpoint.size)).await?
+            }
         };
+        if response.omits_consistency_proof {
+            // A reachable archive shows a fork now. Otherwise the background task keeps asking.
+            let new = certificate.clone().into();
+            let proof = Box::pin(self.clone().get_consistency_proof(known, &new));
+            tokio::time::timeout(CATCH_UP_WAIT, proof).await.ok();
+            self.client.check_fork()?;
+        }
 
         let available_count = certificate.checkpoint().size.saturating_sub(from.0).min(max_count);
         let leaf_count = response.leaves.len() as u64;

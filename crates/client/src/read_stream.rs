@@ -8,14 +8,13 @@ use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    Checkpoint, Digest, Entry, Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey,
+    Digest, Entry, Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey,
     VerifiedCertificate,
 };
 
 use crate::client::Node;
 use crate::committed::StreamProof;
-use crate::read::build_freshness;
-use crate::{Client, CommittedEntry, Error, NodeError, TrustedCheckpoint};
+use crate::{Client, CommittedEntry, Error, NodeError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CertificateChoice {
@@ -59,8 +58,10 @@ impl Client {
         self.check_member(stream.member_id).await?;
         self.limit_unlinked_checkpoints().await?;
         let query = StreamQuery::Range { from_sequence, max_count };
-        let pages = self
-            .ask_quorum(|node| node.read_stream(stream, query, choice), |page| !page.is_empty());
+        let pages = self.read_from_quorum(
+            |node| node.read_stream(stream, query, choice),
+            |page| !page.is_empty(),
+        );
         Ok(pages.await?.pop().unwrap_or_default())
     }
 
@@ -68,6 +69,8 @@ impl Client {
     /// that the pinned node, or more than `max_faulty` nodes of a quorum, report.
     pub async fn list_streams(&self, member_id: MemberId) -> Result<Vec<StreamId>, Error> {
         self.check_member(member_id).await?;
+        // Each honest node then waits until it has every acknowledged entry.
+        Box::pin(self.fetch_highest_certificate(u64::MAX)).await?;
         let lists = self.ask_quorum(|node| node.list_streams(member_id), |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let required_count = lists.len().min(max_faulty + 1);
@@ -87,10 +90,7 @@ impl Client {
                     .is_ok_and(|it| it.get_member_key(member_id).is_ok())
             })
         };
-        if is_known() {
-            return Ok(());
-        }
-        Box::pin(self.refresh_epochs()).await?;
+        self.fetch_epochs_until(is_known).await?;
         is_known().then_some(()).ok_or(Error::UnknownMember(member_id))
     }
 }
@@ -100,7 +100,7 @@ impl Node {
         mut self,
         member_id: MemberId,
     ) -> Result<BTreeSet<StreamId>, NodeError> {
-        let freshness = Some(build_freshness(&self.client.get_trusted_checkpoint(), 0));
+        let freshness = Some(self.build_freshness(&self.client.get_trusted_checkpoint(), 0));
         let request = proto::ListStreamsRequest { freshness, member_id: member_id.0 };
         let stream_ids = self.send_list_streams(request).await?.stream_ids;
         Ok(stream_ids.into_iter().map(StreamId).collect())
@@ -129,7 +129,7 @@ impl Node {
         };
         let known = self.client.get_trusted_checkpoint();
         let request = proto::ReadStreamRequest {
-            freshness: Some(build_freshness(&known, 0)),
+            freshness: Some(self.build_freshness(&known, 0)),
             member_id: stream.member_id.0,
             stream_id: stream.stream_id.0,
             from_sequence,
@@ -137,6 +137,7 @@ impl Node {
             with_earliest_certificates: choice == CertificateChoice::Earliest,
             accepts_head: true,
             accepts_omitted_proof: known.can_link_later(),
+            awaits_validated_blocks: self.awaits_validated_blocks,
         };
         let response = self.send_read_stream(request).await?;
         if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
@@ -147,12 +148,7 @@ impl Node {
             ));
         }
         let min_size = known.checkpoint.size;
-        let is_unlinked = response.omits_consistency_proof && known.can_link_later();
-        let base = if is_unlinked {
-            TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }
-        } else {
-            known
-        };
+        let base = known.get_proof_base(response.omits_consistency_proof);
         let certificate = self.verify_prefix(response.prefix, &base, min_size).await?;
         let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
         let mut remaining = &mut entries[..];

@@ -9,7 +9,8 @@ use crate::read_stream::CertificateChoice;
 use crate::{Client, CommittedEntry, Error, TimeRange};
 
 impl Client {
-    /// Reads the receipts of `stream` up to its head. A member reads its own streams, and an auditor all.
+    /// Reads the receipts of `stream` up to its head as of the first page. A member reads its own
+    /// streams, and an auditor all.
     pub fn list_receipts(
         &self,
         stream: StreamKey,
@@ -20,7 +21,7 @@ impl Client {
             client: self.clone(),
             stream,
             sequences: VecDeque::from_iter(Some(from_sequence..u64::MAX)),
-            unresolved: times.is_bounded().then_some(Selection::Times(times)),
+            unresolved: Some(Selection::Times(times)),
         }
     }
 
@@ -85,13 +86,18 @@ impl ReceiptReader {
         Ok(Vec::new())
     }
 
-    /// Known after the first page of a reader from [`Client::list_member_receipts`].
+    /// Known after the first page.
     pub(crate) fn count_remaining_entries(&self) -> u64 {
         self.sequences.iter().map(|range| range.end - range.start).sum()
     }
 
     async fn find_sequences(&self, selection: Selection) -> Result<VecDeque<Range<u64>>, Error> {
         let positions = match selection {
+            Selection::Times(times) if !times.is_bounded() => {
+                let start = self.sequences[0].start;
+                let end = self.client.get_next_sequence(self.stream).await?.max(start);
+                return Ok(VecDeque::from_iter(Some(start..end)));
+            }
             Selection::Times(times) => self.client.find_positions(times).await?,
             Selection::Positions(positions) => positions,
         };

@@ -1,13 +1,14 @@
 //! Runs the attempts of a `nuvale_flow::Request`.
 
+mod epochs;
+mod quorum;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use nuvale_flow::{Failure, Request, RequestAction, RequestError, RequestOptions, Target};
 use nuvale_types::{ClientRole, NodeId, StreamId};
 use tokio::time::timeout_at;
@@ -59,7 +60,9 @@ impl Client {
     async fn locate_node(&self, pinned_node: Option<NodeId>) -> Result<(), Error> {
         match pinned_node {
             Some(node_id) if self.cluster().get_committee().find_node(node_id).is_none() => {
-                self.fetch_epochs_from_any_node().await
+                self.fetch_epochs_from_any_node().await?;
+                Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -148,39 +151,6 @@ impl Client {
             let client = self.clone();
             tokio::spawn(async move { client.fetch_epochs_from_any_node().await });
         }
-    }
-
-    /// Collects answers that have no proof, such as the absence of an entry. Returns at the first
-    /// answer that `is_conclusive` accepts, or when `quorum` voting nodes or the pinned node have
-    /// answered.
-    pub(crate) async fn ask_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
-        &self,
-        attempt: impl Fn(Node) -> Attempt,
-        is_conclusive: impl Fn(&T) -> bool,
-    ) -> Result<Vec<T>, Error> {
-        let first_answer = self.retry(&attempt).await?;
-        if is_conclusive(&first_answer) || self.0.options.pinned_node.is_some() {
-            return Ok(vec![first_answer]);
-        }
-        let committee = self.cluster().get_committee();
-        let voters = &committee.configuration().nodes;
-        let mut requests: FuturesUnordered<_> =
-            voters.iter().map(|node| self.retry_on_node(node.id, &attempt)).collect();
-        let (mut answers, mut failure_count) = (Vec::new(), 0);
-        while answers.len() < committee.quorums().quorum {
-            match requests.next().await.expect("a quorum of requests has not failed") {
-                Ok(answer) if is_conclusive(&answer) => return Ok(vec![answer]),
-                Ok(answer) => answers.push(answer),
-                Err(error @ Error::Fork(_)) => return Err(error),
-                Err(error) => {
-                    failure_count += 1;
-                    if voters.len() - failure_count < committee.quorums().quorum {
-                        return Err(error);
-                    }
-                }
-            }
-        }
-        Ok(answers)
     }
 }
 

@@ -20,27 +20,28 @@ struct HeadAnswer {
 
 impl Client {
     /// The highest length of the stream, among a quorum of nodes, that an entry proves or that more
-    /// than `max_faulty` of them report.
+    /// than `max_faulty` of them report. It includes every entry that was acknowledged before the call.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
         self.check_member(stream.member_id).await?;
         Ok(self.confirm_head(stream).await?.next_sequence)
     }
 
-    /// The head before `first_sequence`, or else a recent one.
+    /// The head before `first_sequence`, or else one that includes every acknowledged entry. A caller
+    /// that resumes from a stale head would get an earlier entry's receipt for an equal payload.
     pub(crate) async fn find_head(
         &self,
         stream: StreamKey,
         first_sequence: Option<u64>,
     ) -> Result<StreamHead, Error> {
-        if first_sequence == Some(0) {
-            return Ok(StreamHead::EMPTY);
-        }
-        // A stale answer is harmless: submissions on it are refused, and then signed again.
+        let first_sequence = match first_sequence {
+            None => return self.confirm_head(stream).await,
+            Some(0) => return Ok(StreamHead::EMPTY),
+            Some(sequence) => sequence,
+        };
         let answer = self.retry_for_stream(stream.stream_id, |node| node.read_head(stream)).await?;
-        let is_usable = answer.is_proved && first_sequence <= Some(answer.head.next_sequence);
+        let is_usable = answer.is_proved && first_sequence <= answer.head.next_sequence;
         let head = if is_usable { answer.head } else { self.confirm_head(stream).await? };
-        let (next_sequence, first_sequence) =
-            (head.next_sequence, first_sequence.unwrap_or(head.next_sequence));
+        let next_sequence = head.next_sequence;
         match first_sequence.cmp(&next_sequence) {
             // That number is used, so the first submission is refused whatever hash it names. The
             // writer then compares its entries with the committed ones, and continues from those.
@@ -51,7 +52,7 @@ impl Client {
     }
 
     async fn confirm_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
-        let answers = self.ask_quorum(|node| node.read_head(stream), |_| false).await?;
+        let answers = self.read_from_quorum(|node| node.read_head(stream), |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
         // Too few nodes claim a later head: they are faulty, or the others are behind.

@@ -169,7 +169,7 @@ pub async fn read_entries(
     let readers = match follow {
         // The empty range lets the response start while the ledger has no new entry.
         true => vec![
-            client.read_range(Position(from), 0, min_size),
+            client.follow(Position(from), 0, min_size),
             client.follow(Position(from), count, min_size).restrict_to_times(times),
         ],
         false => vec![client.read_range(Position(from), count, min_size).restrict_to_times(times)],
@@ -199,7 +199,7 @@ pub async fn read_entries(
 }
 
 pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response, ApiError> {
-    gateway.client.refresh_epochs().await?;
+    gateway.client.fetch_epochs_until(|| false).await?;
     Ok(JsonLine(gateway.client.cluster().get_epochs().proofs()).into_response())
 }
 

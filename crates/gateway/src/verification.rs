@@ -45,11 +45,16 @@ pub async fn verify_documents(
         let result = task.await.map_err(|error| ErrorCode::Internal.with_message(error))?;
         result.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
     };
-    let mut report = verify_text().await?;
-    if report.has_unknown_epoch {
-        gateway.client.refresh_epochs().await?;
-        report = verify_text().await?;
-    }
+    let get_epoch = || gateway.client.cluster().get_committee().epoch();
+    let report = loop {
+        let (known_epoch, report) = (get_epoch(), verify_text().await?);
+        if report.has_unknown_epoch {
+            gateway.client.fetch_epochs_until(|| get_epoch() > known_epoch).await?;
+        }
+        if !report.has_unknown_epoch || get_epoch() == known_epoch {
+            break report;
+        }
+    };
     let status = if report.is_valid { StatusCode::OK } else { StatusCode::UNPROCESSABLE_ENTITY };
     Ok((status, JsonLine(report)))
 }

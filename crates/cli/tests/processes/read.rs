@@ -1,12 +1,15 @@
 //! `nuvale read` and `nuvale prove`.
 
+use std::time::Duration;
+
+use nuvale_client::{ClientOptions, Error};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{Checkpoint, Digest, OperatorId, merkle};
+use nuvale_types::{Checkpoint, Digest, MemberId, OperatorId, Position, StreamId, merkle};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::ChildStdout;
 
-use crate::support::{Outcome, TIMEOUT, TestCluster, decode_payload, get_numbers};
+use crate::support::{Outcome, TIMEOUT, TestCluster, decode_payload, get_numbers, wait_until};
 
 #[tokio::test]
 async fn members_read_only_their_own_payloads() {
@@ -214,4 +217,39 @@ async fn a_damaged_checkpoint_file_or_a_mistyped_root_is_named_and_is_no_fork() 
     let outcome = cluster.invoke_as_member(0, &arguments).expect_error(1, "--old-root").await;
     assert!(!outcome.stderr.contains("fork"), "{}", outcome.stderr);
     assert!(std::fs::read_to_string(&path).unwrap().contains("certificate"));
+}
+
+/// Two nodes have validated a block. For all they know, the other two have committed and acknowledged it.
+#[tokio::test]
+async fn no_read_ends_before_a_block_that_may_be_committed() {
+    let cluster = TestCluster::start_with_shaped_links(4).await;
+    cluster.append_lines(0, "first").await;
+    let key_file = cluster.get_directory().get_member_key_file(MemberId(0));
+    let create_client = |pinned_node, timeout| {
+        let options = ClientOptions { pinned_node, timeout, ..Default::default() };
+        cluster.create_client(&key_file, options).unwrap()
+    };
+    let followers = cluster.find_followers().await;
+    let client = create_client(Some(followers[0]), TIMEOUT);
+    let writer = client.open_stream(StreamId(1), Default::default()).await.unwrap();
+    cluster.get_links().unwrap().set_partition(&followers[1..]);
+    let pending = writer.append("second".into());
+    wait_until("two nodes have validated the entry", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        let statuses = reports.into_iter().filter_map(|report| report.status.ok());
+        statuses.filter(|status| status.uncommitted_entry_count > 0).count() == 2
+    })
+    .await;
+
+    let client = create_client(None, Duration::from_secs(2));
+    let (sequence, page) =
+        tokio::join!(client.get_next_sequence(writer.stream()), client.read(Position(0), 2, 0));
+    for error in [sequence.err(), page.err()] {
+        assert!(matches!(error, Some(Error::Timeout { .. })), "{error:?}");
+    }
+    let client = create_client(None, TIMEOUT);
+    assert_eq!(client.read(Position(0), 1, 0).await.unwrap().leaves.len(), 1);
+    cluster.get_links().unwrap().restore_links();
+    pending.await.unwrap();
+    assert_eq!(client.get_next_sequence(writer.stream()).await.unwrap(), 1);
 }

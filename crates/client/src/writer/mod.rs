@@ -103,7 +103,7 @@ impl Client {
             || self.cluster().get_committee().configuration().limits.max_streams_per_member;
         if claimed.len() >= get_limit() as usize && !claimed.contains(&stream_id) {
             // The operators may have raised the limit in an epoch that has no entry yet.
-            self.refresh_epochs().await?;
+            self.fetch_epochs_until(|| claimed.len() < get_limit() as usize).await?;
             let (confirmed, limit) = (self.list_streams(member_id).await?, get_limit());
             if confirmed.len() >= limit as usize && !confirmed.contains(&stream_id) {
                 return Err(Error::TooManyStreams { limit });

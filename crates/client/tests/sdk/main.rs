@@ -2,5 +2,6 @@
 
 mod append;
 mod audit;
+mod freshness;
 mod mock;
 mod read;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use nuvale_api::proto::Freshness;
 use nuvale_storage::{Ledger, LedgerReader, StorageError};
 use nuvale_types::{ClientRole, MemberId};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Status};
 
@@ -16,6 +17,8 @@ use crate::membership::Membership;
 use crate::progress::{CommittedSize, SharedStatus};
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// How often the read barrier tests whether a leader change has discarded its blocks.
+const DISCARD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What the futures and the timer of a call in progress are charged.
 const CALL_COST_BYTES: usize = 2 << 10;
 
@@ -113,11 +116,31 @@ impl Call {
         let committed_size = &self.served.committed_size;
         let wait = get_wait(freshness);
         if committed_size.get_size() < size
-            && tokio::time::timeout(wait, committed_size.wait_for_size(size)).await.is_err()
+            && timeout(wait, committed_size.wait_for_size(size)).await.is_err()
         {
             return Err(Status::unavailable(format!("the node has fewer than {size} entries")));
         }
         self.check_role()
+    }
+
+    /// The read barrier: waits until the blocks that are validated now are readable or discarded. Another
+    /// node may have acknowledged their entries already.
+    pub async fn wait_for_validated_blocks(&self, freshness: Freshness) -> Result<(), Status> {
+        let get_validated_size = || {
+            let status = self.served.status.get_status();
+            status.committed_size + status.uncommitted_entry_count
+        };
+        let wait = async {
+            let mut size = get_validated_size();
+            let committed_size = &self.served.committed_size;
+            while timeout(DISCARD_POLL_INTERVAL, committed_size.wait_for_size(size)).await.is_err()
+            {
+                size = size.min(get_validated_size());
+            }
+        };
+        timeout(get_wait(freshness), wait).await.map_err(|_| {
+            Status::unavailable("the node cannot tell whether its newest blocks are committed")
+        })
     }
 
     /// Runs `read` in the read pool, within the caller's share of it. It starts once the caller has

@@ -48,6 +48,18 @@ impl Prefix {
         Ok(Self { size: certificate.checkpoint().size, known_size, certificate: Some(certificate) })
     }
 
+    /// Proves the prefix from size 0 if that `is_allowed` and the hashes at `known_size` are archived.
+    fn omit_archived_proof(
+        &self,
+        reader: LedgerReader<'_>,
+        is_allowed: bool,
+    ) -> Result<Self, StorageError> {
+        let omits_proof = is_allowed
+            && self.certificate.is_some()
+            && !reader.can_extend_locally(self.known_size)?;
+        Ok(Self { known_size: if omits_proof { 0 } else { self.known_size }, ..self.clone() })
+    }
+
     fn prove_prefix(
         &self,
         reader: LedgerReader<'_>,
@@ -96,8 +108,11 @@ fn convert_leaf(leaf: Leaf) -> proto::Leaf {
 }
 
 pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::ReadResponse, Status> {
-    let proto::ReadRequest { freshness, from_position, max_count, use_known_size } = request;
+    let proto::ReadRequest { freshness, from_position, max_count, use_known_size, .. } = request;
     let (freshness, role) = (freshness.unwrap_or_default(), call.role);
+    if request.awaits_validated_blocks {
+        call.wait_for_validated_blocks(freshness).await?;
+    }
     call.wait_for_size(freshness).await?;
     let known_size = freshness.known_size;
     let prefix = match use_known_size {
@@ -112,7 +127,9 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
             |member_id, position| Call::may_read(role, member_id) && position >= visible_start;
         let leaves = reader.read_leaves(start..start + leaf_count, MAX_PAGE_BYTES, is_visible)?;
         let run = start..start + leaves.len() as u64;
+        let prefix = prefix.omit_archived_proof(reader, request.accepts_omitted_proof)?;
         Ok(proto::ReadResponse {
+            omits_consistency_proof: prefix.known_size != known_size,
             prefix: prefix.prove_prefix(reader)?,
             range_proof: prefix.prove_runs(reader, std::iter::once(run))?,
             leaves: leaves.into_iter().map(convert_leaf).collect(),
@@ -148,6 +165,9 @@ pub async fn read_stream(
         stream_id: StreamId(request.stream_id),
     };
     let freshness = request.freshness.unwrap_or_default();
+    if request.awaits_validated_blocks {
+        call.wait_for_validated_blocks(freshness).await?;
+    }
     call.wait_for_size(freshness).await?;
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
@@ -176,12 +196,7 @@ pub async fn read_stream(
     // A head does not show whether its stream is of a former member with the same ID.
     let may_claim_head = request.accepts_head && visible_start == Position(0);
     let read = move |reader: LedgerReader<'_>| {
-        let omits_proof =
-            request.accepts_omitted_proof && !reader.can_extend_locally(prefix.known_size)?;
-        let prefix = Prefix {
-            known_size: if omits_proof { 0 } else { prefix.known_size },
-            ..prefix.clone()
-        };
+        let prefix = prefix.omit_archived_proof(reader, request.accepts_omitted_proof)?;
         if from_sequence.is_some() || !may_claim_head {
             return prove_page(reader, &prefix);
         }

@@ -26,8 +26,14 @@ static PARTIAL_CONTENT: [u8; 4 << 20] = [0; _];
 const ANNOUNCED_LENGTH: [u8; 4] = (PARTIAL_CONTENT.len() as u32 + 1).to_be_bytes();
 /// More than a node lets one connection open.
 const MAX_OPEN_CALLS: usize = 4096;
-const LONGEST_READ: ReadRequest =
-    ReadRequest { freshness: None, from_position: 0, max_count: u64::MAX, use_known_size: false };
+const LONGEST_READ: ReadRequest = ReadRequest {
+    freshness: None,
+    from_position: 0,
+    max_count: u64::MAX,
+    use_known_size: false,
+    awaits_validated_blocks: false,
+    accepts_omitted_proof: false,
+};
 const LONG_POLL: ReadRequest = ReadRequest {
     freshness: Some(Freshness { known_size: 0, min_size: u64::MAX, wait_ms: u32::MAX }),
     ..LONGEST_READ

@@ -27,7 +27,13 @@ async fn open_connection(
 /// Reads from a checkpoint of `known_size`, for which the node waits.
 fn build_read(request_id: u32, known_size: u64) -> FramedReadRequest {
     let freshness = Some(Freshness { known_size, min_size: 0, wait_ms: 10_000 });
-    let read = ReadRequest { freshness, from_position: 1, max_count: 9, use_known_size: true };
+    let read = ReadRequest {
+        freshness,
+        from_position: 1,
+        max_count: 9,
+        use_known_size: true,
+        ..Default::default()
+    };
     FramedReadRequest { request_id, query: Some(Query::Read(read)) }
 }
 

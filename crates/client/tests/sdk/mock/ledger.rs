@@ -126,10 +126,15 @@ impl MockLedger {
             let sizes = 0..request.freshness.unwrap().known_size;
             let proof = RangeProof::prove(&self.tree, sizes, std::iter::once(start..start + count));
             let range_proof = encode_hashes(&proof.unwrap().hashes);
-            return proto::ReadResponse { prefix: None, leaves, range_proof };
+            return proto::ReadResponse { prefix: None, leaves, range_proof, ..Default::default() };
         }
         let range_proof = self.prove_runs(0, run);
-        proto::ReadResponse { prefix: self.certify_prefix(request.freshness), leaves, range_proof }
+        proto::ReadResponse {
+            prefix: self.certify_prefix(request.freshness),
+            leaves,
+            range_proof,
+            ..Default::default()
+        }
     }
 
     pub fn read_stream(&self, request: proto::ReadStreamRequest) -> proto::ReadStreamResponse {

@@ -46,6 +46,8 @@ pub enum Behavior {
     HideStreams,
     /// Serves this ledger, and ignores the size that the client requires.
     Serve(Arc<Mutex<MockLedger>>),
+    /// Has voted for the whole ledger and committed only this prefix, as during a leader change.
+    AwaitCommit(Arc<Mutex<MockLedger>>),
 }
 
 pub struct MockNode {

@@ -32,8 +32,17 @@ impl MockService {
     fn get_ledger(&self) -> Result<Arc<Mutex<MockLedger>>, Status> {
         match self.get_behavior() {
             Behavior::Recovering => Err(Status::unavailable("the node is recovering")),
-            Behavior::Serve(ledger) => Ok(ledger),
+            Behavior::Serve(ledger) | Behavior::AwaitCommit(ledger) => Ok(ledger),
             _ => Ok(self.0.ledger.clone()),
+        }
+    }
+
+    fn pass_read_barrier(&self, is_requested: bool) -> Result<(), Status> {
+        match self.get_behavior() {
+            Behavior::AwaitCommit(_) if is_requested => {
+                Err(Status::unavailable("the node has uncommitted blocks"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -124,6 +133,7 @@ impl Ledger for MockService {
 
     async fn read(&self, request: Request<ReadRequest>) -> Answer<ReadResponse> {
         self.wait_for_size(request.get_ref().freshness).await?;
+        self.pass_read_barrier(request.get_ref().awaits_validated_blocks)?;
         let from_position = request.get_ref().from_position;
         let mut response = self.get_ledger()?.lock().read(request.into_inner());
         self.0.leaf_count.fetch_add(response.leaves.len(), Ordering::Relaxed);
@@ -148,6 +158,7 @@ impl Ledger for MockService {
 
     async fn read_stream(&self, request: Request<ReadStreamRequest>) -> Answer<ReadStreamResponse> {
         let mut request = request.into_inner();
+        self.pass_read_barrier(request.awaits_validated_blocks)?;
         if let Behavior::HideStreams = self.get_behavior() {
             request.max_count = 0;
         }

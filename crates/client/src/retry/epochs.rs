@@ -1,0 +1,61 @@
+//! Finds the newest epoch. One valid proof shows a newer one, and only a quorum shows that there is none.
+
+use std::future::ready;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use nuvale_types::Position;
+
+use crate::client::Node;
+use crate::{Client, Error};
+
+/// How long [`Client::refresh_epochs`] waits for further nodes if fewer than a quorum answer.
+const SILENT_NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Fetches and verifies the epochs that a quorum knows, or else the reachable nodes or the pinned
+    /// one. It works after a disaster too, so unlike [`Client::fetch_epochs_until`] it does not show
+    /// that there is no newer epoch.
+    pub async fn refresh_epochs(&self) -> Result<(), Error> {
+        self.retry(Node::fetch_epochs).await?;
+        if !self.is_pinned() {
+            self.fetch_epochs_from_reachable_nodes().await;
+        }
+        Ok(self.check_fork()?)
+    }
+
+    pub(super) async fn fetch_epochs_from_reachable_nodes(&self) {
+        loop {
+            let committee = self.cluster().get_committee();
+            let voters = committee.configuration().nodes.iter();
+            let nodes = voters.filter_map(|voter| self.get_node(voter.id).ok());
+            let requests: FuturesUnordered<_> = nodes.map(Node::fetch_epochs).collect();
+            let answers = requests.filter_map(|result| ready(result.ok()));
+            let timeout = SILENT_NODE_TIMEOUT.min(self.0.options.timeout);
+            let quorum = answers.take(committee.quorums().quorum).count();
+            tokio::time::timeout(timeout, quorum).await.ok();
+            if self.cluster().get_committee().epoch() == committee.epoch() {
+                return;
+            }
+        }
+    }
+
+    /// Fetches epochs until `is_sufficient` holds, or until a quorum or the pinned node has no newer one.
+    pub async fn fetch_epochs_until(&self, is_sufficient: impl Fn() -> bool) -> Result<(), Error> {
+        if is_sufficient() {
+            return Ok(());
+        }
+        let is_sufficient = &is_sufficient;
+        let fetch = |node: Node| async move {
+            node.clone().fetch_epochs().await?;
+            // Even a recovering node sends proofs. Its lack of one counts only after its read barrier.
+            if node.awaits_validated_blocks && !is_sufficient() {
+                node.clone().read(Position(0), 0, 0).await?;
+                node.fetch_epochs().await?;
+            }
+            Ok(())
+        };
+        Box::pin(self.read_from_quorum(fetch, |()| is_sufficient())).await.map(drop)
+    }
+}

@@ -1,0 +1,106 @@
+//! Answers that have no proof. A certificate shows that a prefix is committed, and not that it is the newest.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use nuvale_flow::limits::CATCH_UP_WAIT;
+use nuvale_types::Committee;
+
+use crate::client::Node;
+use crate::{Client, Error, NodeError};
+
+impl Client {
+    /// Returns at the first answer that `is_conclusive` accepts, or when `quorum` voting nodes of the
+    /// newest epoch that any answer reveals, or the pinned node, have answered.
+    pub(crate) async fn ask_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        attempt: impl Fn(Node) -> Attempt,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>, Error> {
+        self.ask_node_then_quorum(&attempt, &attempt, is_conclusive).await
+    }
+
+    /// Like [`Client::ask_quorum`] for a read. Unless the client is pinned or an answer is conclusive,
+    /// one of the answers includes every entry that any client had a receipt for before this call.
+    ///
+    /// Committed prefixes alone do not ensure that: during a leader change, the nodes that hold the
+    /// newest certificate may all be silent. One of its honest voters is in every quorum, though, and
+    /// answers only after its read barrier.
+    pub(crate) async fn read_from_quorum<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        read: impl Fn(Node) -> Attempt,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>, Error> {
+        let (read, is_conclusive) = (&read, &is_conclusive);
+        let read_after_barrier = |node: Node| async move {
+            let current = Box::pin(read(Node { awaits_validated_blocks: true, ..node.clone() }));
+            // A node that cannot pass its barrier may still have a proof.
+            let committed = async {
+                tokio::time::sleep(CATCH_UP_WAIT).await;
+                Box::pin(read(node)).await.ok().filter(is_conclusive)
+            };
+            tokio::select! {
+                result = current => result,
+                Some(answer) = committed => Ok(answer),
+            }
+        };
+        self.ask_node_then_quorum(read, read_after_barrier, is_conclusive).await
+    }
+
+    async fn ask_node_then_quorum<T, First, Later>(
+        &self,
+        first_attempt: impl Fn(Node) -> First,
+        later_attempt: impl Fn(Node) -> Later,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>, Error>
+    where
+        First: Future<Output = Result<T, NodeError>>,
+        Later: Future<Output = Result<T, NodeError>>,
+    {
+        let first_answer = self.retry(first_attempt).await?;
+        if is_conclusive(&first_answer) || self.is_pinned() {
+            return Ok(vec![first_answer]);
+        }
+        loop {
+            let committee = self.cluster().get_committee();
+            let answers = self.ask_voters(&committee, &later_attempt, &is_conclusive).await;
+            self.close_surplus_channels_later();
+            if let Some(answers) = answers? {
+                return Ok(answers);
+            }
+        }
+    }
+
+    /// Returns `None` once `committee` is known to have ended.
+    async fn ask_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        committee: &Committee,
+        attempt: impl Fn(Node) -> Attempt,
+        is_conclusive: impl Fn(&T) -> bool,
+    ) -> Result<Option<Vec<T>>, Error> {
+        let (voters, quorums) = (&committee.configuration().nodes, committee.quorums());
+        let mut requests: FuturesUnordered<_> =
+            voters.iter().map(|node| self.retry_on_node(node.id, &attempt)).collect();
+        let (mut answers, mut failure_count, mut refusal_count) = (Vec::new(), 0, 0);
+        while answers.len() < quorums.quorum {
+            // A retired node reveals the next epoch, and its request keeps failing.
+            let result = tokio::time::timeout(CATCH_UP_WAIT, requests.next()).await.ok();
+            match result.map(|result| result.expect("a quorum of requests has not failed")) {
+                Some(Ok(answer)) if is_conclusive(&answer) => return Ok(Some(vec![answer])),
+                Some(Err(error @ Error::Fork(_))) => return Err(error),
+                _ if self.cluster().get_committee().epoch() > committee.epoch() => return Ok(None),
+                None => {}
+                Some(Ok(answer)) => answers.push(answer),
+                Some(Err(error)) => {
+                    let is_refusal = matches!(error, Error::Refused { .. });
+                    failure_count += 1;
+                    refusal_count += usize::from(is_refusal);
+                    if voters.len() - failure_count < quorums.quorum {
+                        let is_unconfirmed = is_refusal && refusal_count <= quorums.max_faulty;
+                        return Err(if is_unconfirmed { Error::NoAgreement } else { error });
+                    }
+                }
+            }
+        }
+        Ok(Some(answers))
+    }
+}

@@ -1,0 +1,130 @@
+//! Answers that no certificate proves: the head, the end of the ledger, absence and the newest epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nuvale_client::{ClientOptions, Error, StreamOptions, TimeRange};
+use nuvale_types::fixtures::derive_member_key;
+use nuvale_types::{ClientIdentity, Epoch, MemberId, Position, StreamId, StreamKey};
+use parking_lot::Mutex;
+
+use crate::mock::{Behavior, MockCluster, MockLedger, STREAM, build_payloads};
+
+fn copy_ledger(mock: &MockCluster) -> Arc<Mutex<MockLedger>> {
+    Arc::new(Mutex::new(mock.lock_ledger().clone()))
+}
+
+/// The ledger has 3 entries, and node 0 has only the first.
+async fn start_with_lagging_node() -> MockCluster {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("old", 1));
+    mock.set_behavior(0, Behavior::Serve(copy_ledger(&mock)));
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("new", 2));
+    mock
+}
+
+#[tokio::test]
+async fn a_lagging_node_does_not_decide_first_sequence() {
+    let client = start_with_lagging_node().await.build_client();
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    assert_eq!(writer.first_sequence(), 3);
+}
+
+#[tokio::test]
+async fn a_lagging_node_does_not_end_a_read() {
+    let mock = start_with_lagging_node().await;
+    assert_eq!(mock.build_client().read(Position(0), 2, 0).await.unwrap().leaves.len(), 2);
+    for count in [0, u64::MAX] {
+        let mut reader = mock.build_client().read_range(Position(0), count, 0);
+        assert_eq!(reader.next_page().await.unwrap().unwrap().certificate.checkpoint().size, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_quorum_that_lacks_an_acknowledged_entry_does_not_report_it_absent() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("old", 1));
+    let prefix = copy_ledger(&mock);
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("acknowledged", 1));
+    // Node 0 missed the block, node 1 lies, node 2 voted for it, and only node 3 has its certificate.
+    mock.set_all_behaviors(&Behavior::Serve(prefix.clone()));
+    mock.set_behavior(2, Behavior::AwaitCommit(prefix));
+    mock.set_behavior(3, Behavior::Recovering);
+    let timeout = Duration::from_secs(1);
+    let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
+    let (writer, sequence, receipt, page, streams) = tokio::join!(
+        client.open_stream(STREAM.stream_id, StreamOptions::default()),
+        client.get_next_sequence(STREAM),
+        client.get_receipt(STREAM.stream_id, 1),
+        client.read(Position(0), 9, 0),
+        client.list_streams(STREAM.member_id),
+    );
+    for error in [writer.err(), sequence.err(), receipt.err(), page.err(), streams.err()] {
+        assert!(matches!(error, Some(Error::Timeout { .. })), "{error:?}");
+    }
+
+    let client = mock.build_client();
+    assert!(client.get_receipt(STREAM.stream_id, 0).await.unwrap().is_some());
+    assert_eq!(client.read(Position(0), 1, 0).await.unwrap().leaves.len(), 1);
+    mock.set_behavior(2, Behavior::Honest);
+    mock.set_behavior(0, Behavior::Honest);
+    mock.set_behavior(3, Behavior::Honest);
+    assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 2);
+}
+
+/// Node 0 has missed an epoch that adds member 9 and allows member 0 a fifth stream.
+async fn start_with_hidden_epoch() -> MockCluster {
+    let mock = MockCluster::start().await;
+    for stream_id in (1..5).map(StreamId) {
+        mock.lock_ledger().commit_entries(StreamKey { stream_id, ..STREAM }, &["entry".into()]);
+    }
+    mock.set_behavior(0, Behavior::Serve(copy_ledger(&mock)));
+    let (id, mut configuration) = (MemberId(9), mock.genesis.clone());
+    configuration.members.push(ClientIdentity { id, key: derive_member_key(id).public_key() });
+    configuration.limits.max_streams_per_member = 5;
+    mock.lock_ledger().change_configuration(configuration);
+    mock
+}
+
+#[tokio::test]
+async fn a_lagging_node_does_not_hide_an_epoch() {
+    let client = start_with_hidden_epoch().await.build_client();
+    let stream = StreamKey { member_id: MemberId(9), ..STREAM };
+    assert_eq!(client.get_next_sequence(stream).await.unwrap(), 0);
+
+    let client = start_with_hidden_epoch().await.build_client();
+    client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+
+    let mock = start_with_hidden_epoch().await;
+    mock.set_behavior(1, Behavior::Recovering);
+    mock.set_behavior(2, Behavior::Recovering);
+    mock.build_client().refresh_epochs().await.unwrap();
+    assert_eq!(mock.cluster.get_committee().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_member_is_unknown_only_according_to_a_quorum() {
+    let mock = MockCluster::start().await;
+    let result = mock.build_client().list_streams(MemberId(9)).await;
+    assert!(matches!(result, Err(Error::UnknownMember(_))), "{result:?}");
+
+    mock.set_behavior(2, Behavior::Recovering);
+    mock.set_behavior(3, Behavior::Recovering);
+    let options = ClientOptions { timeout: Duration::from_secs(1), ..Default::default() };
+    let result = mock.build_client_with(options).list_streams(MemberId(9)).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_list_of_receipts_ends_while_its_stream_grows() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("old", 20));
+    let mut reader = mock.build_client().list_receipts(STREAM, 0, TimeRange::default());
+    let mut receipt_count = 0;
+    while let page_length @ 1.. = reader.next_page(u64::MAX).await.unwrap().len() {
+        receipt_count += page_length;
+        assert!(receipt_count <= 20, "the list follows the head");
+        mock.lock_ledger().commit_entries(STREAM, &build_payloads("new", page_length));
+    }
+    assert_eq!(receipt_count, 20);
+}

@@ -1,0 +1,23 @@
+# A read ended at the old prefix of a node that was cut off
+
+**Found by:** recorded by the developers, and reproduced by independent model testers of the clients and the connectors.
+
+**How it showed:** `read` exited 0 with 1 of 1,000 entries, from an honest node without peers. For the same reason, the second of
+two gateways omitted the member's append 10 s after the first had acknowledged it.
+
+**Cause:** A read took the first node's newest certificate for the end of the ledger.
+
+**Fix:** A read whose range goes beyond the client's checkpoint first fetches a certificate that covers the range, or else the
+highest of a quorum after the [read barrier](bug-stale-first-sequence.md). Gateways therefore need neither shared files nor
+`min_size`.
+
+No fix reaches a pinned client. It sees only its node's bytes, and those are equal in two runs that need different answers. An old
+prefix is what an honest node sends while the ledger is idle. A bare hash of the member's own entry is what an honest node sends
+for another member's, because the hash is salted and names no owner. The client can tell them apart only for appends that it
+remembers, and it cannot know those of another machine. A pinned process remembers its last 65,536 submissions. Commands do not
+save that list, which would grow without bound.
+
+**Cost:** A read to the end takes two more round trips, and is unavailable without a quorum. Reads of existing entries, followers
+and `--node` are unchanged.
+
+**Test:** `a_lagging_node_does_not_end_a_read`.
