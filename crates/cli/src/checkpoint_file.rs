@@ -4,26 +4,37 @@
 //! file by a rename, so readers need no lock and a crash leaves the old or the new content.
 //!
 //! A second file has the epoch proofs, with which the client finds the cluster even if no node of the
-//! genesis remains. They are too large to be written with each checkpoint. A third, which is never
-//! synced and may be torn, has the newest certificate of a process that cannot wait for the disk.
+//! genesis remains. They are too large to be written with each checkpoint.
+//!
+//! A directory has the *pending* records, each in a file of its own, which needs no lock. A checkpoint is
+//! pending until the stored one is proved to extend it, or if a suspended process holds the lock. Any later
+//! process loads these, and removes those that it has proved and superseded.
+
+mod recent;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
 use nuvale_api::files::json::parse_json;
-use nuvale_api::files::{read_json_file, replace_json_file};
+use nuvale_api::files::{read_json_file, replace_json_file, resolve_symbolic_links};
 use nuvale_client::TrustedCheckpoint;
-use nuvale_types::{
-    Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId, VerifiedCertificate,
-};
+use nuvale_types::{Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+
+pub use self::recent::RecentFile;
+
+/// After this wait for the lock, a process saves a pending record instead.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Serialize, Deserialize)]
 struct LedgerRecord {
@@ -33,7 +44,7 @@ struct LedgerRecord {
     certificate: Option<Arc<Certificate>>,
     /// The number of `epoch_proofs`.
     epoch: Epoch,
-    /// Version 0.1.0 stored them here. The first write moves them to the epoch file.
+    /// Of a pending record, or of version 0.1.0. The next write moves them to the epoch file.
     epoch_proofs: Box<RawValue>,
 }
 
@@ -64,11 +75,25 @@ pub struct CheckpointFile {
     ledger_id: LedgerId,
     /// The newest epoch that this process has stored.
     stored_epoch: Epoch,
+    /// The checkpoint of the record that this process last loaded or stored.
+    known_checkpoint: Option<Checkpoint>,
+    /// The pending records that this process has loaded or saved, and files that are obsolete.
+    pending_files: Vec<PathBuf>,
+    /// Zero after a wait has failed, so that a suspended process delays only one save.
+    lock_timeout: Duration,
 }
 
 impl CheckpointFile {
-    pub fn new(path: PathBuf, ledger_id: LedgerId) -> Self {
-        Self { path, ledger_id, stored_epoch: Epoch(0) }
+    /// If `path` is a symbolic link, all files are beside its target.
+    pub fn new(path: &Path, ledger_id: LedgerId) -> anyhow::Result<Self> {
+        Ok(Self {
+            path: resolve_symbolic_links(path).with_context(|| format!("cannot read {path:?}"))?,
+            ledger_id,
+            stored_epoch: Epoch(0),
+            known_checkpoint: None,
+            pending_files: Vec::new(),
+            lock_timeout: LOCK_TIMEOUT,
+        })
     }
 
     /// Fails if the file is not in a writable directory.
@@ -87,87 +112,187 @@ impl CheckpointFile {
         self.path.with_added_extension(format!("{:.16}.{name}.json", self.ledger_id.to_string()))
     }
 
-    /// Verifies this ledger's record, and adds its epoch proofs to `epochs`.
-    pub fn load(&self, epochs: &mut EpochChain) -> anyhow::Result<TrustedCheckpoint> {
-        match self.read_records()?.remove(&self.ledger_id) {
-            Some(record) => {
-                extend_from_file(epochs, &self.get_ledger_file("epochs"))?;
-                let durable = record.verify(epochs).with_context(|| self.describe_damage())?;
-                let unsynced = self
-                    .read_unsynced_certificate(epochs)
-                    .filter(|it| it.checkpoint().size > durable.checkpoint.size);
-                Ok(unsynced.map_or(durable, TrustedCheckpoint::from))
+    fn get_pending_directory(&self) -> PathBuf {
+        self.get_ledger_file("pending").with_extension("")
+    }
+
+    fn get_pending_file(&self, Checkpoint { size, root }: Checkpoint) -> PathBuf {
+        self.get_pending_directory().join(format!("{size}-{root}.json"))
+    }
+
+    /// Verifies the saved checkpoints that this process has neither loaded nor saved before, and adds
+    /// their epoch proofs to `epochs`. Only that of the file's own record can lack a certificate.
+    pub fn load(&mut self, epochs: &mut EpochChain) -> anyhow::Result<Vec<TrustedCheckpoint>> {
+        // In this order, because a pending record is removed only after its successor is saved.
+        let (pending, recent_files) = (self.read_pending_records()?, self.list_recent_files()?);
+        let Some(record) = self.read_records()?.remove(&self.ledger_id) else {
+            // Deleting the file forgets every checkpoint.
+            self.pending_files.extend(pending.into_keys().chain(recent_files));
+            return Ok(Vec::new());
+        };
+        let (checkpoint, mut loaded) = (record.checkpoint, Vec::new());
+        if self.known_checkpoint != Some(checkpoint) || !pending.is_empty() {
+            extend_from_file(epochs, &self.get_ledger_file("epochs"))?;
+        }
+        let paths = Vec::from_iter(pending.keys().cloned());
+        for (path, record) in pending {
+            loaded.push(record.verify(epochs).with_context(|| describe_damage(&path))?);
+        }
+        if self.known_checkpoint != Some(checkpoint) {
+            loaded.push(record.verify(epochs).with_context(|| describe_damage(&self.path))?);
+        }
+        if self.known_checkpoint.is_none() {
+            loaded.extend(self.read_recent_checkpoints(epochs, checkpoint.size)?);
+        }
+        self.known_checkpoint = Some(checkpoint);
+        self.pending_files.extend(paths);
+        Ok(loaded)
+    }
+
+    fn read_pending_records(&self) -> anyhow::Result<BTreeMap<PathBuf, LedgerRecord>> {
+        let directory = self.get_pending_directory();
+        'listing: loop {
+            let entries: Vec<_> = match fs::read_dir(&directory).and_then(Iterator::collect) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+                result => result.with_context(|| format!("cannot read {directory:?}"))?,
+            };
+            let mut records = BTreeMap::new();
+            for path in entries.iter().map(fs::DirEntry::path) {
+                if path.extension() == Some("json".as_ref()) && !self.pending_files.contains(&path)
+                {
+                    let record = match read_json_file(&path) {
+                        Err(_) if !path.is_symlink() && !path.try_exists()? => continue 'listing,
+                        result => result.with_context(|| describe_damage(&path))?,
+                    };
+                    records.insert(path, record);
+                }
             }
-            None => Ok(TrustedCheckpoint { checkpoint: Checkpoint::empty(), certificate: None }),
+            return Ok(records);
         }
     }
 
-    fn read_unsynced_certificate(&self, epochs: &EpochChain) -> Option<VerifiedCertificate> {
-        let file = File::open(self.get_ledger_file("recent")).ok()?;
-        file.lock_shared().ok()?;
-        epochs.verify_certificate(parse_unsynced_file(&file)?.1).ok()
-    }
-
-    /// Like [`CheckpointFile::advance`], which must have created the record. It survives the death of
-    /// the process, and not a power loss.
-    pub fn advance_without_sync(&self, certificate: &VerifiedCertificate) -> anyhow::Result<()> {
-        let (path, size) = (self.get_ledger_file("recent"), certificate.checkpoint().size);
-        let overwrite_file = || {
-            let file =
-                File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-            file.lock()?;
-            if parse_unsynced_file(&file).is_some_and(|(stored_size, _)| stored_size >= size) {
-                return Ok(());
-            }
-            // Padding covers a longer predecessor, because truncation can wait for the disk.
-            let mut text = serde_json::to_vec(&(size, certificate.as_shared()))?;
-            text.resize(text.len().max(file.metadata()?.len() as usize), b' ');
-            file.write_all_at(&text, 0)
-        };
-        overwrite_file().with_context(|| format!("cannot save the checkpoint in {path:?}"))
-    }
-
-    /// The stored checkpoint, without verification.
-    pub fn find_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        Ok(self.read_records()?.get(&self.ledger_id).map(|record| record.checkpoint))
-    }
-
-    /// Stores `highest` and `epochs`, each unless the file has a later one.
+    /// Saves `highest` and `epochs`, each unless the file has a later one. Every checkpoint that this process
+    /// has loaded or saved must be in `unlinked`, or else be proved to be a prefix of `highest`.
     pub fn advance(
         &mut self,
         highest: &TrustedCheckpoint,
+        unlinked: &[TrustedCheckpoint],
         epochs: &EpochChain,
     ) -> anyhow::Result<()> {
+        let result = self.save_records(highest, unlinked, epochs);
+        result.with_context(|| format!("cannot save the checkpoint in {:?}", self.path))
+    }
+
+    fn save_records(
+        &mut self,
+        highest: &TrustedCheckpoint,
+        unlinked: &[TrustedCheckpoint],
+        epochs: &EpochChain,
+    ) -> anyhow::Result<()> {
+        let mut kept_files = Vec::new();
+        for checkpoint in unlinked {
+            kept_files.push(self.save_pending_record(checkpoint, epochs)?);
+        }
+        let is_stored = match self.acquire_lock()? {
+            Some(_lock_file) => self.advance_locked(highest, epochs)?,
+            None => false,
+        };
+        if !is_stored {
+            kept_files.push(self.save_pending_record(highest, epochs)?);
+        }
+        for path in std::mem::replace(&mut self.pending_files, kept_files) {
+            if !self.pending_files.contains(&path) {
+                // A file that remains only costs a later process one proof.
+                fs::remove_file(path).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if another process keeps the lock.
+    fn acquire_lock(&mut self) -> anyhow::Result<Option<File>> {
         let lock_file = self.open_lock_file()?;
-        lock_file.lock()?;
+        let deadline = Instant::now() + std::mem::take(&mut self.lock_timeout);
+        while let Err(error) = lock_file.try_lock() {
+            match error {
+                TryLockError::Error(error) => return Err(error.into()),
+                TryLockError::WouldBlock if Instant::now() >= deadline => return Ok(None),
+                TryLockError::WouldBlock => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+        }
+        self.lock_timeout = LOCK_TIMEOUT;
+        Ok(Some(lock_file))
+    }
+
+    /// Returns the record's path. A checkpoint without a certificate proves no fork, and gets no record.
+    fn save_pending_record(
+        &self,
+        TrustedCheckpoint { checkpoint, certificate }: &TrustedCheckpoint,
+        epochs: &EpochChain,
+    ) -> anyhow::Result<PathBuf> {
+        let path = self.get_pending_file(*checkpoint);
+        if let Some(certificate) = certificate
+            && !self.pending_files.contains(&path)
+        {
+            self.write_pending_file(*checkpoint, certificate.as_shared(), epochs)?;
+        }
+        Ok(path)
+    }
+
+    fn write_pending_file(
+        &self,
+        checkpoint: Checkpoint,
+        certificate: &Arc<Certificate>,
+        epochs: &EpochChain,
+    ) -> anyhow::Result<()> {
+        let proofs =
+            if certificate.header.epoch > self.stored_epoch { epochs.proofs() } else { &[] };
+        let record = LedgerRecord {
+            checkpoint,
+            certificate: Some(certificate.clone()),
+            epoch: Epoch(proofs.len() as u64),
+            epoch_proofs: to_raw_value(proofs)?,
+        };
+        create_directory(&self.get_pending_directory())?;
+        Ok(replace_json_file(&self.get_pending_file(checkpoint), &record)?)
+    }
+
+    /// Returns whether the file's record now has `highest`.
+    fn advance_locked(
+        &mut self,
+        highest: &TrustedCheckpoint,
+        epochs: &EpochChain,
+    ) -> anyhow::Result<bool> {
         if epochs.current().epoch() > self.stored_epoch {
             extend_epoch_file(&self.get_ledger_file("epochs"), epochs)?;
             self.stored_epoch = epochs.current().epoch();
         }
-        let result = self.advance_locked(highest);
-        result.with_context(|| format!("cannot save the checkpoint in {:?}", self.path))
-    }
-
-    fn advance_locked(&self, highest: &TrustedCheckpoint) -> anyhow::Result<()> {
         let mut records = self.read_records()?;
         let stored = records.remove(&self.ledger_id);
-        let certificate = highest.certificate.as_ref().map(|verified| verified.as_shared().clone());
-        let (checkpoint, certificate) = match &stored {
-            Some(stored) if stored.checkpoint == highest.checkpoint => {
-                (stored.checkpoint, certificate.or(stored.certificate.clone()))
+        let checkpoint = highest.checkpoint;
+        let mut certificate = highest.certificate.as_ref().map(|it| it.as_shared().clone());
+        match &stored {
+            Some(stored) if stored.checkpoint == checkpoint => {
+                certificate = certificate.or(stored.certificate.clone());
             }
-            Some(stored) if stored.checkpoint.size >= highest.checkpoint.size => {
-                (stored.checkpoint, stored.certificate.clone())
+            Some(stored) if stored.checkpoint.size >= checkpoint.size => return Ok(false),
+            // Another process has stored it since the last `load`, so no proof links it to `highest`.
+            Some(LedgerRecord { checkpoint, certificate: Some(certificate), .. })
+                if self.known_checkpoint != Some(*checkpoint) =>
+            {
+                self.write_pending_file(*checkpoint, certificate, epochs)?;
             }
-            _ => (highest.checkpoint, certificate),
-        };
+            _ => {}
+        }
         let (epoch, epoch_proofs) = match stored {
             Some(stored) if stored.epoch > self.stored_epoch => (stored.epoch, stored.epoch_proofs),
             _ => (Epoch(0), to_raw_value(&[(); 0])?),
         };
         records
             .insert(self.ledger_id, LedgerRecord { checkpoint, certificate, epoch, epoch_proofs });
-        Ok(replace_json_file(&self.path, &records)?)
+        replace_json_file(&self.path, &records)?;
+        self.known_checkpoint = Some(checkpoint);
+        Ok(true)
     }
 
     fn read_records(&self) -> anyhow::Result<BTreeMap<LedgerId, LedgerRecord>> {
@@ -175,55 +300,24 @@ impl CheckpointFile {
             return Ok(BTreeMap::new());
         }
         let records: BTreeMap<LedgerId, LedgerRecord> =
-            read_json_file(&self.path).with_context(|| self.describe_damage())?;
+            read_json_file(&self.path).with_context(|| describe_damage(&self.path))?;
         for (ledger_id, record) in &records {
             let mut certificates = record.certificate.iter();
             let has_id = certificates.all(|certificate| certificate.header.ledger_id == *ledger_id);
-            ensure!(has_id, "{}: a record has another ledger's ID", self.describe_damage());
+            ensure!(has_id, "{}: a record has another ledger's ID", describe_damage(&self.path));
         }
         Ok(records)
     }
-
-    fn describe_damage(&self) -> String {
-        let path = &self.path;
-        format!(
-            "{path:?} is not a checkpoint file, or is damaged; restore it, or delete it to forget \
-             earlier checkpoints"
-        )
-    }
 }
 
-/// Returns the committed size and its certificate.
-fn parse_unsynced_file(file: &File) -> Option<(u64, Certificate)> {
-    serde_json::from_str(&io::read_to_string(file).ok()?).ok()
+fn describe_damage(path: &Path) -> String {
+    format!(
+        "{path:?} is not a checkpoint file, or is damaged; restore it, or delete it to forget \
+         earlier checkpoints"
+    )
 }
 
-#[cfg(test)]
-mod tests {
-    use nuvale_types::Digest;
-    use nuvale_types::fixtures::build_configuration;
-
-    use super::*;
-
-    #[test]
-    fn concurrent_writers_keep_the_highest_checkpoint_of_each_ledger() {
-        let directory = tempfile::tempdir().unwrap();
-        let ledgers =
-            [4, 5].map(|node_count| EpochChain::new(build_configuration(node_count, 1)).unwrap());
-        let open = |epochs: &EpochChain| {
-            CheckpointFile::new(directory.path().join("file"), epochs.ledger_id())
-        };
-        std::thread::scope(|scope| {
-            for size in (1..=16).rev() {
-                let epochs = &ledgers[size as usize % 2];
-                let checkpoint = Checkpoint { size, root: Digest::ZERO };
-                let highest = TrustedCheckpoint { checkpoint, certificate: None };
-                scope.spawn(move || open(epochs).advance(&highest, epochs).unwrap());
-            }
-        });
-        assert_eq!(
-            ledgers.map(|epochs| open(&epochs).find_checkpoint().unwrap().unwrap().size),
-            [16, 15]
-        );
-    }
+fn create_directory(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    File::open(path.join(".."))?.sync_all()
 }

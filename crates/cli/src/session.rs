@@ -20,6 +20,8 @@ pub struct Session {
     pub checkpoint_file: CheckpointFile,
     /// What this process last loaded from or gave to the file.
     saved_state: (Checkpoint, Epoch),
+    /// The pending records whose proofs this process no longer waits for.
+    unlinked_checkpoints: Vec<TrustedCheckpoint>,
 }
 
 impl Session {
@@ -44,7 +46,8 @@ impl Session {
             )
         })?;
         let highest = self.client.get_trusted_checkpoint();
-        self.checkpoint_file.advance(&highest, &self.client.cluster().get_epochs())
+        let unlinked = self.client.list_unlinked_checkpoints();
+        self.checkpoint_file.advance(&highest, &unlinked, &self.client.cluster().get_epochs())
     }
 
     /// For a command that verifies no checkpoint, and so needs no writable directory.
@@ -86,47 +89,55 @@ impl Session {
     pub fn load(options: &ClientOptions) -> anyhow::Result<Self> {
         let mut epochs = options.cluster.load_epochs()?;
         let (key, epoch_in_file) = (options.load_key()?, epochs.current().epoch());
-        let checkpoint_file =
-            CheckpointFile::new(options.get_checkpoint_path(), epochs.ledger_id());
+        let mut checkpoint_file =
+            CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())?;
         let saved = checkpoint_file.load(&mut epochs)?;
-        let saved_state = (saved.checkpoint, epochs.current().epoch());
+        let (uncertified, saved_epoch) =
+            (saved.iter().find(|it| it.certificate.is_none()), epochs.current().epoch());
         let client_options = nuvale_client::ClientOptions {
             pinned_node: options.node,
             timeout: options.timeout.duration,
-            known_checkpoint: Some(saved_state.0),
+            known_checkpoint: uncertified.map(|saved| saved.checkpoint),
             ..Default::default()
         };
         let epoch_file = get_epoch_file(&options.cluster.get_cluster_file());
         let cluster = Cluster::with_epoch_file(epochs, epoch_file);
-        if saved_state.1 > epoch_in_file {
+        if saved_epoch > epoch_in_file {
             cluster.update_epoch_file();
         }
         let client = Client::new(cluster, key, client_options);
-        saved
-            .certificate
-            .iter()
-            .try_for_each(|certificate| client.record_certificate(certificate))?;
-        Ok(Self { client, checkpoint_file, saved_state })
+        record_certificates(&client, &saved)?;
+        // With several checkpoints, the first save must run even if the client has learned nothing.
+        let lowest = saved.iter().map(|it| it.checkpoint).min_by_key(|checkpoint| checkpoint.size);
+        let saved_state = (lowest.unwrap_or_else(Checkpoint::empty), saved_epoch);
+        Ok(Self { client, checkpoint_file, saved_state, unlinked_checkpoints: Vec::new() })
     }
 
     /// Persists the highest checkpoint. Call it before printing anything that the checkpoint proves,
     /// so that any command that starts after the output includes it (P3).
     pub async fn save_checkpoint(&mut self) -> anyhow::Result<()> {
-        let highest = self.client.get_trusted_checkpoint();
-        let epochs = self.client.cluster().get_epochs();
-        let state = (highest.checkpoint, epochs.current().epoch());
-        if state == self.saved_state {
+        let (client, cluster) = (self.client.clone(), self.client.cluster().clone());
+        if (client.get_highest_checkpoint(), cluster.get_committee().epoch()) == self.saved_state
+            && client.list_unlinked_checkpoints() == self.unlinked_checkpoints
+        {
             return Ok(());
         }
-        self.record_concurrent_checkpoint(&epochs)?;
-        // A missing proof shows no fork, and must not withhold a certified result.
+        self.record_concurrent_checkpoint()?;
+        let highest = client.get_trusted_checkpoint();
+        let (mut unlinked, epochs) = (client.list_unlinked_checkpoints(), cluster.get_epochs());
+        // A missing proof shows no fork, and must not withhold a certified result. The checkpoint that
+        // needs it stays saved, so that a later command finds the fork.
+        let linking = client.link_checkpoints_except(&self.unlinked_checkpoints);
         if let Ok(Err(fork @ Error::Fork(_))) =
-            tokio::time::timeout(CONSISTENCY_TIMEOUT, self.client.link_checkpoints()).await
+            tokio::time::timeout(CONSISTENCY_TIMEOUT, linking).await
         {
             return Err(fork.into());
         }
-        self.checkpoint_file.advance(&highest, &epochs)?;
-        self.saved_state = state;
+        let remaining = client.list_unlinked_checkpoints();
+        unlinked.retain(|checkpoint| remaining.contains(checkpoint));
+        self.checkpoint_file.advance(&highest, &unlinked, &epochs)?;
+        self.saved_state = (highest.checkpoint, epochs.current().epoch());
+        self.unlinked_checkpoints = unlinked;
         Ok(())
     }
 
@@ -136,16 +147,20 @@ impl Session {
         if size <= self.saved_state.0.size { Ok(()) } else { self.save_checkpoint().await }
     }
 
-    /// P2: gives the client the checkpoint that a concurrent command may have stored.
-    fn record_concurrent_checkpoint(&self, epochs: &EpochChain) -> anyhow::Result<()> {
-        if self
-            .checkpoint_file
-            .find_checkpoint()?
-            .is_some_and(|stored| stored != self.saved_state.0)
-            && let Some(certificate) = self.checkpoint_file.load(&mut epochs.clone())?.certificate
-        {
-            self.client.record_certificate(&certificate)?;
+    /// P2: gives the client the checkpoints that concurrent processes have saved.
+    pub fn record_concurrent_checkpoint(&mut self) -> anyhow::Result<()> {
+        let cluster = self.client.cluster();
+        let mut epochs = EpochChain::clone(&cluster.get_epochs());
+        let known_count = epochs.proofs().len();
+        let saved = self.checkpoint_file.load(&mut epochs)?;
+        for proof in &epochs.proofs()[known_count..] {
+            cluster.add_epoch_proof(proof.clone())?;
         }
-        Ok(())
+        Ok(record_certificates(&self.client, &saved)?)
     }
+}
+
+fn record_certificates(client: &Client, checkpoints: &[TrustedCheckpoint]) -> Result<(), Error> {
+    let mut certificates = checkpoints.iter().filter_map(|saved| saved.certificate.as_ref());
+    certificates.try_for_each(|certificate| client.record_certificate(certificate))
 }

@@ -1,10 +1,10 @@
 //! Certificates, epoch proofs, and the proofs that keep a client's checkpoints on one chain.
 
+mod linking;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use nuvale_api::framing::Query;
 use nuvale_api::{decode_hashes, proto};
 use nuvale_types::encoding::{decode, encode};
@@ -13,12 +13,6 @@ use nuvale_types::{Checkpoint, Digest, Position, VerifiedCertificate, VerifyErro
 
 use crate::client::Node;
 use crate::{Client, Error, Fork, NodeError, TrustedCheckpoint};
-
-/// How often the background task proves the checkpoints consistent, while there are several.
-const LINK_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_CONCURRENT_LINKS: usize = 8;
-/// Above this count, a read waits for consistency proofs instead of adding another checkpoint.
-const MAX_UNLINKED_CHECKPOINTS: usize = 1024;
 
 /// A verified RFC 9162 inclusion proof.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,39 +43,6 @@ impl Client {
         self.retry(|node| node.get_consistency_proof(&old, &new)).await
     }
 
-    /// Proves that every checkpoint so far is a prefix of the highest, and returns that one. A
-    /// background task does the same within about 100 ms; call this before saving the checkpoint.
-    pub async fn link_checkpoints(&self) -> Result<Checkpoint, Error> {
-        let (unlinked, highest) = {
-            let checkpoints = self.0.checkpoints.lock();
-            checkpoints.check_fork()?;
-            (checkpoints.get_unlinked().to_vec(), checkpoints.get_highest().clone())
-        };
-        futures::stream::iter(unlinked)
-            .map(Ok)
-            .try_for_each_concurrent(MAX_CONCURRENT_LINKS, |lower| self.link_pair(lower, &highest))
-            .await?;
-        Ok(highest.checkpoint)
-    }
-
-    async fn link_pair(
-        &self,
-        lower: TrustedCheckpoint,
-        higher: &TrustedCheckpoint,
-    ) -> Result<(), Error> {
-        self.retry(|node| node.get_consistency_proof(&lower, higher)).await?;
-        self.0.checkpoints.lock().record_link(lower.checkpoint);
-        Ok(())
-    }
-
-    /// Applies [`MAX_UNLINKED_CHECKPOINTS`].
-    pub(crate) async fn limit_unlinked_checkpoints(&self) -> Result<(), Error> {
-        if self.0.checkpoints.lock().get_unlinked().len() > MAX_UNLINKED_CHECKPOINTS {
-            self.link_checkpoints().await?;
-        }
-        Ok(())
-    }
-
     /// The highest checkpoint with its certificate. Save that for [`Client::record_certificate`].
     pub fn get_trusted_checkpoint(&self) -> TrustedCheckpoint {
         self.0.checkpoints.lock().get_highest().clone()
@@ -108,24 +69,6 @@ impl Client {
             self.spawn_link_task();
         }
         Ok(())
-    }
-
-    fn spawn_link_task(&self) {
-        let state = Arc::downgrade(&self.0);
-        tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(LINK_INTERVAL).await;
-                let Some(client) = state.upgrade().map(Client) else { return };
-                if let Err(error) = client.link_checkpoints().await {
-                    tracing::warn!(%error, "checkpoints are not proved consistent");
-                }
-                let checkpoints = client.0.checkpoints.lock();
-                if checkpoints.get_unlinked().is_empty() || checkpoints.check_fork().is_err() {
-                    client.0.is_linking.store(false, Ordering::Relaxed);
-                    return;
-                }
-            }
-        });
     }
 }
 

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::json::parse_json;
 
 const KEY_FILE_VERSION: u8 = 1;
+/// The limit of Linux.
+const MAX_SYMBOLIC_LINKS: usize = 40;
 /// Holds the path of the state directory, if the cluster was created with one.
 const STATE_DIRECTORY_FILE: &str = "state-directory.txt";
 
@@ -132,18 +134,32 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
     replace().map_err(|error| FileError::new(path, error))
 }
 
-/// Creates the file, or replaces it, atomically and durably.
+/// Creates the file, or replaces it, atomically and durably. A symbolic link stays, and its target changes.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_file_with_mode(path, 0o644, content)
 }
 
 /// Like [`replace_file`], with the permissions `mode`.
 pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
+    let path = &resolve_symbolic_links(path)?;
     let suffix = const_hex::encode(generate_random_bytes::<4>());
     let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
-    write_new_file(&temporary_path, mode, content)?;
-    fs::rename(&temporary_path, path)?;
+    write_new_file(&temporary_path, mode, content)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     File::open(get_parent_directory(path)?)?.sync_all()
+}
+
+/// Follows the last component of `path`. Unlike `canonicalize`, it accepts a target that does not exist yet.
+pub fn resolve_symbolic_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..=MAX_SYMBOLIC_LINKS {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        path = get_parent_directory(&path)?.join(path.read_link()?);
+    }
+    Err(io::Error::other(format!("more than {MAX_SYMBOLIC_LINKS} levels of symbolic links")))
 }
 
 /// Creates the file and its parent directories, durably. Fails if the file exists.

@@ -158,12 +158,14 @@ async fn commit_append(
         parsed.map_err(|error| error.with_append_outcome(0))?;
     // The task outlives a caller that disconnects.
     let task = tokio::spawn(async move {
-        let entries = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await?;
-        gateway.metrics.acknowledged_entries.inc_by(entries.len() as u64);
-        // The entries are committed, so their receipts are returned even if saving fails.
+        let result = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await;
+        // The `committed_count` of an error acknowledges entries too. They are committed, so they are
+        // reported even if saving fails.
         if let Err(error) = gateway.checkpoint_saver.save_checkpoint() {
             tracing::error!("{error:#}");
         }
+        let entries = result?;
+        gateway.metrics.acknowledged_entries.inc_by(entries.len() as u64);
         Ok((entries, reservation))
     });
     task.await.map_err(|error| ErrorCode::Internal.with_message(error).with_append_outcome(0))?

@@ -45,6 +45,7 @@ fn start_probe(gateway: Arc<Gateway>) -> Arc<SetOnce<ProbeResult>> {
     tokio::spawn(async move {
         let page = gateway.client.read(Position(0), 0, 0).await.map_err(anyhow::Error::from);
         let result = page.and_then(|_| gateway.checkpoint_saver.save_checkpoint());
+        let result = result.and_then(|()| gateway.checkpoint_saver.check_durability());
         let result = result.inspect_err(|error| tracing::warn!("not ready: {error:#}"));
         shared.set(ProbeResult { is_ready: result.is_ok(), finished_at: Instant::now() }).ok();
     });

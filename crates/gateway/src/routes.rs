@@ -32,6 +32,9 @@ pub type Parsed<T> = Result<T, <T as FromRequestParts<()>>::Rejection>;
 pub trait SaveCheckpoint: Send + Sync {
     /// Runs before each response that depends on that checkpoint.
     fn save_checkpoint(&self) -> anyhow::Result<()>;
+
+    /// Fails while saved checkpoints do not reach the disk.
+    fn check_durability(&self) -> anyhow::Result<()>;
 }
 
 pub struct Gateway {

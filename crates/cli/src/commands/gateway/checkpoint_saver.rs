@@ -2,34 +2,42 @@
 //! of the gateway (P3). A response waits for a write, but not for the disk.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use nuvale_client::Client;
 use nuvale_gateway::SaveCheckpoint;
 use parking_lot::Mutex;
 
-use crate::checkpoint_file::CheckpointFile;
+use crate::checkpoint_file::RecentFile;
 use crate::session::Session;
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CheckpointSaver {
     client: Client,
-    file: CheckpointFile,
-    saved_size: Mutex<u64>,
+    file: Mutex<RecentFile>,
+    /// Why the last sync failed.
+    sync_error: Arc<Mutex<Option<String>>>,
 }
 
 impl CheckpointSaver {
     /// The future makes the checkpoint durable once per interval, and blocks its thread meanwhile.
     pub fn new(mut session: Session) -> anyhow::Result<(Self, impl Future<Output = Infallible>)> {
-        let (client, mut file) = (session.client.clone(), session.checkpoint_file.clone());
-        file.advance(&client.get_trusted_checkpoint(), &client.cluster().get_epochs())?;
-        Ok((Self { client, file, saved_size: Mutex::new(0) }, async move {
+        let client = session.client.clone();
+        let (highest, unlinked) =
+            (client.get_trusted_checkpoint(), client.list_unlinked_checkpoints());
+        session.checkpoint_file.advance(&highest, &unlinked, &client.cluster().get_epochs())?;
+        let file = Mutex::new(session.checkpoint_file.open_recent_file()?);
+        let sync_error = Arc::new(Mutex::new(None));
+        Ok((Self { client, file, sync_error: sync_error.clone() }, async move {
             loop {
                 tokio::time::sleep(SYNC_INTERVAL).await;
-                if let Err(error) = session.save_checkpoint().await {
-                    tracing::error!("{error:#}");
-                }
+                let loaded = session.record_concurrent_checkpoint();
+                let error = session.save_checkpoint().await.and(loaded).err();
+                let message = error.map(|error| format!("{error:#}"));
+                *sync_error.lock() = message.inspect(|message| tracing::error!("{message}"));
             }
         }))
     }
@@ -37,13 +45,13 @@ impl CheckpointSaver {
 
 impl SaveCheckpoint for CheckpointSaver {
     fn save_checkpoint(&self) -> anyhow::Result<()> {
-        let mut saved_size = self.saved_size.lock();
-        if let Some(certificate) = self.client.get_trusted_checkpoint().certificate
-            && certificate.checkpoint().size > *saved_size
-        {
-            self.file.advance_without_sync(&certificate)?;
-            *saved_size = certificate.checkpoint().size;
-        }
-        Ok(())
+        let Some(certificate) = self.client.get_trusted_checkpoint().certificate else {
+            return Ok(());
+        };
+        self.file.lock().save_certificate(&certificate, &self.client.cluster().get_epochs())
+    }
+
+    fn check_durability(&self) -> anyhow::Result<()> {
+        self.sync_error.lock().clone().map_or(Ok(()), |message| Err(anyhow!(message)))
     }
 }

@@ -4,20 +4,25 @@ use super::*;
 
 const FIRST_TREE_FILE: &str = "index/tree-00.table";
 
-#[tokio::test]
-async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_the_archive() {
+fn invoke_append(cluster: &TestCluster, member_id: u32, options: &str) -> Invocation {
+    let arguments = format!("append --stream 9 --lines - {options}");
+    cluster.invoke_as_member(member_id, &arguments).with_input("payment\n")
+}
+
+/// The last entry and the checkpoint of member 1 are only in the archive, which is unmounted.
+async fn start_with_archived_checkpoint() -> TestCluster {
     let mut cluster = TestCluster::create(4).await;
     let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
     write_settings(&cluster, &url, "");
     cluster.start_and_wait().await;
-    let append = |cluster: &TestCluster, member_id, options: &str| {
-        let arguments = format!("append --stream 9 --lines - {options}");
-        cluster.invoke_as_member(member_id, &arguments).with_input("payment\n")
-    };
-    append(&cluster, 1, "").read_json().await;
+    invoke_append(&cluster, 1, "").read_json().await;
     let old_checkpoint = cluster.get_directory().path().join("members/1.key.checkpoint");
     let old_content = fs::read(&old_checkpoint).unwrap();
-    append(&cluster, 0, "").with_input("entry\n".repeat(9000)).run().await.expect_exit_code(0);
+    invoke_append(&cluster, 0, "")
+        .with_input("entry\n".repeat(9000))
+        .run()
+        .await
+        .expect_exit_code(0);
     let load = Load::start(&cluster).await;
     for &node_id in &node_ids {
         let path = cluster.get_state_path(node_id, StatePart::Data).join(FIRST_TREE_FILE);
@@ -31,11 +36,38 @@ async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_t
     fs::write(old_checkpoint, old_content).unwrap();
     fs::rename(&path, path.with_extension("unmounted")).unwrap();
     restart_nodes(&mut cluster, &node_ids).await;
+    cluster
+}
 
+#[tokio::test]
+async fn a_checkpoint_stays_saved_until_it_is_proved_consistent() {
+    let cluster = start_with_archived_checkpoint().await;
+    let has_pending_record = || {
+        let entries = fs::read_dir(cluster.get_directory().path().join("members")).unwrap();
+        let directories = entries.filter_map(|entry| fs::read_dir(entry.unwrap().path()).ok());
+        let mut names = directories.flatten().map(|entry| entry.unwrap().file_name());
+        names.any(|name| name.to_string_lossy().starts_with("1-"))
+    };
+    cluster.invoke_as_member(1, "read --count 0 --timeout 30s").read_json().await;
+    invoke_append(&cluster, 1, "--timeout 60s").read_json().await;
+    assert!(has_pending_record());
+
+    let (path, _) = get_archive_directory(&cluster);
+    fs::rename(path.with_extension("unmounted"), path).unwrap();
+    wait_until("a command has proved the old checkpoint", async || {
+        cluster.invoke_as_member(1, "read --count 0 --timeout 60s").read_json().await;
+        !has_pending_record()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_whose_last_entry_and_checkpoint_are_archived_appends_without_the_archive() {
+    let cluster = start_with_archived_checkpoint().await;
     // The second command repeats the first.
-    let mut receipts = append(&cluster, 1, "").read_json().await;
+    let mut receipts = invoke_append(&cluster, 1, "").read_json().await;
     assert_eq!(receipts[0]["sequence"], 1);
-    receipts.extend(append(&cluster, 1, "--first-sequence 1").read_json().await);
+    receipts.extend(invoke_append(&cluster, 1, "--first-sequence 1").read_json().await);
     receipts
         .extend(cluster.invoke_as_member(1, "receipt --stream 9 --sequence 1").read_json().await);
     assert!(receipts.iter().all(|receipt| receipt["position"] == receipts[0]["position"]));
