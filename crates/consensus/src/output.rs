@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nuvale_enclave::Request;
-use nuvale_execution::{Attachment, Commit, LogRecord};
+use nuvale_execution::{Commit, LogRecord};
 use nuvale_types::{Batch, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
 use crate::{Envelope, Message, PageRequest, StoreRequest};
@@ -34,8 +34,8 @@ pub enum Output {
     DiscardBatch(Arc<Batch>),
     /// Append to the log, and report progress with `Input::LogDurable`.
     Append(LogRecord),
-    /// Answer with `Input::EnclaveResponse`. Only a vote's attachment has blocks.
-    CallEnclave(EnclaveChannel, Request, Attachment),
+    /// Answer with `Input::EnclaveResponse`.
+    CallEnclave(EnclaveChannel, Request),
     /// Make these blocks readable and acknowledge their entries. They were appended earlier.
     Commit(Commit),
     StoreEvidence(VerifiedEvidence),

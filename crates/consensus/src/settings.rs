@@ -22,7 +22,6 @@ pub struct SettingsOverrides {
     pub batch_interval: Option<Duration>,
     pub block_interval: Option<Duration>,
     pub pipeline_depth: Option<u64>,
-    pub max_attachment_bytes: Option<usize>,
     pub min_view_timeout: Option<Duration>,
     pub catch_up_bytes_per_second: Option<u64>,
 }
@@ -36,8 +35,6 @@ pub struct Settings {
     pub block_interval: Duration,
     /// S6: how many blocks the leader proposes above the highest replicated one.
     pub pipeline_depth: u64,
-    /// S3: a vote for longer blocks waits for the log. Writing them twice would cost more than it saves.
-    pub max_attachment_bytes: usize,
     pub heartbeat_interval: Duration,
     /// V1: the view timer before it adapts or backs off.
     pub min_view_timeout: Duration,
@@ -74,10 +71,6 @@ impl Settings {
             batch_interval,
             block_interval,
             pipeline_depth: overrides.pipeline_depth.unwrap_or(if is_small { 16 } else { 4 }),
-            max_attachment_bytes: overrides
-                .max_attachment_bytes
-                .unwrap_or(usize::MAX)
-                .min(nuvale_enclave::MAX_ATTACHMENT_BYTES),
             heartbeat_interval: min_view_timeout / 5,
             min_view_timeout,
             max_view_timeout: min_view_timeout.max(Duration::from_secs(4)),

@@ -29,8 +29,6 @@ pub struct Status {
     pub uncommitted_entry_count: u64,
     /// How many entries the highest known certificate commits beyond `committed_size`.
     pub lag_entry_count: u64,
-    /// S3: a record is too long to be attached to a vote, so the log must not delay its write.
-    pub is_waiting_for_log: bool,
     /// The memory of the batches that wait for a commit.
     pub pool_bytes: usize,
     /// When the oldest batch arrived whose entries wait for a commit.

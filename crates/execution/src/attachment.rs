@@ -1,4 +1,4 @@
-//! S3: the blocks that the enclave stores with a vote, so that the vote need not wait for the log.
+//! S3: the blocks that release 0.3.0 stored with a vote, and that its log may lack.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -9,9 +9,8 @@
 //! - A broken enclave has no state: it votes for every block and reports any block.
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
 //!
-//! [`rejoin`] has the models of R1 to R4, and [`attachments`] that of the writes before a vote (S3, E8).
+//! [`rejoin`] has the models of R1 to R4.
 
-pub mod attachments;
 mod leader_change;
 mod model;
 mod normal_case;

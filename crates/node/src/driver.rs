@@ -85,9 +85,6 @@ impl Driver {
             }
             self.readers.read_connections(|inputs| queue_inputs(&mut self.stage, inputs));
             let status = self.stage.finish_turn(&mut self.host)?;
-            if status.is_waiting_for_log {
-                self.host.log.request_flush();
-            }
             self.host.status.publish_status(status);
             self.host.timings.record_step(clock.read_time());
         }
@@ -184,11 +181,11 @@ impl ConsensusHost for Host {
             Output::Send(recipients, envelope) => self.peers.send_message(recipients, &envelope),
             Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
             Output::Append(record) => self.log.append(vec![record]),
-            Output::CallEnclave(channel, request, attachment) => {
+            Output::CallEnclave(channel, request) => {
                 if matches!(request, nuvale_enclave::Request::Vote { .. }) {
                     self.log.mark_dirty()?;
                 }
-                self.enclave.send_request(channel, &request, &attachment)
+                self.enclave.send_request(channel, &request)
             }
             // If the committer has stopped, its failure is already queued.
             Output::Commit(commit) => {

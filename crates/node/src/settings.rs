@@ -135,7 +135,6 @@ impl NodeSettings {
             block_interval: tuning
                 .block_interval_us
                 .map(|interval| Duration::from_micros(interval.into())),
-            max_attachment_bytes: tuning.max_attachment_bytes,
             pipeline_depth: tuning.pipeline_depth.map(u64::from),
             min_view_timeout: tuning
                 .min_view_timeout_ms
@@ -151,8 +150,6 @@ impl NodeSettings {
             self.storage;
         StorageOptions {
             segment_bytes: segment_bytes.unwrap_or(defaults.segment_bytes),
-            delayed_write_bytes: Settings::derive(1, &self.get_consensus_overrides())
-                .max_attachment_bytes as u32,
             scrub_bytes_per_second,
             scrub_pause: scrub_pause_ms
                 .map_or(defaults.scrub_pause, |pause| Duration::from_millis(pause.get())),

@@ -39,8 +39,8 @@ impl Coverage {
                 return self.record_event(format!("evidence: {:?}", evidence.kind));
             }
             Output::Append(LogRecord::LastVote(_)) => "rejoin: last vote logged",
-            Output::CallEnclave(_, Request::DeclareLostState, _) => "rejoin: lost state detected",
-            Output::CallEnclave(_, Request::Vote { headers, vote_count }, _)
+            Output::CallEnclave(_, Request::DeclareLostState) => "rejoin: lost state detected",
+            Output::CallEnclave(_, Request::Vote { headers, vote_count })
                 if headers.len() > *vote_count as usize =>
             {
                 "vote: linking headers"

@@ -162,7 +162,6 @@ impl Simulation {
             let (host, environment) = (&self.hosts[index], &mut self.environment);
             let (mut report, committed, commits) =
                 host.take_backup().disk.replay_log(&environment.genesis).ok()?;
-            host.enclave.attachments.restore_blocks(&mut report);
             // A power loss can come between the write of a certificate and its commit's output.
             let epoch = environment.checker.get_newest_committee().epoch();
             let is_in_known_epoch =

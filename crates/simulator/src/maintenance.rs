@@ -67,8 +67,8 @@ impl Simulation {
         self.check_durability().map(|()| is_ready)
     }
 
-    /// P1: every acknowledged submission is in the log or the fetched history of an honest host, or in an
-    /// attachment that its restart would use. A snapshot holds no entry.
+    /// P1: every acknowledged submission is in the log or the fetched history of an honest host.
+    /// A snapshot holds no entry.
     pub(crate) fn check_durability(&self) -> Result<(), Violation> {
         let acknowledgements = self.get_acknowledgements().iter();
         let mut missing: BTreeMap<_, _> =
@@ -79,7 +79,7 @@ impl Simulation {
             }
         };
         let honest_hosts = self.hosts.iter().filter(|host| !host.is_byzantine);
-        for Host { disk, .. } in honest_hosts.clone() {
+        for Host { disk, .. } in honest_hosts {
             for record in &disk.get_records()[..disk.durable_count()] {
                 let LogRecord::Block(block) = record else { continue };
                 remove_submissions(&mut missing, block);
@@ -88,12 +88,6 @@ impl Simulation {
                 && let Ok((_, index, _)) = disk.replay_log(&self.environment.genesis)
             {
                 missing.retain(|digest, _| !index.positions.contains_key(digest));
-            }
-        }
-        for host in honest_hosts {
-            if !missing.is_empty() {
-                let blocks = host.list_unlogged_blocks(&self.environment.genesis);
-                blocks.iter().for_each(|block| remove_submissions(&mut missing, block));
             }
         }
         missing.into_values().min().map_or(Ok(()), |position| Err(Violation::LostEntry(position.0)))

@@ -45,18 +45,13 @@ impl Simulation {
     ) {
         let host = &mut self.hosts[index];
         host.cut_power(downtime, &mut self.environment);
-        // S3: the counter file takes the end of the log with it, and `recovery export` refuses that log.
-        let is_log_incomplete = part == StatePart::Counter
-            && !host.list_unlogged_blocks(&self.environment.genesis).is_empty();
         if part != StatePart::Counter {
             host.disk = backup.disk;
         }
         if part != StatePart::Data {
-            (host.enclave.stored_counter, host.enclave.attachments) =
-                (backup.counter, backup.attachments);
+            host.enclave.stored_counter = backup.counter;
         }
-        let lost_part = if is_log_incomplete { StatePart::Both } else { part };
-        self.environment.checker.record_state_loss(&host.identity, lost_part);
+        self.environment.checker.record_state_loss(&host.identity, part);
     }
 
     /// R4: the node counts as a fault until it votes in a view above all in which it has signed.
@@ -136,5 +131,5 @@ impl Simulation {
 }
 
 fn build_empty_backup() -> Backup {
-    Backup { disk: Disk::default(), counter: None, attachments: Default::default() }
+    Backup { disk: Disk::default(), counter: None }
 }

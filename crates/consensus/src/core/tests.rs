@@ -55,9 +55,8 @@ fn validate_block(
 }
 
 #[test]
-fn a_vote_for_a_block_that_is_too_long_to_attach_waits_for_the_log() {
+fn a_vote_waits_until_its_block_is_durable_in_the_log() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
-    core.config.settings.max_attachment_bytes = 100;
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
     assert!(core.queue_vote(&block, START_TIME, 0));
     core.request_signatures(PERMISSION, &mut outbox);
@@ -72,7 +71,7 @@ fn a_vote_for_a_block_that_is_too_long_to_attach_waits_for_the_log() {
     core.request_signatures(PERMISSION, &mut outbox);
     assert!(matches!(
         outbox.pop(),
-        Some(Output::CallEnclave(_, Request::Vote { vote_count: 1, .. }, _))
+        Some(Output::CallEnclave(_, Request::Vote { vote_count: 1, .. }))
     ));
 }
 
@@ -133,7 +132,7 @@ fn list_votes(branch: &Branch) -> Vec<Height> {
     core.set_durable_record_count(branch.blocks.len() as u64);
     core.request_signatures(PERMISSION, &mut outbox);
     let headers = std::iter::from_fn(|| outbox.pop()).flat_map(|output| match output {
-        Output::CallEnclave(_, Request::Vote { headers, .. }, _) => headers,
+        Output::CallEnclave(_, Request::Vote { headers, .. }) => headers,
         _ => Vec::new(),
     });
     headers.map(|header| header.height).collect()
@@ -172,55 +171,4 @@ fn a_stale_block_gets_no_vote() {
             matches!(event, Some(super::EnclaveEvent::Voted { votes, .. }) if votes.len() == expected_count)
         );
     }
-}
-
-#[test]
-fn a_vote_carries_the_blocks_that_neither_the_log_nor_the_enclave_has() {
-    let genesis = Branch::new(build_committee(7, 2));
-    let branch = (0..3).fold(genesis, |branch, _| branch.add_entries(&["entry"]));
-    let blocks = Vec::from_iter(branch.iter_full_blocks());
-    let config =
-        EpochConfig { committee: branch.state.committee().clone(), ..build_config(NodeId(0)) };
-    let mut core =
-        Core::new(config, Chain::new(branch.state.clone(), Vec::new()), Counter::default(), None);
-    let cast_vote = |core: &mut Core, index: usize| {
-        let mut outbox = Outbox::new(Epoch(0));
-        core.validate_carried_block(blocks[index].clone(), &mut outbox).unwrap();
-        core.queue_vote(&blocks[index], START_TIME, 0);
-        core.request_signatures(PERMISSION, &mut outbox);
-        let statements = vec![(Statement::Vote(blocks[index].id), Signature::ZERO)];
-        core.handle_enclave_response(
-            EnclaveChannel::Counter,
-            Response::Signed { epoch: Epoch(0), statements },
-        );
-        let Some(Output::CallEnclave(.., attachment)) = std::iter::from_fn(|| outbox.pop()).last()
-        else {
-            panic!("no vote was requested for block {index}");
-        };
-        (attachment.logged_height, attachment.blocks)
-    };
-    assert_eq!(cast_vote(&mut core, 0), (Height(0), blocks[..1].to_vec()));
-    assert_eq!(cast_vote(&mut core, 1), (Height(0), blocks[1..2].to_vec()));
-    core.set_durable_record_count(1);
-    core.reset_enclave(*core.counter());
-    assert_eq!(cast_vote(&mut core, 2), (Height(1), blocks[1..3].to_vec()));
-}
-
-#[test]
-fn attaching_stops_before_the_enclave_would_drop_a_block_that_the_log_lacks() {
-    let (mut log, mut outbox) = (super::log::Log::new(None), Outbox::new(Epoch(0)));
-    let (_, block) =
-        receive_first_block(vec![build_batch(NodeId(1), 0, &sign_stream::<1>(0, 100_000))]);
-    while log.attached_count == log.get_record_count() && log.attached_count < 100 {
-        log.append_record(LogRecord::Block(block.clone()), &mut outbox);
-        log.attached_count = log.get_attachable_count(200_000);
-    }
-    assert!(
-        (20..nuvale_enclave::RETAINED_ATTACHMENT_BYTES as u64 / 110_000)
-            .contains(&log.attached_count)
-    );
-    log.set_durable_count(1);
-    assert_eq!(log.get_attachable_count(1 << 20), log.get_record_count());
-    // The disk may be saturated, so the limit is lower for a while.
-    assert_eq!(log.get_attachable_count(200_000), log.attached_count);
 }

@@ -8,7 +8,6 @@ use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View};
 
 use super::block_times::is_recent;
-use super::log::Log;
 use super::{Core, ViewState, get_key, get_parent_key};
 use crate::output::Outbox;
 use crate::{EnclaveChannel, Output, Timestamp, Vote};
@@ -40,11 +39,9 @@ impl EnclaveState {
         }
     }
 
-    fn send_counter_request(&mut self, request: Request, log: &Log, outbox: &mut Outbox) {
-        let attachment =
-            log.build_attachment(self.requested_votes.last().map_or(0, |vote| vote.record_count));
+    fn send_counter_request(&mut self, request: Request, outbox: &mut Outbox) {
         self.is_counter_request_in_flight = true;
-        outbox.push(Output::CallEnclave(EnclaveChannel::Counter, request, attachment));
+        outbox.push(Output::CallEnclave(EnclaveChannel::Counter, request));
     }
 }
 
@@ -52,7 +49,7 @@ impl EnclaveState {
 struct QueuedVote {
     header: Header,
     proposal_signature: Signature,
-    /// S3: the vote waits until this many log records are durable or can be attached.
+    /// S3: the vote waits until this many log records are durable.
     record_count: u64,
     validated_at: Timestamp,
     /// B4.
@@ -172,7 +169,7 @@ impl Core {
             None
         };
         if let Some(request) = request {
-            self.enclave.send_counter_request(request, &self.log, outbox);
+            self.enclave.send_counter_request(request, outbox);
         }
     }
 
@@ -185,11 +182,7 @@ impl Core {
             && self.log.is_epoch_end_durable()
         {
             self.enclave.requested_timeout = (epoch, view);
-            self.enclave.send_counter_request(
-                Request::RecordTimeout { epoch, view },
-                &self.log,
-                outbox,
-            );
+            self.enclave.send_counter_request(Request::RecordTimeout { epoch, view }, outbox);
         }
     }
 
@@ -201,13 +194,8 @@ impl Core {
             && self.log.is_epoch_end_durable()
         {
             let request = Request::ClearLostState { epoch: self.config.epoch() };
-            self.enclave.send_counter_request(request, &self.log, outbox);
+            self.enclave.send_counter_request(request, outbox);
         }
-    }
-
-    pub fn is_waiting_for_log(&self) -> bool {
-        self.log.get_attachable_count(self.config.settings.max_attachment_bytes)
-            < self.log.get_record_count()
     }
 
     pub fn can_request_proposal(&self, permission: SigningPermission) -> bool {
@@ -221,15 +209,13 @@ impl Core {
         outbox.push(Output::CallEnclave(
             EnclaveChannel::Proposal,
             Request::Propose(Box::new(header)),
-            Default::default(),
         ));
     }
 
-    /// S3: asks for votes on the queued blocks that are durable or can be attached.
+    /// S3: asks for votes on the queued blocks that are durable.
     fn take_vote_request(&mut self) -> Option<Request> {
         let queue = &mut self.view.vote_queue;
-        let record_count = self.log.get_attachable_count(self.config.settings.max_attachment_bytes);
-        let ready = queue.queued.iter().take_while(|vote| vote.record_count <= record_count);
+        let ready = queue.queued.iter().take_while(|vote| self.log.is_durable(vote.record_count));
         let header_count =
             Some(ready.take(MAX_HEADERS_PER_REQUEST).count()).filter(|count| *count > 0)?;
         let mut votes: Vec<_> = queue.queued.drain(..header_count).collect();
@@ -288,7 +274,6 @@ impl Core {
         match statement {
             Statement::Vote(block) => {
                 let last = requested_votes.last()?;
-                self.log.attached_count = self.log.attached_count.max(last.record_count);
                 // A proposal of the next epoch can overtake this response, on the other connection.
                 counter.last_vote = (epoch == counter.epoch)
                     .then_some(LastVote { block, prepared_height: last.header.prepared.height });
@@ -326,8 +311,6 @@ impl Core {
     /// Forgets the requests in flight, which the replaced enclave process has lost.
     pub fn reset_enclave(&mut self, counter: Counter) {
         self.enclave = EnclaveState::new(counter);
-        // Its file may be another.
-        self.log.attached_count = 0;
     }
 
     /// Starts the current view again from the counter, and queues the votes that it lacks.

@@ -6,7 +6,6 @@ use mio::Interest;
 use mio::net::UnixStream;
 use nuvale_api::event_loop::{Registry, Token};
 use nuvale_enclave::{MAX_ATTACHMENT_BYTES, Request, Response, read_frame, write_frame};
-use nuvale_execution::Attachment;
 use nuvale_types::encoding::encode_into;
 
 /// It has at most one request in flight. Dropping it closes the connection.
@@ -43,12 +42,9 @@ impl Channel {
         })
     }
 
-    pub fn send_request(&mut self, request: &Request, attachment: &Attachment) {
+    pub fn send_request(&mut self, request: &Request) {
         write_frame(&mut self.unwritten, request).expect("a vector accepts every write");
-        if !attachment.blocks.is_empty() {
-            let length = borsh::object_length(attachment).expect("the blocks fit in memory");
-            encode_into(&mut self.unwritten, &(length as u32, attachment));
-        } else if matches!(request, Request::Vote { .. }) {
+        if matches!(request, Request::Vote { .. }) {
             encode_into(&mut self.unwritten, &0u32);
         }
         if !self.flush_request() {

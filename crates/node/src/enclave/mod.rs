@@ -10,7 +10,6 @@ use anyhow::ensure;
 use nuvale_api::event_loop::{Registry, Token};
 use nuvale_consensus::{EnclaveChannel, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response};
-use nuvale_execution::Attachment;
 use parking_lot::Mutex;
 
 use self::channel::Channel;
@@ -75,14 +74,9 @@ impl EnclaveClient {
     }
 
     /// A failed write shows up as the end of the session.
-    pub fn send_request(
-        &mut self,
-        channel: EnclaveChannel,
-        request: &Request,
-        attachment: &Attachment,
-    ) {
+    pub fn send_request(&mut self, channel: EnclaveChannel, request: &Request) {
         if let Some(channels) = &mut self.channels {
-            channels[channel as usize].send_request(request, attachment);
+            channels[channel as usize].send_request(request);
         }
     }
 

@@ -53,7 +53,7 @@ impl StateLosses {
                 let own = timeouts.iter().filter(|timeout| timeout.node_id == identity.node_id());
                 *highest = own.map(|timeout| (*epoch, timeout.view)).fold(*highest, Ord::max);
             }
-            Output::CallEnclave(_, Request::DeclareLostState, _)
+            Output::CallEnclave(_, Request::DeclareLostState)
                 if !self.lost_counters.contains_key(&enclave_id) =>
             {
                 return Err(Violation::FalseStateLoss(identity.node_id()));

@@ -154,7 +154,7 @@ impl Host {
         self.check_epoch_is_open(output)?;
         environment.checker.check_output(&self.identity, output, environment.now)?;
         match output {
-            Output::CallEnclave(_, request, _) if self.enclave.is_running() => {
+            Output::CallEnclave(_, request) if self.enclave.is_running() => {
                 let (node_id, counter) = (self.identity.node_id(), self.enclave.stored_counter);
                 self.enclave.poll.check_request(node_id, request, counter)
             }
@@ -194,8 +194,8 @@ impl Host {
                 self.start_log_sync(environment);
                 self.count_write(environment);
             }
-            Output::CallEnclave(channel, request, attachment) if self.enclave.is_running() => {
-                self.start_job(Job::EnclaveRequest(channel, request, attachment), environment)?;
+            Output::CallEnclave(channel, request) if self.enclave.is_running() => {
+                self.start_job(Job::EnclaveRequest(channel, request), environment)?;
             }
             Output::CallEnclave(..) => {}
             Output::Commit(commit) => {

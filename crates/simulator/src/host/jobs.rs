@@ -6,8 +6,8 @@ use nuvale_consensus::{
     EnclaveChannel, Envelope, Input, Recipients, StoreRequest, handle_store_request,
 };
 use nuvale_enclave::{Request, Response};
-use nuvale_execution::{Attachment, Commit, LogRecord};
-use nuvale_types::{Batch, Header, NodeId};
+use nuvale_execution::Commit;
+use nuvale_types::{Batch, NodeId};
 
 use super::enclave::WriteIndex;
 use super::{Effect, Environment, Host};
@@ -22,7 +22,7 @@ pub(crate) enum Job {
     SyncLog {
         record_count: usize,
     },
-    EnclaveRequest(EnclaveChannel, Request, Attachment),
+    EnclaveRequest(EnclaveChannel, Request),
     /// With the write of the counter that precedes it.
     EnclaveResponse(EnclaveChannel, Response, Option<WriteIndex>),
     StoreStatements(StoreRequest),
@@ -57,8 +57,8 @@ impl Host {
             Job::SyncLog { record_count } => {
                 return Ok(Some(self.finish_log_sync(record_count, environment)));
             }
-            Job::EnclaveRequest(channel, request, attachment) => {
-                self.call_enclave(channel, &request, attachment, environment)?;
+            Job::EnclaveRequest(channel, request) => {
+                self.call_enclave(channel, &request, environment)?;
             }
             Job::EnclaveResponse(channel, response, write_index) => {
                 if environment.scenario.defect != Some(Defect::SkipCounterFsync) {
@@ -120,52 +120,25 @@ impl Host {
         Input::LogDurable { record_count }
     }
 
-    /// S3: each voted block and each of its ancestors is durable in the log, or is attached.
-    fn check_voted_blocks(
-        &self,
-        headers: &[Header],
-        attachment: &Attachment,
-    ) -> Result<(), Violation> {
-        let block = headers.last().expect("a vote has a header").compute_id();
-        let mut attached = self
-            .enclave
-            .attachments
-            .iter_retained()
-            .chain([attachment])
-            .flat_map(|it| &it.blocks)
-            .rev();
-        let is_unsynced = |digest| {
-            (self.disk.get_unsynced_records().iter()).any(
-                |record| matches!(record, LogRecord::Block(block) if block.id.digest == digest),
-            )
-        };
-        let is_voted = |digest| headers.iter().rev().any(|it| it.compute_digest() == digest);
-        let mut digest = block.digest;
-        // A block follows its parent in the log. Only a snapshot has an ancestor that is in neither.
-        while !self.disk.is_block_durable(&digest) && (is_unsynced(digest) || is_voted(digest)) {
-            let violation = Violation::VoteBeforeFsync { node_id: self.identity.node_id(), block };
-            digest =
-                attached.find(|it| it.id.digest == digest).ok_or(violation)?.block.header.parent;
-        }
-        Ok(())
-    }
-
     fn call_enclave(
         &mut self,
         channel: EnclaveChannel,
         request: &Request,
-        attachment: Attachment,
         environment: &mut Environment,
     ) -> Result<(), Violation> {
         if let Request::Vote { headers, .. } = request
             && !self.is_byzantine
         {
-            self.check_voted_blocks(headers, &attachment)?;
+            // S3. A block follows its ancestors in the log.
+            let block = headers.last().expect("a vote has a header").compute_id();
+            if !self.disk.is_block_durable(&block.digest) {
+                return Err(Violation::VoteBeforeFsync { node_id: self.identity.node_id(), block });
+            }
         }
         if self.enclave.has_lost_state() {
             environment.checker.record_detected_loss(&self.identity);
         }
-        let (response, write_index) = self.enclave.handle_request(request, attachment);
+        let (response, write_index) = self.enclave.handle_request(request);
         self.start_job(Job::EnclaveResponse(channel, response, write_index), environment)?;
         if write_index.is_some() {
             self.count_write(environment);

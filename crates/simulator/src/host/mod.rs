@@ -25,7 +25,7 @@ use nuvale_consensus::{
     lacks_last_vote, load_statement_store,
 };
 use nuvale_enclave::Counter;
-use nuvale_execution::{CommittedState, FullBlock};
+use nuvale_execution::CommittedState;
 use nuvale_flow::CallId;
 use nuvale_stages::{AppendStage, PayloadStage};
 use nuvale_types::{Committee, Digest, Epoch, Header, Height, NodeId};
@@ -83,7 +83,6 @@ pub(crate) struct Process {
 pub(crate) struct Backup {
     pub disk: Disk,
     pub counter: Option<Counter>,
-    pub attachments: enclave::Attachments,
 }
 
 #[derive(Clone)]
@@ -196,13 +195,12 @@ impl Host {
     }
 
     pub fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
-        let (mut recovered, index, commits) =
+        let (recovered, index, commits) =
             self.disk.replay_log(&environment.genesis).map_err(|error| {
                 Violation::UnreadableLog { node_id: self.identity.node_id(), error }
             })?;
         commits.iter().try_for_each(|commit| environment.checker.check_commit(commit))?;
         let counter = self.enclave.start_process(&self.identity, environment.genesis.ledger_id());
-        self.enclave.attachments.restore_blocks(&mut recovered);
         let is_faulty = self.is_byzantine
             || counter.has_lost_state
             || environment.checker.has_lost_data(&self.identity);
@@ -322,18 +320,6 @@ impl Host {
     pub fn take_backup(&self) -> Backup {
         let mut disk = self.disk.clone();
         disk.discard_unsynced();
-        Backup {
-            disk,
-            counter: self.enclave.stored_counter,
-            attachments: self.enclave.attachments.clone(),
-        }
-    }
-
-    /// S3: the blocks that a restart after a power loss would take from the attachments.
-    pub fn list_unlogged_blocks(&self, genesis: &Committee) -> Vec<Arc<FullBlock>> {
-        let Backup { disk, attachments, .. } = self.take_backup();
-        let Ok((mut recovered, ..)) = disk.replay_log(genesis) else { return Vec::new() };
-        attachments.restore_blocks(&mut recovered);
-        recovered.unlogged_blocks
+        Backup { disk, counter: self.enclave.stored_counter }
     }
 }

@@ -37,7 +37,7 @@ impl Host {
 
     /// C5: an honest node asks for no signature in an epoch whose recovery proof it has.
     pub(super) fn check_epoch_is_open(&self, output: &Output) -> Result<(), Violation> {
-        let Output::CallEnclave(_, request, _) = output else { return Ok(()) };
+        let Output::CallEnclave(_, request) = output else { return Ok(()) };
         let has_proof = |epoch: &Epoch| {
             self.plans
                 .as_ref()

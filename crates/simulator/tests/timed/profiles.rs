@@ -59,8 +59,8 @@ fn no_append_crosses_to_the_far_site_twice() {
 fn the_second_round_does_not_wait_for_the_block_interval() {
     let faults = r#"steps = [{ at_s = 0, action = "kill", nodes = ["leader+1", "leader+2"] }]"#;
     let report = build_simulation("three-sites", 2.0, faults).run().unwrap();
-    // Both rounds need the far site. With the wait, the median is 31 ms.
-    assert!(report.clients.total.latency.p50_ms < 30.2, "{report}");
+    // Both rounds need the far site. With the wait, the median is 33 ms.
+    assert!(report.clients.total.latency.p50_ms < 31.0, "{report}");
 }
 
 #[test]

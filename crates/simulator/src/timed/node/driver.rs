@@ -23,6 +23,8 @@ use crate::{Packet, Violation};
 const MAX_OUTCOMES_PER_TURN: usize = 9;
 /// One transaction of the statement store writes about this much.
 const TRANSACTION_BYTES: usize = 16 << 10;
+/// One slot of the counter file.
+const COUNTER_BYTES: usize = 4096;
 
 pub struct Driver {
     resources: Rc<Resources>,
@@ -162,9 +164,7 @@ impl Driver {
                 resources.host.logged_bytes.update(|logged_bytes| logged_bytes + bytes as u64);
                 (&resources.log, bytes)
             }
-            Job::EnclaveResponse(.., Some(index)) => {
-                (&resources.enclave, resources.host.node.borrow().enclave.get_write_bytes(*index))
-            }
+            Job::EnclaveResponse(.., Some(_)) => (&resources.enclave, COUNTER_BYTES),
             Job::EnclaveRequest(..) | Job::EnclaveResponse(..) => (&resources.enclave, 0),
             Job::StoreStatements(_) => (&resources.blocking, TRANSACTION_BYTES),
             Job::ServePage(recipient, envelope) => {

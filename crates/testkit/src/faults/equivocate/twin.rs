@@ -57,7 +57,7 @@ impl Twin {
                 match output {
                     Output::Send(recipients, envelope) => sent.push((recipients, envelope.message)),
                     Output::Append(_) => has_new_input = true,
-                    Output::CallEnclave(channel, request, _) => {
+                    Output::CallEnclave(channel, request) => {
                         let response = answer_enclave_request(context, request);
                         has_new_input |= !matches!(response, Response::Refused(_));
                         self.handle_input(context, Input::EnclaveResponse(channel, response));
