@@ -48,7 +48,7 @@ pub use output::{EnclaveChannel, Output, Recipients};
 pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};
-pub use settings::{Settings, SettingsOverrides, VoteRouting};
+pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};
 pub use state_machine::{StateMachine, TestSwitch};
 pub use status::{NodeState, Status};
 pub use transfer::{

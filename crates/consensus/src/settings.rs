@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use nuvale_execution::RECENT_BLOCK_COUNT;
+use nuvale_types::limits::PIPELINE_WINDOW;
+
 /// The most nodes for which every node sends its votes to every other.
 const MAX_NODES_FOR_BROADCAST_VOTES: usize = 12;
 /// How long after a proposal the leader may wait for its own disk.
@@ -15,6 +18,41 @@ pub enum VoteRouting {
     Leader,
 }
 
+/// The limits that count blocks. Only simulations lower them, so that short runs exceed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeightWindows {
+    /// S2: how far above `prepared` the leader proposes.
+    pub max_unprepared_blocks: u64,
+    /// How far above the committed tip votes are collected.
+    pub max_vote_lead: u64,
+    /// How many blocks may wait for their parents or batches.
+    pub max_pending_blocks: usize,
+    /// How many heights below the committed tip stay in memory, for reports, evidence and slow peers.
+    pub recent_height_count: u64,
+    /// How many of those heights a start restores from the log.
+    pub restored_height_count: u64,
+}
+
+impl HeightWindows {
+    /// Scales every limit by `max_unprepared_blocks / PIPELINE_WINDOW`.
+    pub fn scale_to(max_unprepared_blocks: u64) -> Self {
+        assert!((2..=PIPELINE_WINDOW).contains(&max_unprepared_blocks));
+        Self {
+            max_unprepared_blocks,
+            max_vote_lead: 16 * max_unprepared_blocks,
+            max_pending_blocks: 16 * max_unprepared_blocks as usize,
+            recent_height_count: 16 * max_unprepared_blocks,
+            restored_height_count: RECENT_BLOCK_COUNT * max_unprepared_blocks / PIPELINE_WINDOW,
+        }
+    }
+}
+
+impl Default for HeightWindows {
+    fn default() -> Self {
+        Self::scale_to(PIPELINE_WINDOW)
+    }
+}
+
 /// Replaces derived settings in experiments and tests.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SettingsOverrides {
@@ -22,6 +60,7 @@ pub struct SettingsOverrides {
     pub batch_interval: Option<Duration>,
     pub block_interval: Option<Duration>,
     pub pipeline_depth: Option<u64>,
+    pub height_windows: HeightWindows,
     pub min_view_timeout: Option<Duration>,
     pub catch_up_bytes_per_second: Option<u64>,
 }
@@ -35,6 +74,7 @@ pub struct Settings {
     pub block_interval: Duration,
     /// S6: how many blocks the leader proposes above the highest replicated one.
     pub pipeline_depth: u64,
+    pub height_windows: HeightWindows,
     pub heartbeat_interval: Duration,
     /// V1: the view timer before it adapts or backs off.
     pub min_view_timeout: Duration,
@@ -71,6 +111,7 @@ impl Settings {
             batch_interval,
             block_interval,
             pipeline_depth: overrides.pipeline_depth.unwrap_or(if is_small { 16 } else { 4 }),
+            height_windows: overrides.height_windows,
             heartbeat_interval: min_view_timeout / 5,
             min_view_timeout,
             max_view_timeout: min_view_timeout.max(Duration::from_secs(4)),

@@ -135,6 +135,7 @@ impl NodeSettings {
             block_interval: tuning
                 .block_interval_us
                 .map(|interval| Duration::from_micros(interval.into())),
+            height_windows: Default::default(),
             pipeline_depth: tuning.pipeline_depth.map(u64::from),
             min_view_timeout: tuning
                 .min_view_timeout_ms

@@ -14,9 +14,6 @@ use super::{Core, get_key, get_ref_key};
 use crate::Vote;
 use crate::output::Outbox;
 
-/// How far above the committed tip votes are collected.
-const MAX_VOTE_LEAD: u64 = 1024;
-
 impl Core {
     /// Stores the votes of `voter` unverified.
     pub fn insert_votes(&mut self, voter: NodeId, votes: &[Vote]) -> Result<(), VerifyError> {
@@ -33,7 +30,8 @@ impl Core {
     pub fn is_collecting_votes(&self, block: BlockId) -> bool {
         let committed = self.chain.committed_height().0;
         (self.view.number..=self.view.number.next()).contains(&block.view)
-            && (committed.saturating_sub(PIPELINE_WINDOW)..=committed + MAX_VOTE_LEAD)
+            && (committed.saturating_sub(PIPELINE_WINDOW)
+                ..=committed + self.chain.windows.max_vote_lead)
                 .contains(&block.height.0)
     }
 
@@ -122,7 +120,7 @@ impl Core {
     /// catches up without voting can then still report (V2), also after another restart.
     fn preserve_last_vote(&mut self, height: Height, outbox: &mut Outbox) {
         if let Some(vote) = self.get_last_vote()
-            && height.0.saturating_sub(vote.height.0) > PIPELINE_WINDOW
+            && height.0.saturating_sub(vote.height.0) > self.chain.windows.max_unprepared_blocks
             && self.log.find_logged_vote(vote).is_none()
             && let Some(proof) = self.chain.build_vote_proof(vote)
         {

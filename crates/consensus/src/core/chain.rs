@@ -15,11 +15,7 @@ use nuvale_types::{
     View, VoteProof,
 };
 
-use crate::{BlockKey, Timestamp};
-
-const MAX_PENDING_BLOCKS: usize = 1024;
-/// How many heights below the committed tip stay in memory, for reports, evidence and slow peers.
-const RECENT_HEIGHT_COUNT: u64 = 1024;
+use crate::{BlockKey, HeightWindows, Timestamp};
 
 pub(crate) fn get_key(id: BlockId) -> BlockKey {
     (id.height, id.digest)
@@ -49,6 +45,7 @@ pub(crate) struct PendingBlock {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Chain {
+    pub windows: HeightWindows,
     state: CommittedState,
     pending: BTreeMap<BlockKey, PendingBlock>,
     /// Descendants of the committed tip that passed the checks of S2.
@@ -81,6 +78,7 @@ impl Chain {
                 .certificate()
                 .filter(|known| known.header.epoch == epoch)
                 .cloned(),
+            windows: HeightWindows::default(),
             state,
             pending: BTreeMap::new(),
             validated: BTreeMap::new(),
@@ -229,7 +227,7 @@ impl Chain {
     /// `PIPELINE_WINDOW` of the validated ones are needed next, so they go last and highest first.
     pub fn insert_pending(&mut self, block: PendingBlock) {
         self.pending.insert(get_key(block.id), block);
-        if self.pending.len() <= MAX_PENDING_BLOCKS {
+        if self.pending.len() <= self.windows.max_pending_blocks {
             return;
         }
         let mut counts = BTreeMap::<NodeId, usize>::new();
@@ -238,7 +236,7 @@ impl Chain {
         }
         let source = counts.into_iter().max_by_key(|(_, count)| *count).map(|(source, _)| source);
         let of_source = self.pending.values().filter(|pending| Some(pending.source) == source);
-        let max_needed_height = self.get_top_height().0 + PIPELINE_WINDOW;
+        let max_needed_height = self.get_top_height().0 + self.windows.max_unprepared_blocks;
         let evicted = of_source.max_by_key(|pending| {
             (pending.id.height.0.min(max_needed_height + 1), Reverse(pending.received_at))
         });
@@ -348,7 +346,7 @@ impl Chain {
                 self.recent.insert(key, block.clone());
             }
         }
-        let lowest_height = Height(tip.0.0.saturating_sub(RECENT_HEIGHT_COUNT));
+        let lowest_height = Height(tip.0.0.saturating_sub(self.windows.recent_height_count));
         remove_below(&mut self.pending, &(tip.0.next(), Digest::ZERO));
         remove_below(&mut self.recent, &(lowest_height, Digest::ZERO));
         remove_below(&mut self.committed_ids, &lowest_height);

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use nuvale_execution::{Commit, Execution};
 use nuvale_flow::peer::SendInterval;
-use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
     Batch, Block, BlockId, BlockRef, CommitPath, Digest, FORMAT_VERSION, Header, Height,
     Justification, NodeId, Signature, View,
@@ -283,7 +282,9 @@ impl Proposer {
             Some((block, votes.collect_verified(id, quorum, &self.config.committee)?))
         });
         let prepared = certified.as_ref().map_or(self.prepared, |(block, _)| *block);
-        if self.tip.height.0 - prepared.height.0 >= PIPELINE_WINDOW {
+        if self.tip.height.0 - prepared.height.0
+            >= self.config.settings.height_windows.max_unprepared_blocks
+        {
             return None;
         }
 

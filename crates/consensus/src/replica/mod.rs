@@ -71,10 +71,14 @@ impl Replica {
         evidence: &[VerifiedEvidence],
         now: Timestamp,
     ) -> Self {
-        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote, unlogged_blocks } =
+        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_vote, unlogged_blocks } =
             recovered;
         let config = EpochConfig::new(state.committee().clone(), &options);
-        let chain = Chain::new(state, recent_blocks.clone());
+        let windows = config.settings.height_windows;
+        let lowest_height = state.tip().height.0.saturating_sub(windows.restored_height_count);
+        recent_blocks.retain(|block| block.header.height.0 >= lowest_height);
+        let mut chain = Chain::new(state, recent_blocks.clone());
+        chain.windows = windows;
         let core = Core::new(config.clone(), chain, counter, last_vote);
         let mut replica = Self {
             environment: Environment::new(options.node_id, config.epoch(), now),
@@ -159,7 +163,7 @@ impl Replica {
         let chain = self.core.chain();
         let committed_size = chain.state().tip().checkpoint.size;
         let validated_size =
-            chain.iter_validated().next_back().map(|block| block.execution.checkpoint.size);
+            chain.iter_validated().map(|block| block.execution.checkpoint.size).max();
         let certified_size = chain.highest_certificate().map(|highest| highest.checkpoint().size);
         Status {
             state: self.get_node_state(),
