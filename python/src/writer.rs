@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
-use nuvale_client::{AppendError, Cluster, CommittedEntry, Rejection, StreamWriter};
+use nuvale_client::{AppendChain, AppendError, Cluster, CommittedEntry, Rejection, StreamWriter};
 use nuvale_types::EpochChain;
-use parking_lot::Mutex;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyList;
-use tokio::sync::oneshot;
 
 use crate::errors::{IncompleteAppendError, convert_append_error};
 use crate::executor::ProcessLocal;
@@ -30,22 +28,23 @@ pub struct Writer {
 
 struct WriterState {
     cluster: Cluster,
-    writer: Arc<StreamWriter>,
-    /// Closes when the latest call has queued all its entries. The next call waits for that, which
-    /// keeps entries in the order of the calls.
-    latest_call: Mutex<oneshot::Receiver<()>>,
+    writer: StreamWriter,
 }
 
 #[pymethods]
 impl Writer {
     fn append(&self, payload: &Bound<PyAny>) -> PyResult<Operation> {
-        self.start_append(vec![copy_payload(payload)?], SingleOutcome)
+        let payload = copy_payload(payload)?;
+        let append =
+            |chain: AppendChain| async { vec![chain.append_within_timeout(payload).await] };
+        self.start_append(append, SingleOutcome)
     }
 
     /// Queues nothing unless the whole iterable is valid.
     fn append_many(&self, payloads: &Bound<PyAny>) -> PyResult<Operation> {
         let payloads = payloads.try_iter()?.map(|payload| copy_payload(&payload?));
-        self.start_append(payloads.collect::<PyResult<_>>()?, |outcomes| outcomes)
+        let payloads = payloads.collect::<PyResult<_>>()?;
+        self.start_append(|chain| append_payloads(chain, payloads), |outcomes| outcomes)
     }
 }
 
@@ -61,9 +60,8 @@ impl<'py> IntoPyObject<'py> for OpenedWriter {
     type Error = PyErr;
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
-        let (first_sequence, (_, closed)) = (self.writer.first_sequence(), oneshot::channel());
-        let (cluster, writer) = (self.cluster, Arc::new(self.writer));
-        let state = WriterState { cluster, writer, latest_call: Mutex::new(closed) };
+        let first_sequence = self.writer.first_sequence();
+        let state = WriterState { cluster: self.cluster, writer: self.writer };
         Bound::new(py, Writer { first_sequence, state: ProcessLocal::new(state)? })
     }
 }
@@ -71,18 +69,20 @@ impl<'py> IntoPyObject<'py> for OpenedWriter {
 impl Writer {
     /// The entries are appended by a task that outlives the operation. Stopping halfway would leave
     /// a gap that shifts the sequence numbers of later entries.
-    fn start_append<T: for<'py> IntoPyObject<'py> + Send + 'static>(
+    fn start_append<T, Append>(
         &self,
-        payloads: Vec<Bytes>,
+        append: impl FnOnce(AppendChain) -> Append,
         wrap_outcomes: fn(Outcomes) -> T,
-    ) -> PyResult<Operation> {
+    ) -> PyResult<Operation>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        Append: Future<Output = Vec<Outcome>> + Send + 'static,
+    {
         let state = self.state.get()?;
-        let (writer, cluster) = (state.writer.clone(), state.cluster.clone());
-        let (queued_sender, queued) = oneshot::channel();
-        let previous_call = std::mem::replace(&mut *state.latest_call.lock(), queued);
+        // Starting the chain on the caller's thread keeps entries in the order of the calls.
+        let (outcomes, cluster) = (append(state.writer.start_chain()), state.cluster.clone());
         let task = self.state.executor.runtime.spawn(async move {
-            previous_call.await.ok();
-            let outcomes = append_payloads(&writer, payloads, queued_sender).await;
+            let outcomes = outcomes.await;
             wrap_outcomes(Outcomes { outcomes, epochs: cluster.get_epochs() })
         });
         Operation::new(task.map_err(|panic| PyRuntimeError::new_err(panic.to_string())))
@@ -99,17 +99,13 @@ fn copy_payload(payload: &Bound<PyAny>) -> PyResult<Bytes> {
     }
 }
 
-/// Returns one outcome per payload. Drops `queued_sender` once all entries are queued.
-async fn append_payloads(
-    writer: &StreamWriter,
-    payloads: Vec<Bytes>,
-    queued_sender: oneshot::Sender<()>,
-) -> Vec<Outcome> {
+/// Returns one outcome per payload.
+async fn append_payloads(mut chain: AppendChain, payloads: Vec<Bytes>) -> Vec<Outcome> {
     let entry_count = payloads.len();
     let (mut outcomes, mut pending) = (Vec::with_capacity(entry_count), VecDeque::new());
     let mut unsent_outcome = None;
     for payload in payloads {
-        pending.push_back(writer.append_when_ready(payload).await);
+        pending.push_back(chain.append_when_ready(payload).await);
         while let Some(outcome) = pending.front_mut().and_then(FutureExt::now_or_never) {
             pending.pop_front();
             if matches!(outcome, Err(AppendError::Rejected(Rejection::NotSent(_)))) {
@@ -117,13 +113,12 @@ async fn append_payloads(
             }
             outcomes.push(outcome);
         }
-        // The cluster is unavailable, and each further queue of entries would take a full timeout.
-        // This leaves no gap, because a writer with fixed sequence numbers now rejects everything.
+        // The chain now rejects every entry.
         if unsent_outcome.is_some() {
             break;
         }
     }
-    drop(queued_sender);
+    drop(chain);
     for entry in pending {
         outcomes.push(entry.await);
     }

@@ -96,6 +96,11 @@ impl Cluster {
         self.0.certificates.read().epochs.current().clone()
     }
 
+    /// The limit of the newest verified epoch.
+    pub fn get_max_entry_bytes(&self) -> usize {
+        self.0.certificates.read().epochs.current().configuration().limits.max_entry_bytes as usize
+    }
+
     /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known.
     pub fn add_epoch_proof(&self, proof: Arc<EpochProof>) -> Result<(), VerifyError> {
         let mut epochs = EpochChain::clone(&self.get_epochs());

@@ -78,4 +78,6 @@ pub use read_lines::{CheckpointLine, format_leaves};
 pub use receipt_reader::ReceiptReader;
 pub use time_bound::TimeBound;
 pub use times::TimeRange;
-pub use writer::{Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter};
+pub use writer::{
+    AppendChain, Completion, CompletionCallback, PendingAppend, StreamOptions, StreamWriter,
+};

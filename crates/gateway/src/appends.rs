@@ -11,6 +11,7 @@ use nuvale_client::{CommittedEntry, LineReader, format_receipts};
 use nuvale_types::encoding::base64_bytes;
 use nuvale_types::{Receipt, StreamId};
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use crate::body::{Reservation, read_body};
 use crate::error::{ApiError, ErrorCode};
@@ -47,6 +48,8 @@ struct Append {
     first_sequence: u64,
     payloads: Vec<Bytes>,
     reservation: Reservation,
+    /// When the body was complete.
+    started_at: Instant,
 }
 
 pub async fn put_entry(
@@ -131,34 +134,21 @@ async fn parse_append(
         return Err(ErrorCode::InvalidRequest
             .with_message(format_args!("the entry at index {index} is empty")));
     }
-    if check_entry_lengths(gateway, &payloads).is_err() {
-        // The operators may have raised the limit since the last response of a node.
-        gateway.client.refresh_epochs().await.ok();
-        check_entry_lengths(gateway, &payloads)?;
-    }
-    Ok(Append { stream_id, first_sequence, payloads, reservation })
-}
-
-fn check_entry_lengths(gateway: &Gateway, payloads: &[Bytes]) -> Result<(), ApiError> {
-    let limit = gateway.client.cluster().get_committee().configuration().limits.max_entry_bytes;
-    match payloads.iter().position(|payload| payload.len() > limit as usize) {
-        Some(index) => Err(ErrorCode::TooLarge.with_message(format_args!(
-            "the entry at index {index} has {} bytes, above max_entry_bytes = {limit}",
-            payloads[index].len()
-        ))),
-        None => Ok(()),
-    }
+    let started_at = Instant::now();
+    gateway.writers.entry_limit.check_payloads(&payloads).await?;
+    Ok(Append { stream_id, first_sequence, payloads, reservation, started_at })
 }
 
 async fn commit_append(
     parsed: Result<Append, ApiError>,
     gateway: Arc<Gateway>,
 ) -> Result<(Vec<CommittedEntry>, Reservation), ApiError> {
-    let Append { stream_id, first_sequence, payloads, reservation } =
+    let Append { stream_id, first_sequence, payloads, reservation, started_at } =
         parsed.map_err(|error| error.with_append_outcome(0))?;
     // The task outlives a caller that disconnects.
     let task = tokio::spawn(async move {
-        let result = gateway.writers.append_entries(stream_id, first_sequence, &payloads).await;
+        let result =
+            gateway.writers.append_entries(stream_id, first_sequence, &payloads, started_at).await;
         // The `committed_count` of an error acknowledges entries too. They are committed, so they are
         // reported even if saving fails.
         if let Err(error) = gateway.checkpoint_saver.save_checkpoint() {

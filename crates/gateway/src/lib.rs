@@ -2,6 +2,7 @@
 
 mod appends;
 mod body;
+mod entry_limit;
 mod error;
 mod metrics;
 mod readiness;

@@ -15,8 +15,9 @@ use nuvale_client::{Client, CommittedEntry, Error, PendingAppend, StreamOptions,
 use nuvale_types::StreamId;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::entry_limit::EntryLimit;
 use crate::error::{ApiError, ErrorCode};
 
 /// How long a request waits for a missing predecessor while the stream does not grow.
@@ -29,6 +30,7 @@ const MAX_OPEN_STREAMS: usize = 1024;
 pub struct Writers {
     client: Client,
     timeout: Duration,
+    pub entry_limit: EntryLimit,
     streams: parking_lot::Mutex<HashMap<StreamId, Arc<Stream>>>,
     /// Counts each `POLL_INTERVAL`, which is the only delay that the gateway adds.
     pub predecessor_waits: Counter,
@@ -57,7 +59,13 @@ struct QueuedRequest {
 
 impl Writers {
     pub fn new(client: Client, timeout: Duration) -> Self {
-        Self { client, timeout, streams: Default::default(), predecessor_waits: Counter::default() }
+        Self {
+            entry_limit: EntryLimit::new(client.clone(), timeout),
+            client,
+            timeout,
+            streams: Default::default(),
+            predecessor_waits: Counter::default(),
+        }
     }
 
     /// Must not be cancelled, because later requests rely on the outcome.
@@ -66,10 +74,11 @@ impl Writers {
         stream_id: StreamId,
         first_sequence: u64,
         payloads: &[Bytes],
+        started_at: Instant,
     ) -> Result<Vec<CommittedEntry>, ApiError> {
         let stream = self.get_stream(stream_id);
         let queueing = self.queue_in_order(&stream, stream_id, first_sequence, payloads);
-        let queued = match timeout(self.timeout + REORDER_TIMEOUT, queueing).await {
+        let queued = match timeout_at(started_at + self.timeout + REORDER_TIMEOUT, queueing).await {
             Ok(result) => result.map_err(ApiError::from),
             Err(_) => Err(ErrorCode::Unavailable
                 .with_message(format_args!("the stream was not open within {:?}", self.timeout))),

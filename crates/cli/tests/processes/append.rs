@@ -158,3 +158,11 @@ async fn on_a_shared_stream_no_committed_entry_is_reported_as_rejected() {
         repeat.with_input("first\nsecond").expect_error(1, "other sequence numbers").await;
     assert!(!outcome.stderr.contains("rejected"), "{}", outcome.stderr);
 }
+
+#[tokio::test]
+async fn a_committed_entry_whose_receipt_cannot_be_printed_is_not_reported_as_rejected() {
+    let cluster = TestCluster::start(4).await;
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let append = cluster.invoke_as_member(0, "append --timeout 60s --lines -").with_input("entry");
+    append.with_stdout(full_disk).expect_error(3, "1 entries committed").await;
+}

@@ -6,11 +6,11 @@ use std::time::Duration;
 use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_flow::limits::{BACKGROUND_TIMEOUT, MAX_BACKGROUND_REQUESTS};
 use nuvale_flow::{
-    CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions,
+    CallId, EntryError, QueuedEntry, Timestamp, Writer, WriterAction, WriterOptions, get_queue_cost,
 };
 use nuvale_types::{NodeId, Position, StreamHead, StreamKey};
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 use super::calls::{CallEvent, Calls};
@@ -24,7 +24,7 @@ use crate::committed::StreamProof;
 use crate::read_stream::CertificateChoice;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
-/// How often a busy writer looks for a new epoch, and for a fork that another task has found.
+/// How often a busy writer looks for a fork that another task has found.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Driver {
@@ -43,6 +43,8 @@ pub(super) struct Driver {
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
     background: JoinSet<()>,
+    /// Outlives the writer, whose caller may open the stream again.
+    epoch_refresh: Option<JoinHandle<Result<(), Error>>>,
     arrivals: Vec<QueuedEntry<Recipient>>,
     completions: Vec<Completion>,
 }
@@ -74,10 +76,13 @@ impl Task for Driver {
         self.duplicate_call
             .iter_mut()
             .for_each(|call| call.exchange_messages(registry, self.task.token));
+        if self.inbox.take_epoch_request() {
+            self.refresh_epochs();
+        }
         if is_closed && !self.writer.is_waiting() {
             return TaskState::Finished;
         }
-        self.inbox.publish_backlog(self.writer.get_backlog(now), now);
+        self.inbox.publish_backlog(self.writer.get_backlog(now), self.writer.node_id(), now);
         let wake_time =
             if self.calls.has_unread_data() { Some(now) } else { self.writer.get_wake_time() };
         TaskState::Waiting(wake_time.map(|time| convert_to_instant(time).into_std()))
@@ -122,6 +127,7 @@ impl Driver {
             refresh_time: Timestamp::ZERO,
             last_failure: None,
             background: JoinSet::new(),
+            epoch_refresh: None,
             arrivals: Vec::new(),
             completions: Vec::new(),
         }
@@ -131,7 +137,6 @@ impl Driver {
     fn advance(&mut self, now: Timestamp) {
         if self.writer.is_waiting() && now >= self.refresh_time {
             self.refresh_time = now + REFRESH_INTERVAL;
-            self.inbox.refresh_entry_limit();
             if self.client.check_fork().is_err() {
                 self.writer.handle_permanent_error();
             }
@@ -196,6 +201,9 @@ impl Driver {
                 if let Some(refusal) = refusals.max_by_key(|refusal| refusal.reason.is_permanent())
                 {
                     self.last_failure = Some((node_id, NodeError::from_refusal(refusal)));
+                    if refusal.reason.is_permanent() {
+                        self.refresh_epochs();
+                    }
                 }
                 self.writer.handle_response(call_id, response, read_time());
             }
@@ -219,6 +227,14 @@ impl Driver {
         self.last_failure = Some((node_id, error));
     }
 
+    /// Looks for an epoch with other limits, for the sake of later entries.
+    fn refresh_epochs(&mut self) {
+        if self.epoch_refresh.as_ref().is_none_or(JoinHandle::is_finished) {
+            let client = self.client.clone();
+            self.epoch_refresh = Some(tokio::spawn(async move { client.refresh_epochs().await }));
+        }
+    }
+
     /// Runs a request that no entry waits for, unless too many are in progress.
     fn spawn_request<Attempt: Future<Output = Result<(), NodeError>> + Send + 'static>(
         &mut self,
@@ -240,7 +256,7 @@ impl Driver {
     }
 
     fn deliver_outcomes(&mut self) {
-        let (current_node, mut cause, mut has_committed) = (self.writer.node_id(), None, false);
+        let (current_node, mut cause, mut committed_bytes) = (self.writer.node_id(), None, 0);
         let mut get_cause = || {
             let build_cause = || match (self.client.check_fork(), self.last_failure.clone()) {
                 (Err(fork), _) => Error::Fork(fork),
@@ -251,7 +267,7 @@ impl Driver {
             cause.get_or_insert_with(build_cause).clone()
         };
         for (recipient, result) in self.writer.drain_outcomes() {
-            has_committed |= result.is_ok();
+            committed_bytes += result.as_ref().map_or(0, |entry| get_queue_cost(&entry.payload));
             let result =
                 result.map(Into::into).map_err(|error| convert_error(error, &mut get_cause));
             match recipient {
@@ -259,7 +275,10 @@ impl Driver {
                 Recipient::Callback(tag) => self.completions.push(Completion { tag, result }),
             }
         }
-        self.last_failure.take_if(|_| has_committed);
+        if committed_bytes > 0 {
+            self.last_failure = None;
+            self.inbox.record_commit(committed_bytes);
+        }
         // Also removes them if the callback panics, so that it receives none twice.
         let completions = self.completions.drain(..);
         if let Some(callback) = &self.options.on_completion

@@ -6,12 +6,14 @@
 mod background;
 mod call;
 mod calls;
+mod chain;
 mod driver;
 mod duplicates;
 mod event_loop;
 mod inbox;
 mod sealer;
 mod transport;
+mod window;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use bytes::Bytes;
 use nuvale_types::{StreamHead, StreamId, StreamKey};
 use tokio::sync::oneshot;
 
+pub use self::chain::AppendChain;
 use self::driver::Driver;
 use self::event_loop::TaskHandle;
 use self::inbox::{Admission, Inbox, Recipient};
@@ -135,7 +138,9 @@ impl StreamWriter {
     /// Queues the entry at once, or rejects it if the queue is full. Dropping the result does not
     /// cancel the append.
     pub fn append(&self, payload: Bytes) -> PendingAppend {
-        self.queue_entry(payload, Admission::IfSpace)
+        let (entry, pending) = attach_future(payload);
+        self.inbox.push_entries([entry], Admission::IfSpace, Recipient::reject);
+        pending
     }
 
     /// Like [`StreamWriter::append`] for each payload. The first is not signed ahead of the others.
@@ -145,10 +150,15 @@ impl StreamWriter {
         pending
     }
 
-    /// Waits for space in the queue instead of rejecting the entry. The timeout starts after that.
+    /// Waits for space in the queue instead of rejecting the entry. Waiting calls queue their entries in
+    /// the order of their first polls. Each commit during the wait restarts the timeout.
     pub async fn append_when_ready(&self, payload: Bytes) -> PendingAppend {
-        self.wait_for_space().await;
-        self.queue_entry(payload, Admission::Always)
+        self.start_chain().append_single_entry(payload).await
+    }
+
+    /// Starts an input that must have no gap, after the calls that are waiting for space now.
+    pub fn start_chain(&self) -> AppendChain {
+        AppendChain::new(self.inbox.clone())
     }
 
     /// Like [`StreamWriter::append`], with no allocation or wake-up per entry. Unless this returns
@@ -162,15 +172,10 @@ impl StreamWriter {
         result
     }
 
-    /// Returns when the queue is below its limit and below 8 MiB.
+    /// Returns when the queue is below its limit, and below what the writer commits in a quarter of the
+    /// timeout: 256 KiB to 8 MiB.
     pub async fn wait_for_space(&self) {
         self.inbox.wait_for_space().await;
-    }
-
-    fn queue_entry(&self, payload: Bytes, admission: Admission) -> PendingAppend {
-        let (entry, pending) = attach_future(payload);
-        self.inbox.push_entries([entry], admission, Recipient::reject);
-        pending
     }
 }
 

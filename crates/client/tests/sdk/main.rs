@@ -2,6 +2,7 @@
 
 mod append;
 mod audit;
+mod backpressure;
 mod freshness;
 mod mock;
 mod read;

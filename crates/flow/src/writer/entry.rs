@@ -19,13 +19,19 @@ pub struct QueuedEntry<Recipient> {
     pub(super) deadline: Timestamp,
     /// Absent once the outcome has been reported as unknown.
     pub(super) recipient: Option<Recipient>,
+    pub(super) chain_id: Option<u64>,
 }
 
 impl<Recipient> QueuedEntry<Recipient> {
     /// `payload` must have 1 to `MAX_ENTRY_BYTES` bytes, and `deadline` must not precede that of an
     /// earlier entry.
     pub fn new(payload: Bytes, deadline: Timestamp, recipient: Recipient) -> Self {
-        Self { payload, deadline, recipient: Some(recipient) }
+        Self { payload, deadline, recipient: Some(recipient), chain_id: None }
+    }
+
+    /// An entry of a chain commits only if the chain's earlier entries do. IDs must not decrease.
+    pub fn with_chain_id(self, chain_id: Option<u64>) -> Self {
+        Self { chain_id, ..self }
     }
 }
 

@@ -47,6 +47,10 @@ pub(super) struct Machine<Recipient, Proof> {
     queued_bytes: usize,
     /// How many of the first `entries` have no recipient.
     expired_count: usize,
+    /// Their part of `queued_bytes`.
+    expired_bytes: usize,
+    /// The newest chain of which an entry was dropped without a commit.
+    failed_chain_id: Option<u64>,
     /// A chain that holds the first `entries` and starts at or before `head`. All have been sent.
     in_flight: VecDeque<InFlight<Proof>>,
     /// How many of the first `in_flight` the current node is presumed to hold.
@@ -79,6 +83,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             entries: VecDeque::new(),
             queued_bytes: 0,
             expired_count: 0,
+            expired_bytes: 0,
+            failed_chain_id: None,
             in_flight: VecDeque::new(),
             sent_count: 0,
             transmission_count: 0,
@@ -95,6 +101,11 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         self.queued_bytes
     }
 
+    /// Omits the expired entries. They are resent only for a later entry, so they must leave it space.
+    pub fn get_awaited_bytes(&self) -> usize {
+        self.queued_bytes - self.expired_bytes
+    }
+
     /// The earliest deadline, or `None` if every entry has its outcome.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.entries.get(self.expired_count).map(|entry| entry.deadline)
@@ -107,6 +118,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         now: Timestamp,
     ) {
         for entry in entries {
+            if self.is_of_failed_chain(&entry) {
+                self.report_failure(entry, EntryError::NotSent);
+                continue;
+            }
             if !self.has_unsigned_entries() {
                 self.pacing.record_first_entry(!self.in_flight.is_empty(), now);
             }
@@ -182,6 +197,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
                 let recipient = self.entries[self.expired_count].recipient.take();
                 self.outcomes
                     .extend(recipient.map(|recipient| (recipient, Err(EntryError::Unknown))));
+                self.expired_bytes += get_queue_cost(&self.entries[self.expired_count].payload);
                 self.expired_count += 1;
                 self.resolve_entries();
             } else {

@@ -159,7 +159,8 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     ) {
         let mut entries = entries.into_iter().peekable();
         if let Some(first) = entries.peek() {
-            self.overload.timeout = first.deadline.saturating_sub(now);
+            // An entry that has waited for space has less than a whole timeout left.
+            self.overload.timeout = self.overload.timeout.max(first.deadline.saturating_sub(now));
         }
         self.machine.push_entries(entries, now);
     }
@@ -292,7 +293,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
 
     pub fn get_backlog(&self, now: Timestamp) -> Backlog {
         Backlog {
-            queued_bytes: self.machine.queued_bytes(),
+            queued_bytes: self.machine.get_awaited_bytes(),
             overload_limit: self.overload.get_limit(),
             group_delay: match self.machine.has_unsigned_entries() {
                 true => Duration::ZERO,

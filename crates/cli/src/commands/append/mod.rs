@@ -66,9 +66,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut session = Session::open(&client).await?;
     let options = StreamOptions { first_sequence, ..Default::default() };
     let writer = session.client.open_stream(stream, options).await?;
-    // Only now does the client know the current epoch, which sets the limit.
-    let limits = session.client.cluster().get_committee().configuration().limits;
-    let payloads = input.into_checked_payloads(limits.max_entry_bytes as usize)?;
+    // The current epoch sets the limit. Without `first_sequence`, a quorum has just revealed it.
+    if first_sequence.is_some() {
+        session.client.refresh_epochs().await?;
+    }
+    let payloads = input.into_checked_payloads(session.client.cluster().get_max_entry_bytes())?;
 
     let tally = Tally::new(stream, writer.first_sequence(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
@@ -80,6 +82,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Blocks its thread on the input. Stops when `queue` is closed.
 async fn queue_entries(payloads: Payloads, writer: &StreamWriter, queue: &mpsc::Sender<QueueItem>) {
     let budget = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+    let mut chain = writer.start_chain();
     for payload in payloads {
         // Reserving first guarantees that every appended entry has its outcome reported.
         let Ok(slot) = queue.reserve().await else { return };
@@ -90,7 +93,7 @@ async fn queue_entries(payloads: Payloads, writer: &StreamWriter, queue: &mpsc::
         let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
-        slot.send(Ok((writer.append_when_ready(payload).await, permit)));
+        slot.send(Ok((chain.append_when_ready(payload).await, permit)));
     }
 }
 
@@ -121,7 +124,7 @@ async fn print_outcomes(
         let saved = session.save_checkpoint_covering(sizes.max().unwrap_or(0)).await;
         let printed = print_receipts(&entries, CommittedEntry::build_receipt);
         progress.inc(entries.len() as u64);
-        printed.and(saved).unwrap_or_else(|error| tally.record_local_error(error));
+        printed.and(saved).unwrap_or_else(|error| tally.record_output_error(error));
         if tally.has_failed() {
             groups.get_mut().get_mut().close();
         }

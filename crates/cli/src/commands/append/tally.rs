@@ -25,6 +25,8 @@ pub struct Tally {
     /// Whether the committed entries are the first of the input and are numbered consecutively
     /// from `first_sequence`. Otherwise the stream may have another writer.
     is_repeatable: bool,
+    /// A committed entry may lack its receipt, or its checkpoint in the checkpoint file.
+    has_output_failed: bool,
     entry_count: u64,
     /// Consecutive entries with one outcome, and their count.
     ranges: Vec<(Outcome, u64)>,
@@ -40,6 +42,7 @@ impl Tally {
             first_sequence,
             has_fixed_sequences,
             is_repeatable: true,
+            has_output_failed: false,
             entry_count: 0,
             ranges: Vec::new(),
             first_error: None,
@@ -67,7 +70,13 @@ impl Tally {
         });
     }
 
-    /// Records a failure to read the input, print receipts or save the checkpoint.
+    /// Records a failure to print receipts or save the checkpoint.
+    pub fn record_output_error(&mut self, error: anyhow::Error) {
+        self.has_output_failed = true;
+        self.record_local_error(error);
+    }
+
+    /// Records a failure to read the input.
     pub fn record_local_error(&mut self, error: anyhow::Error) {
         self.first_error.get_or_insert(error);
     }
@@ -80,7 +89,7 @@ impl Tally {
         let Some(error) = self.first_error.take() else { return Ok(()) };
         let hint = self.build_hint(&error).map(|hint| format!(" ({hint})")).unwrap_or_default();
         let error = error.context(self.describe_outcomes() + &hint);
-        Err(if self.count_entries(Outcome::Unknown) > 0 {
+        Err(if self.count_entries(Outcome::Unknown) > 0 || self.has_output_failed {
             UnavailableError(error).into()
         } else {
             error

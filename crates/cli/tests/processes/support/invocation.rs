@@ -66,6 +66,11 @@ impl Invocation {
         self
     }
 
+    pub fn with_stdout(mut self, stdout: impl Into<Stdio>) -> Self {
+        self.command.stdout(stdout);
+        self
+    }
+
     pub fn with_stderr(mut self, stderr: impl Into<Stdio>) -> Self {
         self.command.stderr(stderr);
         self

@@ -13,11 +13,14 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             let recipients = self.entries.drain(..).filter_map(|entry| entry.recipient);
             self.outcomes.extend(recipients.map(|recipient| (recipient, Err(rejection))));
             self.discard_submissions();
-            (self.queued_bytes, self.expired_count) = (0, 0);
+            (self.queued_bytes, self.expired_count, self.expired_bytes) = (0, 0, 0);
         } else if !self.has_fixed_sequences && self.expired_count >= self.get_signed_count() {
             // Nobody waits for what is in flight. If it still commits, it counts as another writer's.
             self.discard_submissions();
+            let expired = self.entries.range(..self.expired_count);
+            let chain_id = expired.filter_map(|entry| entry.chain_id).next_back();
             self.remove_entries(self.expired_count);
+            self.reject_chain(chain_id);
         }
     }
 
@@ -105,12 +108,39 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     pub(super) fn reject_unsent_entry(&mut self, rejection: EntryError) {
         let entry = self.entries.remove(self.expired_count).expect("an entry has a deadline");
         self.queued_bytes -= get_queue_cost(&entry.payload);
-        self.outcomes.extend(entry.recipient.map(|recipient| (recipient, Err(rejection))));
+        let chain_id = entry.chain_id;
+        self.report_failure(entry, rejection);
         if self.has_fixed_sequences {
             // The successors fail for the same cause, since they cannot follow a gap.
             self.rejection = Some(rejection);
             self.resolve_entries();
+        } else {
+            self.reject_chain(chain_id);
         }
+    }
+
+    /// Rejects the chain's remaining entries, present and future. No submission in flight may hold them.
+    fn reject_chain(&mut self, chain_id: Option<u64>) {
+        if chain_id <= self.failed_chain_id {
+            return;
+        }
+        self.failed_chain_id = chain_id;
+        for entry in self.entries.split_off(self.expired_count) {
+            if self.is_of_failed_chain(&entry) {
+                self.queued_bytes -= get_queue_cost(&entry.payload);
+                self.report_failure(entry, EntryError::NotSent);
+            } else {
+                self.entries.push_back(entry);
+            }
+        }
+    }
+
+    pub(super) fn is_of_failed_chain(&self, entry: &QueuedEntry<Recipient>) -> bool {
+        entry.chain_id.is_some() && entry.chain_id == self.failed_chain_id
+    }
+
+    pub(super) fn report_failure(&mut self, entry: QueuedEntry<Recipient>, error: EntryError) {
+        self.outcomes.extend(entry.recipient.map(|recipient| (recipient, Err(error))));
     }
 
     fn commit_entry(&mut self, recipient: Option<Recipient>, committed: ProvedEntry<Proof>) {
@@ -135,7 +165,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     fn pop_entry(&mut self) -> QueuedEntry<Recipient> {
         let entry = self.entries.pop_front().expect("every signed entry is queued");
         self.queued_bytes -= get_queue_cost(&entry.payload);
-        self.expired_count = self.expired_count.saturating_sub(1);
+        if self.expired_count > 0 {
+            self.expired_count -= 1;
+            self.expired_bytes -= get_queue_cost(&entry.payload);
+        }
         entry
     }
 

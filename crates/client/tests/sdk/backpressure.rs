@@ -1,0 +1,95 @@
+//! Callers that wait for space in a writer's queue, and changes of the limit for an entry.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::poll;
+use nuvale_api::proto::RefusalReason;
+use nuvale_client::{AppendError, ClientOptions, Rejection, StreamOptions, StreamWriter};
+use tokio::time::timeout;
+
+use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
+
+/// Only a failing test waits this long.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One entry fills its queue.
+async fn open_writer(
+    mock: &MockCluster,
+    first_sequence: Option<u64>,
+    timeout: Duration,
+) -> StreamWriter {
+    let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
+    let options = StreamOptions { first_sequence, max_queued_bytes: 1, ..Default::default() };
+    client.open_stream(STREAM.stream_id, options).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_new_call_does_not_overtake_one_that_waits_for_space() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, None, TEST_TIMEOUT).await;
+    let first = writer.append_when_ready("first".into()).await;
+    let mut second = Box::pin(writer.append_when_ready("second".into()));
+    assert!(poll!(&mut second).is_pending());
+    first.await.unwrap();
+    let (third, second) = futures::join!(writer.append_when_ready("third".into()), second);
+    try_join_all([second, third]).await.unwrap();
+    assert_eq!(mock.lock_ledger().get_payloads(), ["first", "second", "third"]);
+}
+
+#[tokio::test]
+async fn unknown_entries_do_not_fill_the_queue() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, Some(0), SHORT_TIMEOUT).await;
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+    assert!(matches!(writer.append("first".into()).await, Err(AppendError::Unknown(_))));
+    mock.set_all_behaviors(&Behavior::Honest);
+    let pending = timeout(TEST_TIMEOUT, writer.append_when_ready("second".into())).await.unwrap();
+    assert_eq!(pending.await.unwrap().sequence, 1);
+}
+
+#[tokio::test]
+async fn waiting_calls_do_not_take_one_timeout_each_during_an_outage() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, None, SHORT_TIMEOUT).await;
+    mock.set_all_behaviors(&Behavior::Recovering);
+    let append = async |payload| writer.append_when_ready(payload).await.await;
+    let calls = join_all(build_payloads("entry", 100).into_iter().map(append));
+    assert!(timeout(TEST_TIMEOUT, calls).await.unwrap().iter().all(Result::is_err));
+}
+
+#[tokio::test]
+async fn an_idle_writer_applies_a_changed_entry_limit() {
+    let (mock, payload) = (MockCluster::start().await, Bytes::from(vec![0; 100_000]));
+    let writer = open_writer(&mock, None, TEST_TIMEOUT).await;
+    let set_limit = |max_entry_bytes| {
+        let mut configuration = mock.genesis.clone();
+        configuration.limits.max_entry_bytes = max_entry_bytes;
+        mock.lock_ledger().change_configuration(configuration);
+    };
+    set_limit(100_000);
+    writer.append_when_ready(payload.clone()).await.await.unwrap();
+    set_limit(99_999);
+    mock.build_client().refresh_epochs().await.unwrap();
+    let result = writer.append(payload).await;
+    assert!(matches!(result, Err(AppendError::Rejected(Rejection::TooLarge { .. }))));
+}
+
+#[tokio::test]
+async fn a_chain_appends_nothing_after_an_entry_that_timed_out() {
+    for behavior in [Behavior::Recovering, Behavior::Refuse(RefusalReason::Retry)] {
+        let mock = MockCluster::start().await;
+        let writer = open_writer(&mock, None, SHORT_TIMEOUT).await;
+        mock.set_all_behaviors(&behavior);
+        let mut chain = writer.start_chain();
+        chain.append_when_ready("first".into()).await.await.unwrap_err();
+        mock.set_all_behaviors(&Behavior::Honest);
+        let result = chain.append_when_ready("second".into()).await.await;
+        assert!(matches!(result, Err(AppendError::Rejected(Rejection::NotSent(_)))), "{result:?}");
+        drop(chain);
+        writer.start_chain().append_when_ready("other".into()).await.await.unwrap();
+        assert_eq!(mock.lock_ledger().get_payloads(), ["other"]);
+    }
+}

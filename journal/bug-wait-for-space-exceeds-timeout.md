@@ -1,0 +1,15 @@
+# In an outage, Python's `append` took several timeouts and then committed
+
+**Found by:** an independent model tester of the clients.
+
+**How it showed:** With 30,000 concurrent calls and a timeout of 2 s, calls took up to 10 s.
+
+**Cause:** The timeout started after the wait for space, so each 8 MiB of earlier calls added one. Rust's `append_when_ready` had
+the same defect.
+
+**Fix:** The timeout of Python's `append` starts at the call. `append_when_ready` and `append_many` exist to pace inputs of any
+length, so each commit during their wait restarts it, and in an outage all waiting calls end within one timeout.
+
+**Cost:** A Python `append` behind a backlog of more than one timeout is now rejected as `not_sent`, also on a healthy ledger.
+
+**Test:** `waiting_calls_do_not_take_one_timeout_each_during_an_outage`.

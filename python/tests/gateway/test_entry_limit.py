@@ -1,0 +1,38 @@
+"""Idle gateways and commands after a change of max_entry_bytes."""
+
+import re
+import shutil
+
+from gateway_support import Gateway
+from support import BINARY, run_command
+
+
+def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_path):
+    def copy_genesis(name):
+        (tmp_path / name).mkdir()
+        return shutil.copy(cluster.cluster_file, tmp_path / name)
+
+    def set_limit(byte_count):
+        setting = f"max_entry_bytes = {byte_count}"
+        text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+        (tmp_path / "next.toml").write_text(text)
+        cluster.change_configuration("--from", tmp_path / "next.toml")
+        (cluster.directory / "change.json").unlink()
+
+    def append_file(stream_id, expected_code):
+        options = ["--cluster", command_genesis, "--key", cluster.get_key_file(1), "--timeout=60s"]
+        arguments = ["--stream", stream_id, "--first-sequence=0", "--lines", path]
+        return run_command(BINARY, "append", *options, *arguments, expected_code=expected_code)
+
+    gateway, command_genesis, path = Gateway(cluster), copy_genesis("command"), tmp_path / "lines"
+    gateway.command[gateway.command.index(cluster.cluster_file)] = copy_genesis("gateway")
+    assert gateway.start_process().put_entry(0, 0, b"first").status == 200
+    path.write_bytes((b"s" * 1000 + b"\n") * 300 + b"L" * 100_000)
+
+    set_limit(100_000)
+    assert len(gateway.put_entries(0, 1, path.read_bytes()).parse_lines()) == 301
+    assert len(append_file(0, expected_code=0).splitlines()) == 301
+    set_limit(2000)
+    assert gateway.put_entries(0, 302, path.read_bytes()).status == 413
+    assert gateway.fetch_lines("/streams/0")[0]["next_sequence"] == 302
+    assert append_file(1, expected_code=1) == ""
