@@ -19,10 +19,13 @@ struct Arguments {
     /// Let new and wiped nodes join from snapshots
     #[arg(long)]
     joins: bool,
+    /// Add hangs, full disks and exact quorums, mostly with small windows
+    #[arg(long)]
+    long_faults: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { nodes, first_seed, seed_count, joins } = Arguments::parse();
+    let Arguments { nodes, first_seed, seed_count, joins, long_faults } = Arguments::parse();
     // By default, each failure is logged when it happens, and the replicas log nothing.
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("nuvale_simulator=error"));
@@ -37,7 +40,8 @@ fn main() -> ExitCode {
     let seeds = first_seed..first_seed.saturating_add(seed_count);
     let summary = run_scenarios(seeds.clone(), |seed| {
         let scenario = Scenario::generate(nodes, seed);
-        if joins { scenario.with_joins() } else { scenario }
+        let scenario = if joins { scenario.with_joins() } else { scenario };
+        if long_faults { scenario.with_long_faults() } else { scenario }
     });
     let thread_count = seed_count.min(rayon::current_num_threads() as u64);
     let core_seconds = started_at.elapsed().as_secs_f64() * thread_count as f64;

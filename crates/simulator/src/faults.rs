@@ -9,7 +9,7 @@ use nuvale_types::{Epoch, View};
 use crate::host::Event;
 use crate::network::Impairment;
 use crate::random::Random;
-use crate::{HostIndex, Simulation, Violation};
+use crate::{Hang, HostIndex, Simulation, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -29,6 +29,12 @@ pub enum Fault {
     RollingRestart,
     /// A host is down while up to 1,600 blocks commit.
     LongOutage,
+    /// The logs or the enclaves of some hosts stop, or their disks are full, for many blocks or views.
+    Hang(Hang),
+    /// Hosts fall far behind, and lose power while they catch up.
+    InterruptedCatchUp,
+    /// All hosts stop but a random quorum, which must commit.
+    ExactQuorum,
     ConfigurationChange,
     /// The data directory, the counter or both are rolled back or wiped.
     StateLoss,
@@ -61,6 +67,13 @@ impl Fault {
         Self::RollingRestart,
         Self::LongOutage,
         Self::ConfigurationChange,
+    ];
+    pub const LONG: [Self; 5] = [
+        Self::Hang(Hang::Log),
+        Self::Hang(Hang::Enclave),
+        Self::Hang(Hang::FullDisk),
+        Self::InterruptedCatchUp,
+        Self::ExactQuorum,
     ];
     pub const BYZANTINE: [Self; 4] =
         [Self::Twins, Self::WrongFields, Self::Behaviors, Self::SplitConflict];
@@ -156,6 +169,9 @@ impl Simulation {
             Fault::EnclaveKill => host.kill_enclave(duration / 4, environment),
             Fault::RollingRestart => self.restart_in_turn(index)?,
             Fault::LongOutage => self.run_long_outage(index)?,
+            Fault::Hang(hang) => self.run_hang(index, hang)?,
+            Fault::InterruptedCatchUp => self.interrupt_catch_up(index)?,
+            Fault::ExactQuorum => self.run_exact_quorum()?,
             Fault::ConfigurationChange => self.change_configuration(),
             Fault::StateLoss => self.lose_state(index, duration)?,
             Fault::Disaster => self.run_disaster()?,

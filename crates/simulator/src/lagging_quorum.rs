@@ -95,7 +95,7 @@ impl Simulation {
         Ok(self.get_log_records(server)[record_count..].iter().map(measure_record).sum())
     }
 
-    fn require_progress(
+    pub(crate) fn require_progress(
         &mut self,
         expected: &str,
         timeout: Duration,

@@ -10,7 +10,7 @@ use crate::{HostIndex, Simulation, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Allows for clients that retry at random nodes, and for a run of Byzantine leaders.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than the interval at which a node repeats its rejoin record.
 const IDLE_PERIOD: Duration = Duration::from_millis(1500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -150,6 +150,7 @@ impl Simulation {
             host.start_at = host.start_at.map(|_| now);
             host.paused_until = Timestamp::ZERO;
             host.writes_until_power_loss = None;
+            host.end_hangs(now);
         }
     }
 

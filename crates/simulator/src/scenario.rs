@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::VoteRouting;
+use nuvale_consensus::{HeightWindows, VoteRouting};
 use nuvale_types::fixtures::build_configuration;
 use nuvale_types::{CommitRule, Committee, Quorums};
 
@@ -16,6 +16,8 @@ const MAX_NODES_FOR_BOTH_ROUTINGS: u16 = 12;
 const DISASTER_SEED_INTERVAL: u64 = 4;
 /// One seed in this many enables wrong clocks.
 const WRONG_CLOCKS_SEED_INTERVAL: u64 = 3;
+/// With long faults, one seed in this many keeps the default windows, and so commits thousands of blocks.
+const DEFAULT_WINDOWS_SEED_INTERVAL: u64 = 101;
 
 /// A deliberate error, which shows that the invariants can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,7 @@ pub struct Scenario {
     pub defect: Option<Defect>,
     /// A node that lacks this many entries joins from a snapshot (J3). `None` turns that off.
     pub min_join_lag_entries: Option<u64>,
+    pub height_windows: HeightWindows,
 }
 
 impl Scenario {
@@ -68,6 +71,7 @@ impl Scenario {
             fault_count: 0,
             defect: None,
             min_join_lag_entries: None,
+            height_windows: HeightWindows::default(),
         }
     }
 
@@ -111,6 +115,18 @@ impl Scenario {
     pub fn with_joins(mut self) -> Self {
         self.faults.extend([Fault::ConfigurationChange, Fault::StateLoss]);
         Self { min_join_lag_entries: Some(1 + self.seed % 3), ..self }
+    }
+
+    /// Adds the faults of [`Fault::LONG`]. Most seeds also get windows so small that a few dozen blocks
+    /// exceed them.
+    pub fn with_long_faults(mut self) -> Self {
+        let mut random = Random::new(self.seed.rotate_left(32));
+        self.faults.extend([(); 4].map(|()| random.choose_from(Fault::LONG)));
+        self.fault_count = random.draw_index(2..7);
+        if self.seed % DEFAULT_WINDOWS_SEED_INTERVAL != DEFAULT_WINDOWS_SEED_INTERVAL - 1 {
+            self.height_windows = HeightWindows::scale_to(random.choose_from([2, 2, 3, 4]));
+        }
+        self
     }
 
     pub fn get_max_faulty(&self) -> usize {

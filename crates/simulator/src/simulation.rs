@@ -42,8 +42,11 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario) -> Self {
         let (genesis, node_count) = (scenario.build_genesis(), scenario.node_count);
-        let overrides =
-            SettingsOverrides { vote_routing: Some(scenario.vote_routing), ..Default::default() };
+        let overrides = SettingsOverrides {
+            vote_routing: Some(scenario.vote_routing),
+            height_windows: scenario.height_windows,
+            ..Default::default()
+        };
         let mut environment = Environment::new(scenario, genesis, overrides);
         let identities = (0..node_count).map(|id| Identity::new(NodeId(id), 0));
         Self {

@@ -50,6 +50,10 @@ pub enum Violation {
     FalseEvidence(NodeId),
     #[error("R2: node {0} declared lost state, and its counter is intact")]
     FalseStateLoss(NodeId),
+    #[error(
+        "V2, B6: node {0} has intact disks, cannot report its last vote, and requests a waiver"
+    )]
+    CannotReport(NodeId),
     #[error("R1: node {0} signed before enough peers had replied to its poll")]
     SignedBeforePoll(NodeId),
     #[error("R2: node {0} signed without recording a rollback that a peer had shown it")]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_consensus::{Envelope, Message, Output};
+use nuvale_consensus::{Envelope, Message, Output, WaiverRequest};
 use nuvale_enclave::Request;
 use nuvale_types::{Epoch, Statement, View};
 
@@ -52,6 +52,14 @@ impl StateLosses {
                 let highest = &mut self.highest_views.entry(enclave_id).or_default().timeout;
                 let own = timeouts.iter().filter(|timeout| timeout.node_id == identity.node_id());
                 *highest = own.map(|timeout| (*epoch, timeout.view)).fold(*highest, Ord::max);
+            }
+            // A node makes this request exactly while it cannot prove its last vote in a report.
+            Output::Send(_, Envelope { message: Message::Clock(announcement), .. })
+                if announcement.waiver_request == Some(WaiverRequest::LostVote)
+                    && !self.lost_counters.contains_key(&enclave_id)
+                    && !self.lost_logs.contains(&enclave_id) =>
+            {
+                return Err(Violation::CannotReport(identity.node_id()));
             }
             Output::CallEnclave(_, Request::DeclareLostState)
                 if !self.lost_counters.contains_key(&enclave_id) =>
@@ -128,6 +136,11 @@ impl Checker {
         {
             *loss = CounterLoss::Harmless;
         }
+    }
+
+    /// R4: whether the node still counts as a fault.
+    pub fn is_rejoining(&self, identity: &Identity) -> bool {
+        self.state_losses.rejoining.contains_key(&identity.get_enclave_id())
     }
 
     pub fn count_rejoining_nodes(&self) -> usize {

@@ -82,7 +82,9 @@ impl Host {
             process.events.first_entry().filter(|entry| entry.key().0 <= environment.now)
         {
             let event = entry.remove();
-            if let Some(input) = self.handle_event(event, environment)? {
+            if let Some(time) = self.find_resume_time(&event, environment.now) {
+                self.schedule_event(time, event);
+            } else if let Some(input) = self.handle_event(event, environment)? {
                 self.handle_input(input, environment)?;
                 self.schedule_turn(environment);
             }

@@ -8,6 +8,7 @@ mod driver;
 mod enclave;
 mod environment;
 mod events;
+mod hang;
 mod ingress;
 mod jobs;
 mod join;
@@ -36,6 +37,7 @@ use self::driver::Consensus;
 use self::enclave::Enclave;
 pub(crate) use self::environment::{Effect, Environment};
 pub(crate) use self::events::Event;
+pub use self::hang::Hang;
 use self::ingress::Call;
 pub(crate) use self::ingress::{CallKey, ClientReply, ClientRequest, build_response};
 pub(crate) use self::jobs::Job;
@@ -100,6 +102,7 @@ pub(crate) struct Host {
     /// When the process starts, if it is down.
     pub start_at: Option<Timestamp>,
     pub paused_until: Timestamp,
+    pub hang_end_times: BTreeMap<Hang, Timestamp>,
     /// When the process notices changes of its connections.
     pub reconnect_at: Option<Timestamp>,
     /// The host loses power at the write after this many.
@@ -136,6 +139,7 @@ impl Host {
             backups: Vec::new(),
             start_at: Some(environment.now + environment.random.draw_duration(100..50_000)),
             paused_until: Timestamp::ZERO,
+            hang_end_times: BTreeMap::new(),
             reconnect_at: None,
             writes_until_power_loss: None,
             counter_channel_delay: Duration::ZERO,
@@ -285,6 +289,10 @@ impl Host {
     /// Stops both processes. Any prefix of the writes in flight survives.
     pub fn cut_power(&mut self, downtime: Duration, environment: &mut Environment) {
         tracing::debug!(node_id = %self.identity.node_id(), ?downtime, "lost power");
+        self.hang_end_times.retain(|hang, _| *hang == Hang::FullDisk);
+        if self.is_hung(Hang::FullDisk, environment.now) {
+            self.disk.discard_unsynced();
+        }
         let possible_counts = 0..self.disk.get_unsynced_records().len() + 1;
         self.disk.sync_records(environment.random.draw_index(possible_counts));
         self.disk.discard_unsynced();
