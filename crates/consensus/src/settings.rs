@@ -23,13 +23,13 @@ pub enum VoteRouting {
 pub struct HeightWindows {
     /// S2: how far above `prepared` the leader proposes.
     pub max_unprepared_blocks: u64,
-    /// How far above the committed tip votes are collected.
+    /// How far above the highest validated block votes are collected.
     pub max_vote_lead: u64,
-    /// How many blocks may wait for their parents or batches.
+    /// How many blocks may wait for their parents or batches, besides those that a leader change needs.
     pub max_pending_blocks: usize,
     /// How many heights below the committed tip stay in memory, for reports, evidence and slow peers.
     pub recent_height_count: u64,
-    /// How many of those heights a start restores from the log.
+    /// How many of those heights a start takes at most from the replayed log.
     pub restored_height_count: u64,
 }
 
@@ -49,7 +49,7 @@ impl HeightWindows {
 
 impl Default for HeightWindows {
     fn default() -> Self {
-        Self::scale_to(PIPELINE_WINDOW)
+        Self { restored_height_count: u64::MAX, ..Self::scale_to(PIPELINE_WINDOW) }
     }
 }
 

@@ -18,7 +18,7 @@ pub use block_builder::{BatchEffect, BlockBuilder};
 pub use committed::{Commit, CommittedState, StreamTable};
 pub use execute::{AppendedSubmission, ExecutedBlock, Execution, FullBlock, Seal};
 pub use join_snapshot::{JoinSnapshot, SnapshotId};
-pub use replay::{Forecast, LogRecord, RECENT_BLOCK_COUNT, Recovered, Replay};
+pub use replay::{Forecast, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT, Recovered, Replay};
 pub use validate::{
     Ancestry, check_batch_vote_rules, check_justification_kind, check_vote_rules, validate_block,
     validate_executed_block, verify_block_signatures,

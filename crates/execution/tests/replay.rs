@@ -113,7 +113,10 @@ fn every_snapshot_recovers_the_same_state_across_an_epoch_change() {
         assert_eq!(recovered.state.tip(), chain.state.tip());
         assert_eq!(recovered.state.streams().get_head(STREAM).next_sequence, 5);
         assert_eq!(recovered.state.epochs().proofs().len(), 1);
-        assert_eq!((recovered.recent_blocks.len(), recovered.last_vote), (2, None));
+        assert_eq!(
+            (recovered.recent_blocks.len(), recovered.last_votes.get_proofs().len()),
+            (2, 0)
+        );
     }
 }
 
@@ -132,7 +135,7 @@ fn the_last_vote_outlives_the_bounded_recent_blocks() {
     records.insert(2, log_last_vote(&commits[0]));
     let recovered = replay_log(&records).unwrap();
     assert_eq!(recovered.recent_blocks[0].header.height, Height(10));
-    assert_eq!(LogRecord::LastVote(recovered.last_vote.unwrap()), records[2]);
+    assert_eq!(LogRecord::LastVote(recovered.last_votes.get_proofs()[0].clone()), records[2]);
 }
 
 #[test]
@@ -179,9 +182,9 @@ fn parts_of_any_length_give_the_state_of_a_serial_replay() {
     assert!(records.chunks(9).filter_map(Forecast::from_records).count() > 1);
 
     let describe = |replay: &Replay| {
-        let Recovered { state, recent_blocks, uncommitted_blocks, last_vote, .. } =
+        let Recovered { state, recent_blocks, uncommitted_blocks, last_votes, .. } =
             replay.clone().finish();
-        (state.encode(), state.streams().clone(), recent_blocks, uncommitted_blocks, last_vote)
+        (state.encode(), state.streams().clone(), recent_blocks, uncommitted_blocks, last_votes)
     };
     for part_length in 1..=records.len() {
         let [mut serial, mut skipping, mut merged] =

@@ -99,6 +99,16 @@ impl Resources {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;
         }
+        if let Some(vote) = counter.last_vote
+            && counter.epoch == storage.recovered.state.committee().epoch()
+            && let Err(error) = storage.ledger.restore_vote_chain(
+                &mut storage.recovered,
+                vote.block,
+                vote.prepared_height,
+            )
+        {
+            tracing::warn!(%error, "cannot read the chain of the last vote, so the node signs no report until it votes again");
+        }
         let events = events.clone();
         let send_event = move |event| events.send_event(Event::EnclaveOpened(event));
         let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);

@@ -103,7 +103,13 @@ impl AgedLedger {
         manifest.write(directory).unwrap();
 
         let (state, log_id) = (self.state.clone(), segments.log_id);
-        let snapshot = Snapshot { replay_offset: end, log_end: end, last_vote: None, index, state };
+        let snapshot = Snapshot {
+            replay_offset: end,
+            log_end: end,
+            last_votes: Default::default(),
+            index,
+            state,
+        };
         SnapshotWriter::new(&files, log_id).write_snapshot(&snapshot).unwrap();
         let last_heights = (0..self.month_count).map(|_| 1).chain([self.state.tip().height.0]);
         let runs = (0u64..).zip(last_heights).map(|(epoch, last)| (epoch, 1..last + 1, [0u64; 2]));

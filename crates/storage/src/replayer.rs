@@ -22,11 +22,11 @@ impl Replayer {
     pub fn new(snapshot: Snapshot, initial_tip: BlockRef) -> Self {
         let index = Index::new(snapshot.index, &snapshot.state, initial_tip);
         let mut replay = Replay::new(snapshot.state);
-        if let Some(proof) = &snapshot.last_vote {
+        for proof in snapshot.last_votes.get_proofs() {
             // This fails only for a vote of a later epoch, whose record is then still to come.
             replay.push_record(LogRecord::LastVote(proof.clone())).ok();
         }
-        Self { replay, index, catalog: Catalog::new(snapshot.last_vote), replay_cost: 0 }
+        Self { replay, index, catalog: Catalog::new(snapshot.last_votes), replay_cost: 0 }
     }
 
     /// After an error the state is no longer that of any prefix of the log.

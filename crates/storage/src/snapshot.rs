@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use nuvale_execution::{Commit, CommittedState};
-use nuvale_types::{Committee, EpochProof, Height, VoteProof};
+use nuvale_execution::{Commit, CommittedState, LoggedVotes};
+use nuvale_types::{Committee, EpochProof, Height};
 
 use crate::file_id::FileId;
 use crate::index::{IndexFiles, IndexState, TableId};
@@ -42,7 +42,7 @@ pub(crate) struct Snapshot<State = CommittedState> {
     pub replay_offset: LogOffset,
     /// The end of the log when the snapshot was captured. It was durable before this was written.
     pub log_end: LogOffset,
-    pub last_vote: Option<Arc<VoteProof>>,
+    pub last_votes: LoggedVotes,
     pub index: IndexState,
     pub state: State,
 }
@@ -53,7 +53,7 @@ impl Snapshot {
         let replay_offset =
             catalog.get_lowest_offset().unwrap_or(index.committed_end).min(index.committed_end);
         let log_end = catalog.log_end.max(index.committed_end);
-        Self { replay_offset, log_end, last_vote: catalog.last_vote.clone(), index, state }
+        Self { replay_offset, log_end, last_votes: catalog.last_votes.clone(), index, state }
     }
 
     /// The snapshot from which the whole log is replayed.
@@ -61,7 +61,7 @@ impl Snapshot {
         Self {
             replay_offset: LogOffset::START,
             log_end: LogOffset::START,
-            last_vote: None,
+            last_votes: LoggedVotes::default(),
             index: IndexState::new(state),
             state: state.clone(),
         }
@@ -157,10 +157,10 @@ impl Snapshot {
     }
 
     fn encode_with_state(&self, log_id: LogId, state: &[u8]) -> Vec<u8> {
-        let Self { replay_offset, log_end, last_vote, index, state: _ } = self;
+        let Self { replay_offset, log_end, last_votes, index, state: _ } = self;
         file::encode_envelope(
             SNAPSHOT_MAGIC,
-            &(log_id, replay_offset, log_end, last_vote, index, state),
+            &(log_id, replay_offset, log_end, last_votes, index, state),
         )
     }
 
@@ -189,12 +189,12 @@ impl Snapshot<Vec<u8>> {
     }
 
     fn decode_state(self, genesis: &Committee, proofs: Vec<Arc<EpochProof>>) -> Option<Snapshot> {
-        let Self { replay_offset, log_end, last_vote, index, state } = self;
+        let Self { replay_offset, log_end, last_votes, index, state } = self;
         let state = CommittedState::decode_with_tip(genesis.clone(), proofs, &state, None).ok()?;
         (state.committee().epoch() == index.get_epoch()).then_some(Snapshot {
             replay_offset,
             log_end,
-            last_vote,
+            last_votes,
             index,
             state,
         })

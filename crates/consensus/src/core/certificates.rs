@@ -29,10 +29,10 @@ impl Core {
 
     pub fn is_collecting_votes(&self, block: BlockId) -> bool {
         let committed = self.chain.committed_height().0;
+        // Failed views can leave any number of blocks above the committed tip.
+        let max_height = self.chain.get_top_height().0 + self.chain.windows.max_vote_lead;
         (self.view.number..=self.view.number.next()).contains(&block.view)
-            && (committed.saturating_sub(PIPELINE_WINDOW)
-                ..=committed + self.chain.windows.max_vote_lead)
-                .contains(&block.height.0)
+            && (committed.saturating_sub(PIPELINE_WINDOW)..=max_height).contains(&block.height.0)
     }
 
     /// S4: attempts both commit paths with the votes that `block` has.
@@ -102,7 +102,7 @@ impl Core {
         if !is_progress || self.chain.find_extendable(get_ref_key(block)) != Some(block) {
             return None;
         }
-        self.preserve_last_vote(block.height, outbox);
+        self.preserve_vote_proofs(block.height, outbox);
         self.votes.remove_below_height(Height(block.height.0.saturating_sub(PIPELINE_WINDOW)));
         Some(self.chain.commit(certificate))
     }
@@ -113,18 +113,6 @@ impl Core {
         self.log.append_record(LogRecord::Certificate(certificate.as_shared().clone()), outbox);
         if self.chain.state().committee().epoch() != self.config.epoch() {
             self.log.mark_epoch_end();
-        }
-    }
-
-    /// Logs the chain of the last vote if a commit at `height` leaves it far behind. A node that
-    /// catches up without voting can then still report (V2), also after another restart.
-    fn preserve_last_vote(&mut self, height: Height, outbox: &mut Outbox) {
-        if let Some(vote) = self.get_last_vote()
-            && height.0.saturating_sub(vote.height.0) > self.chain.windows.max_unprepared_blocks
-            && self.log.find_logged_vote(vote).is_none()
-            && let Some(proof) = self.chain.build_vote_proof(vote)
-        {
-            self.log.append_record(LogRecord::LastVote(Arc::new(proof)), outbox);
         }
     }
 }

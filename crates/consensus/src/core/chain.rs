@@ -1,7 +1,7 @@
 //! The tree of blocks around the committed tip.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -48,6 +48,9 @@ pub(crate) struct Chain {
     pub windows: HeightWindows,
     state: CommittedState,
     pending: BTreeMap<BlockKey, PendingBlock>,
+    /// The pending or missing blocks on the chains of verified reports and bases. A quorum has
+    /// certified all but the last `PIPELINE_WINDOW` of such a chain, so none is evicted.
+    required: BTreeSet<BlockKey>,
     /// Descendants of the committed tip that passed the checks of S2.
     validated: BTreeMap<BlockKey, Arc<ExecutedBlock>>,
     /// Validated blocks that are committed or can no longer commit.
@@ -81,6 +84,7 @@ impl Chain {
             windows: HeightWindows::default(),
             state,
             pending: BTreeMap::new(),
+            required: BTreeSet::new(),
             validated: BTreeMap::new(),
             recent,
             committed_ids,
@@ -223,19 +227,34 @@ impl Chain {
         self.pending.values().any(|pending| pending.block.batch_digests.contains(digest))
     }
 
+    /// V3, V5: exempts `key` and its ancestors from eviction, however far above the committed tip.
+    pub fn require_chain(&mut self, mut key: BlockKey) {
+        while !self.is_obsolete(key)
+            && !self.validated.contains_key(&key)
+            && self.required.insert(key)
+            && let Some(pending) = self.pending.get(&key)
+        {
+            key = get_parent_key(&pending.block.header);
+        }
+    }
+
     /// When full, evicts the oldest block of the source that has the most. Those within
     /// `PIPELINE_WINDOW` of the validated ones are needed next, so they go last and highest first.
     pub fn insert_pending(&mut self, block: PendingBlock) {
+        if self.required.contains(&get_key(block.id)) {
+            self.require_chain(get_parent_key(&block.block.header));
+        }
         self.pending.insert(get_key(block.id), block);
-        if self.pending.len() <= self.windows.max_pending_blocks {
+        if self.pending.len() <= self.windows.max_pending_blocks + self.required.len() {
             return;
         }
+        let evictable = self.pending.values().filter(|it| !self.required.contains(&get_key(it.id)));
         let mut counts = BTreeMap::<NodeId, usize>::new();
-        for pending in self.pending.values() {
+        for pending in evictable.clone() {
             *counts.entry(pending.source).or_default() += 1;
         }
         let source = counts.into_iter().max_by_key(|(_, count)| *count).map(|(source, _)| source);
-        let of_source = self.pending.values().filter(|pending| Some(pending.source) == source);
+        let of_source = evictable.filter(|pending| Some(pending.source) == source);
         let max_needed_height = self.get_top_height().0 + self.windows.max_unprepared_blocks;
         let evicted = of_source.max_by_key(|pending| {
             (pending.id.height.0.min(max_needed_height + 1), Reverse(pending.received_at))
@@ -243,7 +262,8 @@ impl Chain {
         self.pending.remove(&get_key(evicted.expect("the source has a block").id));
     }
 
-    fn get_top_height(&self) -> Height {
+    /// The height of the highest validated block, or of the committed tip.
+    pub fn get_top_height(&self) -> Height {
         self.validated.last_key_value().map_or(self.committed_height(), |(key, _)| key.0)
     }
 
@@ -316,6 +336,7 @@ impl Chain {
 
     pub fn insert_validated(&mut self, block: Arc<ExecutedBlock>) {
         self.pending.remove(&get_key(block.full_block.id));
+        self.required.remove(&get_key(block.full_block.id));
         self.validated.insert(get_key(block.full_block.id), block);
     }
 
@@ -328,6 +349,7 @@ impl Chain {
         self.state.apply_commit(&commit);
         if commit.ends_epoch() {
             self.pending.clear();
+            self.required.clear();
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
@@ -348,6 +370,7 @@ impl Chain {
         }
         let lowest_height = Height(tip.0.0.saturating_sub(self.windows.recent_height_count));
         remove_below(&mut self.pending, &(tip.0.next(), Digest::ZERO));
+        self.required.retain(|(height, _)| *height > tip.0);
         remove_below(&mut self.recent, &(lowest_height, Digest::ZERO));
         remove_below(&mut self.committed_ids, &lowest_height);
         commit

@@ -1,11 +1,12 @@
 //! Starts a view: reports (V2, V3), the base (V4) and the view certificate (V5).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nuvale_enclave::Request;
 use nuvale_types::{
-    BlockId, BlockRef, Committee, Justification, NodeId, NodeSignature, SignedStatement, Statement,
-    VerifyError, View, VoteProof,
+    BlockRef, Committee, Justification, NodeId, NodeSignature, SignedStatement, Statement,
+    VerifyError, View,
 };
 
 use super::report::{ReportVerifier, VerifiedReport, compact_reports};
@@ -22,6 +23,8 @@ pub(super) struct LeaderChange {
     own_view_start: Option<SignedStatement>,
     /// The result of V4 on the leader's reports.
     base: Option<BlockKey>,
+    /// The number of log records when `base` was first found validated.
+    base_record_count: Option<u64>,
 
     /// The remaining fields are used only by the view's leader.
     verifier: ReportVerifier,
@@ -60,9 +63,13 @@ impl Core {
             return None;
         }
         if let Some(base @ (base_height, base_digest)) = self.view.change.base {
-            // V5: an honest host signs only a base that it has validated.
-            let is_ready = !self.view.change.has_requested_view_start
-                && self.chain.find_extendable(base).is_some();
+            // V5: an honest host signs only a base that it has validated. If its log is blocked, it
+            // could not vote, and the view would only add blocks that cannot commit.
+            self.chain.find_extendable(base)?;
+            let record_count =
+                *self.view.change.base_record_count.get_or_insert(self.log.get_record_count());
+            let is_ready =
+                !self.view.change.has_requested_view_start && self.log.is_durable(record_count);
             self.view.change.has_requested_view_start |= is_ready;
             return is_ready.then_some(Request::StartView {
                 epoch,
@@ -83,23 +90,14 @@ impl Core {
             && self.get_last_vote().is_none_or(|vote| vote.view < self.view.number)
     }
 
-    /// Whether the counter or the log lacks the last vote. The node then counts as a fault (R4).
-    pub fn has_lost_last_vote(&self) -> bool {
-        self.counter().has_lost_state
-            || self.get_last_vote().is_some_and(|vote| self.find_vote_proof(vote).is_none())
-    }
-
-    fn find_vote_proof(&self, vote: BlockId) -> Option<VoteProof> {
-        self.chain.build_vote_proof(vote).or_else(|| self.log.find_logged_vote(vote).cloned())
-    }
-
     /// Keeps this node's report or view start. Returns whether it is for the current view.
     pub(super) fn record_own_statement(&mut self, signed: SignedStatement) -> bool {
         if signed.statement.view() != self.view.number {
             return false;
         }
         if let Statement::Report { last_vote, .. } = signed.statement {
-            let proof = last_vote.and_then(|vote| self.find_vote_proof(vote));
+            let proof =
+                last_vote.and_then(|vote| self.find_vote_proof(vote)).map(Arc::unwrap_or_clone);
             self.view.change.own_report = Some(Report { signed, proof });
         } else {
             self.view.change.own_view_start = Some(signed);
@@ -143,6 +141,7 @@ impl Core {
             return Ok(());
         }
         let verified = self.view.change.verifier.verify_report(report, committee)?;
+        self.chain.require_chain(verified.chain.vote());
         self.view.change.reports.push(verified);
         Ok(())
     }
@@ -233,6 +232,7 @@ impl Core {
 
     /// `base` is the result of [`Core::verify_new_view`] for the current view.
     pub fn set_base(&mut self, base: BlockKey) {
+        self.chain.require_chain(base);
         self.view.change.base = Some(base);
     }
 

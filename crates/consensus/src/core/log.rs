@@ -1,10 +1,8 @@
 //! Tracks which log records are durable (S3).
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use nuvale_execution::LogRecord;
-use nuvale_types::{BlockId, VoteProof};
+use nuvale_execution::{LogRecord, LoggedVotes};
 
 use crate::Output;
 use crate::output::Outbox;
@@ -22,17 +20,17 @@ pub(super) struct Log {
     backlog_bytes: usize,
     /// C3: the enclave signs nothing until this many records are durable.
     epoch_record_count: u64,
-    logged_vote: Option<Arc<VoteProof>>,
+    logged_votes: LoggedVotes,
 }
 
 impl Log {
-    pub fn new(logged_vote: Option<Arc<VoteProof>>) -> Self {
+    pub fn new(logged_votes: LoggedVotes) -> Self {
         Self {
             durable_count: 0,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
             epoch_record_count: 0,
-            logged_vote,
+            logged_votes,
         }
     }
 
@@ -42,7 +40,7 @@ impl Log {
             LogRecord::Block(block) => {
                 bytes += borsh::object_length(block).expect("a block fits in memory");
             }
-            LogRecord::LastVote(proof) => self.logged_vote = Some(proof.clone()),
+            LogRecord::LastVote(proof) => self.logged_votes.insert_proof(proof.clone()),
             LogRecord::Certificate(_) => {}
         }
         self.backlog_bytes += bytes;
@@ -79,9 +77,7 @@ impl Log {
         }
     }
 
-    pub fn find_logged_vote(&self, vote: BlockId) -> Option<&VoteProof> {
-        self.logged_vote
-            .as_deref()
-            .filter(|proof| proof.headers.last().is_some_and(|voted| voted.compute_id() == vote))
+    pub fn get_logged_votes(&self) -> &LoggedVotes {
+        &self.logged_votes
     }
 }

@@ -12,15 +12,15 @@ mod select_base;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod vote_proofs;
 mod votes;
 mod voting;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use nuvale_enclave::Counter;
-use nuvale_execution::Execution;
-use nuvale_types::{BlockId, NodeId, View, VoteProof};
+use nuvale_execution::{Execution, LoggedVotes};
+use nuvale_types::{BlockId, NodeId, View};
 
 pub(crate) use self::chain::{
     Chain, PendingBlock, get_key, get_parent_key, get_ref_key, remove_below,
@@ -78,18 +78,17 @@ fn get_first_view(config: &EpochConfig, chain: &Chain, counter: &Counter) -> Vie
 }
 
 impl Core {
-    /// `logged_vote` is the log's last `LogRecord::LastVote`.
     pub fn new(
         config: EpochConfig,
         chain: Chain,
         counter: Counter,
-        logged_vote: Option<Arc<VoteProof>>,
+        logged_votes: LoggedVotes,
     ) -> Self {
         Self {
             view: ViewState::new(get_first_view(&config, &chain, &counter), &config, &counter),
             config,
             chain,
-            log: Log::new(logged_vote),
+            log: Log::new(logged_votes),
             enclave: EnclaveState::new(counter),
             votes: VoteCollector::default(),
             early_reports: BTreeMap::new(),

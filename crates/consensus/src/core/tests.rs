@@ -7,7 +7,7 @@ use nuvale_types::fixtures::{
     build_committee, build_configuration, sign_configuration_record, sign_statement,
 };
 use nuvale_types::{
-    Batch, CommitPath, ControlRecord, Digest, Epoch, Height, NodeId, Signature, Statement,
+    Batch, CommitPath, ControlRecord, Digest, Epoch, Height, NodeId, Signature, Statement, View,
 };
 
 use super::{Chain, Core, PendingBlock, SigningPermission, ValidatedBlock};
@@ -24,8 +24,12 @@ const PERMISSION: SigningPermission =
 fn receive_first_block(batches: Vec<Arc<Batch>>) -> (Core, Arc<FullBlock>) {
     let config = build_config(NodeId(0));
     let mut builder = ChainBuilder::new((*config.committee).clone());
-    let mut core =
-        Core::new(config, Chain::new(builder.state.clone(), Vec::new()), Counter::default(), None);
+    let mut core = Core::new(
+        config,
+        Chain::new(builder.state.clone(), Vec::new()),
+        Counter::default(),
+        Default::default(),
+    );
     let full_block = builder.commit_batches(batches).blocks[0].full_block.clone();
     let (id, block) = (full_block.id, full_block.block.clone());
     core.insert_pending_block(PendingBlock {
@@ -124,7 +128,7 @@ fn list_votes(branch: &Branch) -> Vec<Height> {
         EpochConfig { committee: branch.state.committee().clone(), ..build_config(NodeId(0)) };
     let chain = Chain::new(branch.state.clone(), Vec::new());
     let (mut core, mut outbox) =
-        (Core::new(config, chain, Counter::default(), None), Outbox::new(Epoch(0)));
+        (Core::new(config, chain, Counter::default(), Default::default()), Outbox::new(Epoch(0)));
     for block in branch.iter_full_blocks() {
         core.validate_carried_block(block.clone(), &mut outbox).unwrap();
         core.queue_vote(&block, START_TIME, 0);
@@ -171,4 +175,18 @@ fn a_stale_block_gets_no_vote() {
             matches!(event, Some(super::EnclaveEvent::Voted { votes, .. }) if votes.len() == expected_count)
         );
     }
+}
+
+#[test]
+fn a_view_start_waits_until_its_base_is_durable_in_the_log() {
+    let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
+    core.enter_view(View(2));
+    core.set_base(super::get_key(block.id));
+    validate_block(&mut core, &block, false, &mut outbox).unwrap();
+    core.request_signatures(PERMISSION, &mut outbox);
+    assert!(matches!([outbox.pop(), outbox.pop()], [Some(Output::Append(_)), None]));
+
+    core.set_durable_record_count(1);
+    core.request_signatures(PERMISSION, &mut outbox);
+    assert!(matches!(outbox.pop(), Some(Output::CallEnclave(_, Request::StartView { .. }))));
 }

@@ -130,6 +130,7 @@ impl Core {
 
     /// Adds a valid block to the chain and the log.
     pub fn append_block(&mut self, block: Arc<ExecutedBlock>, outbox: &mut Outbox) {
+        self.preserve_vote_proofs(block.full_block.id.height, outbox);
         self.log.append_record(LogRecord::Block(block.full_block.clone()), outbox);
         self.chain.insert_validated(block);
     }

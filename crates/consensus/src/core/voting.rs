@@ -1,11 +1,14 @@
 //! Decides what the enclave signs next, and votes (S2, S3).
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use nuvale_enclave::{Counter, LastVote, Request, Response};
 use nuvale_execution::{Execution, FullBlock};
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View};
+use nuvale_types::{
+    BlockId, Epoch, Header, Height, Signature, SignedStatement, Statement, View, VoteProof,
+};
 
 use super::block_times::is_recent;
 use super::{Core, ViewState, get_key, get_parent_key};
@@ -47,6 +50,7 @@ impl EnclaveState {
 
 #[derive(Clone, Debug)]
 struct QueuedVote {
+    id: BlockId,
     header: Header,
     proposal_signature: Signature,
     /// S3: the vote waits until this many log records are durable.
@@ -54,6 +58,8 @@ struct QueuedVote {
     validated_at: Timestamp,
     /// B4.
     is_recent: bool,
+    /// S7: set at intervals, so that a request can end at a block that the chain no longer holds.
+    proof: Option<Arc<VoteProof>>,
 }
 
 /// The chain that this node votes for in one view.
@@ -62,6 +68,8 @@ pub(super) struct VoteQueue {
     /// The last block that was queued or voted for in this view.
     tip: Option<BlockId>,
     queued: VecDeque<QueuedVote>,
+    /// The votes of the next request, which waits for the `record_count` of the last one.
+    selected: Vec<QueuedVote>,
     has_requested: bool,
 }
 
@@ -71,7 +79,7 @@ impl VoteQueue {
             .last_vote
             .map(|vote| vote.block)
             .filter(|vote| (counter.epoch, vote.view) == (epoch, view));
-        Self { tip, queued: VecDeque::new(), has_requested: tip.is_some() }
+        Self { tip, queued: VecDeque::new(), selected: Vec::new(), has_requested: tip.is_some() }
     }
 }
 
@@ -131,12 +139,17 @@ impl Core {
                 return true;
             }
             queue.tip = Some(full_block.id);
+            let keeps_proof =
+                full_block.id.height.0.is_multiple_of(self.chain.windows.recent_height_count);
+            let proof = keeps_proof.then(|| self.chain.build_vote_proof(full_block.id)).flatten();
             queue.queued.push_back(QueuedVote {
+                id: full_block.id,
                 header: block.header,
                 proposal_signature: block.proposal_signature,
                 record_count: self.log.get_record_count(),
                 validated_at,
                 is_recent: is_recent(&block.header, clock_ms),
+                proof: proof.map(Arc::new),
             });
         }
         true
@@ -164,7 +177,7 @@ impl Core {
         let request = if permission.must_declare_loss && !self.counter().has_lost_state {
             Some(Request::DeclareLostState)
         } else if self.can_sign(permission) {
-            self.take_leader_change_request(permission).or_else(|| self.take_vote_request())
+            self.take_leader_change_request(permission).or_else(|| self.take_vote_request(outbox))
         } else {
             None
         };
@@ -212,17 +225,47 @@ impl Core {
         ));
     }
 
-    /// S3: asks for votes on the queued blocks that are durable.
-    fn take_vote_request(&mut self) -> Option<Request> {
-        let queue = &mut self.view.vote_queue;
-        let ready = queue.queued.iter().take_while(|vote| self.log.is_durable(vote.record_count));
-        let header_count =
-            Some(ready.take(MAX_HEADERS_PER_REQUEST).count()).filter(|count| *count > 0)?;
-        let mut votes: Vec<_> = queue.queued.drain(..header_count).collect();
+    /// S3, S7: selects the queued blocks that are durable, up to one whose proof is available.
+    fn select_votes(&mut self, outbox: &mut Outbox) {
+        let queued = &self.view.vote_queue.queued;
+        let ready = queued.iter().take_while(|vote| self.log.is_durable(vote.record_count));
+        let find_end = |(index, vote): (usize, &QueuedVote)| {
+            if !self.is_vote_old(vote.id, self.chain.get_top_height()) {
+                return Some((index, None));
+            }
+            let proof = vote.proof.clone().or_else(|| self.find_vote_proof(vote.id))?;
+            Some((index, Some(proof)))
+        };
+        let candidates = queued.range(..ready.take(MAX_HEADERS_PER_REQUEST).count());
+        let Some((last_index, proof)) = candidates.enumerate().rev().find_map(find_end) else {
+            return;
+        };
+        let mut selected: Vec<_> = self.view.vote_queue.queued.drain(..=last_index).collect();
+        if let Some(proof) = proof {
+            self.log_vote_proof(proof, outbox);
+            selected[last_index].record_count = self.log.get_record_count();
+        }
+        (self.view.vote_queue.selected, self.view.vote_queue.has_requested) = (selected, true);
+    }
+
+    /// The vote of this epoch that the request in flight, or else the next one, leaves in the counter.
+    pub(super) fn find_unanswered_vote(&self) -> Option<BlockId> {
+        let vote = self.enclave.requested_votes.last().or(self.view.vote_queue.selected.last())?;
+        (vote.header.epoch == self.config.epoch()).then_some(vote.id)
+    }
+
+    fn take_vote_request(&mut self, outbox: &mut Outbox) -> Option<Request> {
+        if self.view.vote_queue.selected.is_empty() {
+            self.select_votes(outbox);
+        }
+        let selected = &mut self.view.vote_queue.selected;
+        if !self.log.is_durable(selected.last()?.record_count) {
+            return None;
+        }
+        let mut votes = std::mem::take(selected);
         let headers = votes.iter().map(|vote| vote.header).collect();
-        queue.has_requested = true;
         self.enclave.requested_votes =
-            votes.split_off(header_count.saturating_sub(MAX_VOTES_PER_REQUEST));
+            votes.split_off(votes.len().saturating_sub(MAX_VOTES_PER_REQUEST));
         Some(Request::Vote { headers, vote_count: self.enclave.requested_votes.len() as u32 })
     }
 

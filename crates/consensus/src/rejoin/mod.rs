@@ -82,6 +82,8 @@ pub(crate) struct Rejoin {
     has_signed: bool,
     /// The node asks for new views until it votes above the view bound.
     needs_vote: bool,
+    /// The last view of this epoch in which the queue of votes has overflowed.
+    overflowed_view: View,
     /// The newest record of this start, in this epoch.
     record: Option<OwnRecord>,
     /// Whether a record of this start has committed. Its block follows every earlier commit.
@@ -122,6 +124,7 @@ impl Rejoin {
             view_bound: None,
             has_signed: false,
             needs_vote: true,
+            overflowed_view: View(0),
             record: None,
             is_ledger_current: false,
             is_serving: false,
@@ -155,7 +158,7 @@ impl Rejoin {
         } else {
             self.restart_signing();
         }
-        self.ended_view = View(0);
+        (self.ended_view, self.overflowed_view) = (View(0), View(0));
     }
 
     /// R4: whether the node is known to have signed nothing in `view` or above before this start.
@@ -214,9 +217,9 @@ impl Rejoin {
         }
     }
 
-    /// Makes the node ask for new views until it votes again.
-    pub fn request_new_view(&mut self) {
-        self.needs_vote = true;
+    /// Makes the node ask for new views until it votes in one above `overflowed_view`.
+    pub fn request_new_view(&mut self, overflowed_view: View) {
+        (self.needs_vote, self.overflowed_view) = (true, overflowed_view);
     }
 
     /// `epoch` is the current one.
@@ -230,8 +233,11 @@ impl Rejoin {
 
     fn record_signature(&mut self, statement: &Statement) {
         self.has_signed = true;
-        if matches!(statement, Statement::Vote(block) if self.is_above_view_bound(block.view)) {
-            (self.phase, self.lost_view, self.needs_vote) = (Phase::Rejoined, None, false);
+        if let Statement::Vote(block) = statement
+            && self.is_above_view_bound(block.view)
+        {
+            (self.phase, self.lost_view) = (Phase::Rejoined, None);
+            self.needs_vote = block.view <= self.overflowed_view;
         }
     }
 

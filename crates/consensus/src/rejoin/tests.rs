@@ -354,3 +354,14 @@ fn each_node_has_its_own_budget_of_views() {
     node.advance(2 * VIEW_END_INTERVAL);
     assert_eq!(count_ended_views(&mut node, NodeId(1)), 1);
 }
+
+#[test]
+fn a_vote_from_before_an_overflow_of_the_queue_does_not_end_the_request_for_a_new_view() {
+    let (mut node, overflowed_view) = (TestNode::start_with_replies(), VIEW.next());
+    node.sign_vote(overflowed_view);
+    node.rejoin.request_new_view(overflowed_view);
+    node.sign_vote(overflowed_view);
+    assert!(node.rejoin.needs_vote);
+    node.sign_vote(overflowed_view.next());
+    assert!(!node.rejoin.needs_vote);
+}

@@ -159,7 +159,7 @@ impl Replica {
         self.enter_view(full_block.id.view);
         if full_block.id.view == self.core.view() {
             if !self.core.queue_vote(&full_block, now, self.environment.get_wall_time_ms()) {
-                self.rejoin.request_new_view();
+                self.rejoin.request_new_view(full_block.id.view);
             }
             if full_block.id.height > self.core.chain().get_certified_height() {
                 self.pacemaker.record_block(&full_block);

@@ -71,7 +71,7 @@ impl Replica {
         evidence: &[VerifiedEvidence],
         now: Timestamp,
     ) -> Self {
-        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_vote, unlogged_blocks } =
+        let Recovered { state, mut recent_blocks, uncommitted_blocks, last_votes, unlogged_blocks } =
             recovered;
         let config = EpochConfig::new(state.committee().clone(), &options);
         let windows = config.settings.height_windows;
@@ -79,7 +79,7 @@ impl Replica {
         recent_blocks.retain(|block| block.header.height.0 >= lowest_height);
         let mut chain = Chain::new(state, recent_blocks.clone());
         chain.windows = windows;
-        let core = Core::new(config.clone(), chain, counter, last_vote);
+        let core = Core::new(config.clone(), chain, counter, last_votes);
         let mut replica = Self {
             environment: Environment::new(options.node_id, config.epoch(), now),
             pacemaker: Pacemaker::new(config.clone(), options.host_key.clone(), core.view(), now),
@@ -157,6 +157,11 @@ impl Replica {
 
     pub fn committed_state(&self) -> &CommittedState {
         self.core.chain().state()
+    }
+
+    /// Whether the node cannot report (V2). S7 excludes that for a node with intact disks.
+    pub fn has_lost_last_vote(&self) -> bool {
+        self.core.has_lost_last_vote()
     }
 
     pub fn get_status(&self) -> Status {

@@ -143,7 +143,7 @@ fn join_branch(branch: &Branch, block_count: usize) -> Recovered {
         state: branch.state.clone().apply_uncertified(adopted),
         recent_blocks: adopted.iter().map(|block| block.full_block.block.clone()).collect(),
         uncommitted_blocks: logged.iter().map(|block| block.full_block.clone()).collect(),
-        last_vote: None,
+        last_votes: Default::default(),
     }
 }
 

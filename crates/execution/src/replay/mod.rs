@@ -1,6 +1,7 @@
 //! What a node logs, and how it rebuilds its state from that log.
 
 mod forecast;
+mod logged_votes;
 mod parts;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use nuvale_types::{
 };
 
 pub use self::forecast::Forecast;
+pub use self::logged_votes::LoggedVotes;
 use crate::{
     Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, validate_block,
 };
@@ -27,7 +29,7 @@ pub enum LogRecord {
     /// A commit certificate that no block's justification replaces. It follows the blocks that it
     /// commits.
     Certificate(Arc<Certificate>),
-    /// The chain of the node's last vote, logged before that vote leaves the recent blocks.
+    /// S7: the chain of a vote that the counter may hold, logged before it leaves the recent blocks.
     LastVote(Arc<VoteProof>),
 }
 
@@ -62,8 +64,8 @@ pub struct Recovered {
     pub recent_blocks: Vec<Arc<Block>>,
     /// The logged blocks above the committed tip, lowest first.
     pub uncommitted_blocks: Vec<Arc<FullBlock>>,
-    /// The last `LastVote` record of this epoch.
-    pub last_vote: Option<Arc<VoteProof>>,
+    /// Of this epoch.
+    pub last_votes: LoggedVotes,
     /// Those of `uncommitted_blocks` that only the enclave had (S3), each after its parent.
     pub unlogged_blocks: Vec<Arc<FullBlock>>,
 }
@@ -89,7 +91,7 @@ pub struct Replay {
     state: CommittedState,
     recent_blocks: BTreeMap<(Height, Digest), Arc<Block>>,
     uncommitted_blocks: BTreeMap<(Height, Digest), Arc<FullBlock>>,
-    last_vote: Option<Arc<VoteProof>>,
+    last_votes: LoggedVotes,
 }
 
 impl Replay {
@@ -100,7 +102,7 @@ impl Replay {
             state,
             recent_blocks: BTreeMap::new(),
             uncommitted_blocks: BTreeMap::new(),
-            last_vote: None,
+            last_votes: LoggedVotes::default(),
         }
     }
 
@@ -144,7 +146,7 @@ impl Replay {
             LogRecord::Block(block) => self.push_block(block),
             LogRecord::Certificate(certificate) => Some(Arc::unwrap_or_clone(certificate)),
             LogRecord::LastVote(proof) => {
-                self.last_vote = Some(proof);
+                self.last_votes.insert_proof(proof);
                 None
             }
         };
@@ -257,7 +259,7 @@ impl Replay {
         if has_epoch_ended {
             self.recent_blocks.clear();
             self.uncommitted_blocks.clear();
-            self.last_vote = None;
+            self.last_votes = LoggedVotes::default();
         }
         let tip_height = self.state.tip().height;
         let above_tip = self.uncommitted_blocks.split_off(&(tip_height.next(), Digest::ZERO));
@@ -273,7 +275,7 @@ impl Replay {
             state: self.state,
             recent_blocks: self.recent_blocks.into_values().collect(),
             uncommitted_blocks: self.uncommitted_blocks.into_values().collect(),
-            last_vote: self.last_vote,
+            last_votes: self.last_votes,
             unlogged_blocks: Vec::new(),
         }
     }

@@ -41,16 +41,16 @@ impl Replay {
                 .extract_part(heads, submissions.map(|submission| submission.stream())),
             recent_blocks: self.recent_blocks.clone(),
             uncommitted_blocks: self.uncommitted_blocks.clone(),
-            last_vote: self.last_vote.clone(),
+            last_votes: self.last_votes.clone(),
         }
     }
 
     /// Advances to where `part` is, which was extracted from a replay in this one's state.
     pub fn merge_part(&mut self, part: Self) {
-        let Self { state, recent_blocks, uncommitted_blocks, last_vote } = part;
+        let Self { state, recent_blocks, uncommitted_blocks, last_votes } = part;
         self.state.merge_part(state);
         (self.recent_blocks, self.uncommitted_blocks) = (recent_blocks, uncommitted_blocks);
-        self.last_vote = last_vote;
+        self.last_votes = last_votes;
     }
 
     fn skip_records(&mut self, records: &[LogRecord]) -> Result<(), VerifyError> {

@@ -21,6 +21,7 @@ mod splitter;
 mod status;
 mod time_index;
 mod times;
+mod vote_chain;
 mod writer;
 
 use std::collections::BTreeSet;

@@ -96,7 +96,7 @@ impl LedgerWriter {
 
     /// Writes a snapshot whose replay starts at `log_end`, for a log that gets no more blocks.
     pub(crate) fn release_segments(&mut self, log_end: LogOffset) {
-        *self.ledger.log.catalog.lock() = Catalog::new(None);
+        *self.ledger.log.catalog.lock() = Catalog::new(Default::default());
         self.ledger.index.write().committed_end = log_end;
         *self.next_snapshot.lock() = Some(self.capture_snapshot());
         self.request_flush(true);

@@ -1,22 +1,21 @@
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use nuvale_execution::{Commit, CommittedState, LogRecord, RECENT_BLOCK_COUNT};
-use nuvale_types::{Digest, Epoch, Height, VoteProof};
+use nuvale_execution::{Commit, CommittedState, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT};
+use nuvale_types::{Digest, Epoch, Height};
 
 use super::{Extent, LogOffset};
 
-/// The records that a restart would replay: recent and uncommitted blocks, and the last vote.
+/// The records that a restart would replay: recent and uncommitted blocks, and the last votes.
 pub(crate) struct Catalog {
     blocks: BTreeMap<(Epoch, Height, Digest), Extent>,
-    pub last_vote: Option<Arc<VoteProof>>,
+    pub last_votes: LoggedVotes,
     /// The end of the newest record.
     pub log_end: LogOffset,
 }
 
 impl Catalog {
-    pub fn new(last_vote: Option<Arc<VoteProof>>) -> Self {
-        Self { blocks: BTreeMap::new(), last_vote, log_end: LogOffset::START }
+    pub fn new(last_votes: LoggedVotes) -> Self {
+        Self { blocks: BTreeMap::new(), last_votes, log_end: LogOffset::START }
     }
 
     pub fn insert(&mut self, record: &LogRecord, extent: Extent) {
@@ -26,7 +25,7 @@ impl Catalog {
                 let key = (block.block.header.epoch, block.id.height, block.id.digest);
                 self.blocks.insert(key, extent);
             }
-            LogRecord::LastVote(proof) => self.last_vote = Some(proof.clone()),
+            LogRecord::LastVote(proof) => self.last_votes.insert_proof(proof.clone()),
             LogRecord::Certificate(_) => {}
         }
     }

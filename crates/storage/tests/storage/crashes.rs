@@ -24,7 +24,7 @@ fn assert_recovered_eq(actual: &Recovered, expected: &Recovered) {
     assert_eq!(actual.state.encode(), expected.state.encode());
     assert_eq!(actual.recent_blocks, expected.recent_blocks);
     assert_eq!(actual.uncommitted_blocks, expected.uncommitted_blocks);
-    assert_eq!(actual.last_vote, expected.last_vote);
+    assert_eq!(actual.last_votes, expected.last_votes);
 }
 
 /// Opens `directory`, appends what it lacks of `history`, and checks the result after a restart.

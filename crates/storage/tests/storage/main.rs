@@ -12,3 +12,4 @@ mod harness;
 mod join;
 mod reads;
 mod times;
+mod vote_chain;

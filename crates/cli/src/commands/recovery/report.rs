@@ -84,7 +84,7 @@ impl SurvivorReport {
             unlogged_blocks: Vec::new(),
             recent_blocks: content.recent_blocks,
             uncommitted_blocks: content.full_blocks,
-            last_vote: None,
+            last_votes: Default::default(),
         };
         Ok(Self { kind, node_id, host_key, recovered })
     }

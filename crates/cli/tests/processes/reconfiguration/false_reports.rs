@@ -30,7 +30,7 @@ pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
             state,
             recent_blocks,
             uncommitted_blocks,
-            last_vote: None,
+            last_votes: Default::default(),
             unlogged_blocks: Vec::new(),
         },
     )

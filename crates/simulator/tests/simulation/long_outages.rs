@@ -1,0 +1,125 @@
+//! After an outage of any length, any quorum of nodes with intact disks commits.
+
+use std::time::Duration;
+
+use nuvale_consensus::{HeightWindows, Message};
+use nuvale_execution::LogRecord;
+use nuvale_simulator::{HostIndex, Scenario, Simulation, Violation};
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns a cluster of seven, and its hosts from the leader on.
+fn start_cluster() -> Result<(Simulation, [HostIndex; 7]), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(7, 0));
+    simulation.wait_for_convergence()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    Ok((simulation, std::array::from_fn(|offset| (leader + offset) % 7)))
+}
+
+fn get_logged_height(simulation: &Simulation, host: HostIndex) -> u64 {
+    let heights = simulation.get_log_records(host).iter().rev().find_map(|record| match record {
+        LogRecord::Block(block) => Some(block.id.height.0),
+        _ => None,
+    });
+    heights.unwrap_or(0)
+}
+
+fn append_blocks(
+    simulation: &mut Simulation,
+    origin: HostIndex,
+    block_count: u64,
+) -> Result<(), Violation> {
+    let end_height = get_logged_height(simulation, origin) + block_count;
+    while get_logged_height(simulation, origin) < end_height {
+        simulation.submit_entries(0, origin, 1);
+        simulation.run_for(Duration::from_millis(3))?;
+    }
+    Ok(())
+}
+
+fn assert_new_commit(simulation: &mut Simulation, origin: HostIndex) -> Result<(), Violation> {
+    let status = simulation.get_status(origin);
+    let logged_size = status.committed_size + status.uncommitted_entry_count;
+    simulation.submit_entries(1, origin, 1);
+    let has_grown = |it: &Simulation| it.get_status(origin).committed_size > logged_size;
+    let has_committed =
+        simulation.run_until(Duration::from_millis(50), COMMIT_TIMEOUT, has_grown)?;
+    assert!(has_committed, "{:?}", simulation.get_status(origin));
+    Ok(())
+}
+
+/// The last two hosts are down. Every view starts, and its blocks get four votes.
+fn build_long_uncommitted_chain() -> Result<(Simulation, [HostIndex; 7]), Violation> {
+    let (mut simulation, hosts) = start_cluster()?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        !matches!(packet.find_message(), Some(Message::Votes(_)))
+            || ![sender, recipient].contains(&hosts[4])
+    });
+    let mut client_indexes = 2..;
+    while get_logged_height(&simulation, hosts[0]) < HeightWindows::default().max_vote_lead + 100 {
+        let status = simulation.get_status(hosts[0]);
+        if u64::from(client_indexes.start) < status.uncommitted_entry_count + 3 {
+            let client_index = client_indexes.next().unwrap();
+            simulation.start_pinned_client(client_index, hosts[0]);
+            simulation.submit_entries(client_index, hosts[0], 1);
+        }
+        simulation.run_for(Duration::from_millis(5))?;
+    }
+    assert_eq!(simulation.get_status(hosts[0]).committed_size, 0);
+    simulation.set_packet_filter(|_, _, _| true);
+    Ok((simulation, hosts))
+}
+
+#[test]
+fn a_long_uncommitted_chain_commits() -> Result<(), Violation> {
+    let (mut simulation, hosts) = build_long_uncommitted_chain()?;
+    assert_new_commit(&mut simulation, hosts[0])?;
+    hosts[5..].iter().for_each(|host| simulation.restart_host(*host));
+    simulation.wait_for_convergence()
+}
+
+#[test]
+fn restarted_nodes_fetch_a_long_uncommitted_chain() -> Result<(), Violation> {
+    let (mut simulation, hosts) = build_long_uncommitted_chain()?;
+    hosts.iter().for_each(|host| simulation.stop_host(*host));
+    hosts[2..].iter().for_each(|host| simulation.restart_host(*host));
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_new_commit(&mut simulation, hosts[2])
+}
+
+/// The enclave answers one vote late, after the view has ended.
+#[test]
+fn a_node_reports_a_vote_that_its_enclave_answered_late() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster()?;
+    simulation.set_counter_channel_delay(hosts[2], Duration::from_secs(10));
+    simulation.set_packet_filter(|sender, _, packet| {
+        if let Some(Message::Clock(announcement)) = packet.find_message() {
+            assert_eq!(announcement.waiver_request, None, "host {sender} has intact disks");
+        }
+        true
+    });
+    append_blocks(&mut simulation, hosts[0], HeightWindows::default().recent_height_count + 100)?;
+    simulation.set_counter_channel_delay(hosts[2], Duration::ZERO);
+    hosts[..2].iter().for_each(|host| simulation.stop_host(*host));
+    assert_new_commit(&mut simulation, hosts[3])
+}
+
+/// The slow enclave's counter trails its log by hundreds of blocks at the power loss.
+#[test]
+fn a_node_reports_after_a_power_loss_during_catch_up() -> Result<(), Violation> {
+    for catch_up_ms in (20..200).step_by(15) {
+        let (mut simulation, hosts) = start_cluster()?;
+        simulation.set_packet_filter(move |_, recipient, _| recipient != hosts[2]);
+        append_blocks(&mut simulation, hosts[0], 400)?;
+        simulation.set_counter_channel_delay(hosts[2], Duration::from_millis(60));
+        simulation.set_packet_filter(|_, _, _| true);
+        simulation.run_for(Duration::from_millis(catch_up_ms))?;
+        hosts.iter().for_each(|host| simulation.stop_host(*host));
+        simulation.set_counter_channel_delay(hosts[2], Duration::ZERO);
+        hosts[2..].iter().for_each(|host| simulation.restart_host(*host));
+        simulation.run_for(Duration::from_secs(2))?;
+        assert_new_commit(&mut simulation, hosts[3])?;
+    }
+    Ok(())
+}
