@@ -5,7 +5,7 @@ mod read_buffer;
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,7 +16,7 @@ use rustix::io::Errno;
 
 use self::read_buffer::fill_buffer;
 use crate::error::IoContext;
-use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, is_media_error};
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, find_metadata, is_media_error};
 use crate::{DiskUsage, StorageError, StorageOptions};
 
 #[cfg(target_os = "linux")]
@@ -35,6 +35,11 @@ pub trait PageIo: Debug + Send + Sync {
 
     fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
         file.write_all_at(pages, offset)
+    }
+
+    /// Makes the names of new segments durable.
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        File::open(directory)?.sync_all()
     }
 
     /// Called for files that are listed, or looked up in either tier. Tests count them.
@@ -77,6 +82,16 @@ impl Disk {
     }
 }
 
+/// What a read does with a page that the disk cannot read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MediaErrorPolicy {
+    /// The page gets bytes that fail every checksum, so it is found and repaired like any other
+    /// damage. The repair's write makes the disk remap it.
+    FillPage,
+    /// For intact bytes that are written back.
+    Fail,
+}
+
 /// A file that is read and written in whole pages.
 pub(crate) struct PagedFile {
     file: File,
@@ -98,15 +113,28 @@ impl PagedFile {
 
     /// Reads `length` bytes at any offset, or fewer at the end of the file.
     pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StorageError> {
+        self.read_with_policy(offset, length, MediaErrorPolicy::FillPage)
+    }
+
+    pub fn read_with_policy(
+        &self,
+        offset: u64,
+        length: usize,
+        policy: MediaErrorPolicy,
+    ) -> Result<Bytes, StorageError> {
         let skipped = (offset - align_down(offset)) as usize;
         let buffer_bytes = (skipped + length).next_multiple_of(PAGE_BYTES);
-        let bytes = fill_buffer(buffer_bytes, |pages| self.read_pages(align_down(offset), pages))?;
+        let bytes =
+            fill_buffer(buffer_bytes, |pages| self.read_pages(align_down(offset), pages, policy))?;
         Ok(bytes.slice(skipped.min(bytes.len())..(skipped + length).min(bytes.len())))
     }
 
-    /// A page that the disk cannot read is filled with bytes that fail every checksum, so it is
-    /// found and repaired like any other damage. The repair's write makes the disk remap it.
-    fn read_pages(&self, offset: u64, pages: &mut [u8]) -> Result<usize, StorageError> {
+    fn read_pages(
+        &self,
+        offset: u64,
+        pages: &mut [u8],
+        policy: MediaErrorPolicy,
+    ) -> Result<usize, StorageError> {
         let (mut filled, mut has_failed) = (0, false);
         while filled < pages.len() && filled % PAGE_BYTES == 0 {
             // After a failure, each page gets an attempt of its own.
@@ -116,7 +144,7 @@ impl PagedFile {
                 Ok(0) => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if is_media_error(&error) && !has_failed => has_failed = true,
-                Err(error) if is_media_error(&error) => {
+                Err(error) if is_media_error(&error) && policy == MediaErrorPolicy::FillPage => {
                     tracing::error!(path = ?self.path, offset, %error, "a page is unreadable");
                     self.disk.unreadable_page_count.fetch_add(1, Ordering::Relaxed);
                     target.fill(UNREADABLE_BYTE);
@@ -130,7 +158,15 @@ impl PagedFile {
 
     pub fn write_pages(&self, offset: u64, pages: &[u8]) -> Result<(), StorageError> {
         self.transfer(|io| io.write_all_at(&self.file, &self.path, pages, offset))
+            .inspect_err(|_| self.discard_cached_pages())
             .context("write", &self.path)
+    }
+
+    /// Linux keeps the pages of a failed write in its cache as clean, so a later read would return
+    /// bytes that the disk lacks.
+    fn discard_cached_pages(&self) {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
     }
 
     /// A file system that needs more alignment than `PAGE_BYTES` accepts `O_DIRECT` and then fails
@@ -149,11 +185,16 @@ impl PagedFile {
     }
 
     /// Writes `bytes` at any offset, and keeps the rest of the pages that they touch.
-    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+    pub fn overwrite(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        policy: MediaErrorPolicy,
+    ) -> Result<(), StorageError> {
         let skipped = (offset - align_down(offset)) as usize;
         let end = skipped + bytes.len();
         let mut buffer = AlignedBuffer::from_zeros(end.next_multiple_of(PAGE_BYTES));
-        self.read_pages(align_down(offset), &mut buffer)?;
+        self.read_pages(align_down(offset), &mut buffer, policy)?;
         buffer[skipped..end].copy_from_slice(bytes);
         self.write_pages(align_down(offset), &buffer)
     }
@@ -167,11 +208,21 @@ impl PagedFile {
         Ok(self.file.metadata().context("inspect", &self.path)?.len())
     }
 
+    /// Whether `path` still names this file.
+    pub fn is_linked(&self) -> Result<bool, StorageError> {
+        let opened = self.file.metadata().context("inspect", &self.path)?;
+        let named = find_metadata(&self.path)?;
+        Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (opened.dev(), opened.ino())))
+    }
+
     pub fn truncate(&self, length: u64) -> Result<(), StorageError> {
         self.file.set_len(length).context("truncate", &self.path)
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.file.sync_data().context("sync", &self.path)
+        self.file
+            .sync_data()
+            .inspect_err(|_| self.discard_cached_pages())
+            .context("sync", &self.path)
     }
 }

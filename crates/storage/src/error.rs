@@ -21,6 +21,8 @@ pub enum StorageError {
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("{0} holds no log segment with a valid header: pass a node's data directory")]
     NoLog(PathBuf),
+    #[error("its log has lost records: {0}")]
+    LostRecords(String),
     #[error("invalid storage option: {0}")]
     InvalidOption(String),
     #[error("positions {positions:?} are not within the {size} committed leaves")]

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -129,15 +129,55 @@ fn sync_removal(path: &Path, result: io::Result<()>) -> Result<(), StorageError>
     }
 }
 
-/// Creates a directory that only its owner may enter, unless it exists.
-pub fn create_directory(path: &Path) -> Result<(), StorageError> {
-    if path.is_dir() {
-        return Ok(());
+/// Returns `None` only if the file system says that `path` does not exist.
+pub(crate) fn find_metadata(path: &Path) -> Result<Option<fs::Metadata>, StorageError> {
+    match fs::metadata(path).context("inspect", path) {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
     }
-    fs::create_dir_all(path).context("create", path)?;
+}
+
+pub(crate) fn is_present(path: &Path) -> Result<bool, StorageError> {
+    Ok(find_metadata(path)?.is_some())
+}
+
+pub(crate) fn is_directory(path: &Path) -> Result<bool, StorageError> {
+    Ok(find_metadata(path)?.is_some_and(|metadata| metadata.is_dir()))
+}
+
+/// Durably creates a directory that only its owner may enter, unless it exists.
+pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     // Segments hold every member's payloads, so no other local user may enter.
-    fs::set_permissions(path, fs::Permissions::from_mode(0o700)).context("restrict", path)?;
-    sync_parent(path)
+    create_with_ancestors(path, 0o700, &mut sync_parent)
+}
+
+/// Each level is durable before the next is created, so a failed call leaves at most the deepest
+/// existing level unsynced.
+fn create_with_ancestors(
+    path: &Path,
+    mode: u32,
+    sync_name: &mut impl FnMut(&Path) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    use io::ErrorKind::{AlreadyExists, InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    if is_directory(path)? {
+        return match sync_name(path) {
+            // This process cannot have created `path` in such a parent.
+            Err(StorageError::Io { cause, .. })
+                if matches!(cause.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
+            {
+                Ok(())
+            }
+            result => result,
+        };
+    }
+    if let Some(parent) = path.parent().filter(|parent| *parent != "") {
+        create_with_ancestors(parent, 0o777, sync_name)?;
+    }
+    match fs::DirBuilder::new().mode(mode).create(path) {
+        Err(error) if error.kind() == AlreadyExists && is_directory(path)? => {}
+        result => result.context("create", path)?,
+    }
+    sync_name(path)
 }
 
 /// Whether `error`, from a read, says that the stored bytes are lost. File systems that verify
@@ -158,29 +198,41 @@ pub(crate) fn read_envelope_file(path: &Path) -> Result<Vec<u8>, StorageError> {
     }
 }
 
+/// Like [`read_envelope_file`], and returns `None` if the file does not exist.
+pub(crate) fn find_envelope_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
+    match read_envelope_file(path) {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, StorageError> {
     let paths = fs::read_dir(path).and_then(|list| list.map(|item| Ok(item?.path())).collect());
     paths.context("list", path)
 }
 
 /// Keeps other processes out of a data directory until it is dropped.
-pub(crate) struct DirectoryLock(File);
+pub(crate) struct DirectoryLock(Vec<File>);
 
 impl DirectoryLock {
+    /// Locks the directory itself, because its lock file can be deleted. Versions up to 0.3.0 and
+    /// other clients of a network file system see only the lock on that file.
     pub fn acquire(directory: &Path) -> Result<Self, StorageError> {
-        let path = directory.join(LOCK_NAME);
-        let file = File::create(&path).context("create", &path)?;
-        match file.try_lock() {
+        let (mut lock, path) = (Self(Vec::new()), directory.join(LOCK_NAME));
+        let mut lock_file = |file: File, path| match file.try_lock() {
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked(directory.into())),
-            result => result.map(|()| Self(file)).context("lock", &path),
-        }
+            result => result.map(|()| lock.0.push(file)).context("lock", path),
+        };
+        lock_file(File::open(directory).context("open", directory)?, directory)?;
+        lock_file(File::create(&path).context("create", &path)?, &path)?;
+        Ok(lock)
     }
 }
 
 impl Drop for DirectoryLock {
     /// Closing is not enough while a child process that is being spawned shares the descriptor.
     fn drop(&mut self) {
-        self.0.unlock().ok();
+        self.0.iter().rev().for_each(|file| drop(file.unlock()));
     }
 }
 
@@ -218,5 +270,28 @@ pub(crate) fn decode_envelope<T: BorshDeserialize>(
             Err(StorageError::UnsupportedVersion { path: path.into(), version })
         }
         _ => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_created_directory_is_synced_even_if_the_first_call_fails() {
+        for failing_index in 0..5 {
+            let root = tempfile::tempdir().unwrap();
+            let path = root.path().join("state/3/data");
+            let (mut synced_paths, mut indexes) = (Vec::new(), 0..);
+            let mut sync_name = |path: &Path| {
+                if indexes.next() == Some(failing_index) {
+                    return Err(Errno::IO).context("sync", path);
+                }
+                synced_paths.push(path.to_owned());
+                Ok(())
+            };
+            while create_with_ancestors(&path, 0o700, &mut sync_name).is_err() {}
+            assert!(path.ancestors().take(3).all(|it| synced_paths.contains(&it.to_owned())));
+        }
     }
 }

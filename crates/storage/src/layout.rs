@@ -32,9 +32,10 @@ impl LogPart {
             }
         };
         let mut parts = BTreeSet::new();
-        let directories = ["", LOG_DIRECTORY].map(|name| data_directory.join(name));
-        for directory in directories.iter().filter(|directory| directory.is_dir()) {
-            parts.extend(file::list_directory(directory)?.iter().filter_map(parse_path));
+        for directory in ["", LOG_DIRECTORY].map(|name| data_directory.join(name)) {
+            if file::is_directory(&directory)? {
+                parts.extend(file::list_directory(&directory)?.iter().filter_map(parse_path));
+            }
         }
         Ok(parts)
     }
@@ -109,13 +110,13 @@ pub(crate) fn get_nested_directory(data_directory: &Path) -> PathBuf {
 /// crash.
 pub(crate) fn flatten_nested_directory(data_directory: &Path) -> Result<(), StorageError> {
     let nested = get_nested_directory(data_directory);
-    if !nested.is_dir() {
+    if !file::is_directory(&nested)? {
         return Ok(());
     }
     file::remove_file(&nested.join(file::LOCK_NAME))?;
     let mut sources = Vec::new();
     for path in file::list_directory(&nested)? {
-        let is_merged = path.is_dir() && !path.ends_with(INDEX_DIRECTORY);
+        let is_merged = file::is_directory(&path)? && !path.ends_with(INDEX_DIRECTORY);
         sources.extend(if is_merged { file::list_directory(&path)? } else { vec![path] });
     }
     let get_target = |source: &PathBuf| {
@@ -125,8 +126,10 @@ pub(crate) fn flatten_nested_directory(data_directory: &Path) -> Result<(), Stor
         part.get_path(data_directory, &name.to_string_lossy())
     };
     let targets: Vec<_> = sources.iter().map(get_target).collect();
-    if targets.iter().any(|target| target.exists()) {
-        return Err(StorageError::DuplicateJoinedLog(nested));
+    for target in &targets {
+        if file::is_present(target)? {
+            return Err(StorageError::DuplicateJoinedLog(nested));
+        }
     }
     tracing::info!("moving the files of {} to log/ and index/", nested.display());
     let directories: BTreeSet<_> = targets.iter().filter_map(|target| target.parent()).collect();

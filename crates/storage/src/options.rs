@@ -30,6 +30,9 @@ pub struct StorageOptions {
     /// before the ledger outgrows the disk: see `journal/archive.md`.
     pub archive: Option<ArchiveOptions>,
     pub replay_progress: Arc<ReplayProgress>,
+    /// Opening a log that has lost records fails with [`StorageError::LostRecords`], and changes neither
+    /// the log nor what shows the loss. It is off because a node fetches those records from its peers.
+    pub refuses_lost_records: bool,
 }
 
 impl Default for StorageOptions {
@@ -44,6 +47,7 @@ impl Default for StorageOptions {
             archive: None,
             delayed_write_bytes: 0,
             replay_progress: Arc::default(),
+            refuses_lost_records: false,
         }
     }
 }

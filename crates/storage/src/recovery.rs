@@ -8,11 +8,11 @@ use nuvale_types::{BlockRef, Epoch};
 use crate::file::remove_file;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
-use crate::log::{Catalog, SegmentDirectory};
+use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_end_file};
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
-use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError, StorageOptions};
+use crate::{Damage, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions};
 
 pub(crate) struct Recovery {
     pub recovered: Recovered,
@@ -34,6 +34,8 @@ struct CompleteReplay {
     damage: Vec<Damage>,
     log_end: LogOffset,
     snapshot_bounds: SnapshotBounds,
+    /// The records of the last write. Each earlier write had succeeded before it started.
+    last_write: Vec<RawRecord>,
 }
 
 /// The log continues `initial_state`.
@@ -44,12 +46,16 @@ pub(crate) fn recover(
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
     let mut has_lost_records = false;
-    let CompleteReplay { replayer, damage, log_end, snapshot_bounds } = loop {
+    let CompleteReplay { replayer, damage, log_end, snapshot_bounds, last_write } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
         if let Some(loaded) = &snapshot
             && !loaded.matches_log(segments)?
         {
-            tracing::error!("the snapshot describes another continuation of this log");
+            record_loss(
+                segments,
+                options,
+                "the snapshot describes another continuation of this log",
+            )?;
             (snapshot, has_lost_records) = (None, true);
         }
         let snapshot = snapshot.map_or_else(|| clear_index(&index_files, initial_state), Ok)?;
@@ -65,6 +71,12 @@ pub(crate) fn recover(
         share.cancel_replay();
         has_lost_records = true;
     };
+    if let Some(cause) = find_truncation(segments, log_end, options)? {
+        record_loss(segments, options, &cause)?;
+        segments.save_damaged_bytes(log_end, None)?;
+        has_lost_records = true;
+    }
+    segments.rewrite_records(&last_write)?;
     let Replayer { replay, index, catalog, replay_cost } = replayer;
     let mut recovered = replay.finish();
     remove_orphans(&mut recovered);
@@ -81,6 +93,38 @@ pub(crate) fn recover(
     })
 }
 
+/// Must precede any change that removes a sign of the loss.
+fn record_loss(
+    segments: &SegmentDirectory,
+    options: &StorageOptions,
+    cause: &str,
+) -> Result<(), StorageError> {
+    if options.refuses_lost_records {
+        return Err(StorageError::LostRecords(cause.into()));
+    }
+    tracing::error!("{cause}");
+    segments.write_loss_marker(cause)
+}
+
+/// Describes what shows, apart from the snapshot, that the log once continued after `log_end`.
+fn find_truncation(
+    segments: &SegmentDirectory,
+    log_end: LogOffset,
+    options: &StorageOptions,
+) -> Result<Option<String>, StorageError> {
+    let recorded = read_end_file(&segments.tiers)?;
+    // A new log and a backup have no recorded end, and may lack the segment after their last record.
+    if (recorded.is_some() || options.refuses_lost_records && log_end != LogOffset::START)
+        && !segments.is_local(log_end.segment)?
+    {
+        return Ok(Some(format!("{} is missing", segments.get_path(log_end.segment).display())));
+    }
+    Ok(recorded.and_then(|RecordedEnd { log_id, offset }| match log_id == segments.log_id {
+        true => (log_end < offset).then(|| format!("the log ends at {log_end}, expected {offset}")),
+        false => Some("the log has another log ID than at the last start".into()),
+    }))
+}
+
 /// Returns a snapshot that the table files match: the local one, or else an archived one.
 fn load_snapshot(
     files: &IndexFiles,
@@ -94,6 +138,11 @@ fn load_snapshot(
         }
         if files.truncate_to(&snapshot.index)? {
             return Ok(Some(snapshot));
+        }
+        // The snapshot may be the only sign that the log has lost its end.
+        let recorded = read_end_file(&segments.tiers)?;
+        if recorded.is_none_or(|it| it.log_id == segments.log_id && it.offset < snapshot.log_end) {
+            write_end_file(segments, snapshot.log_end)?;
         }
     }
     Snapshot::remove(files)?;
@@ -129,7 +178,7 @@ fn replay_log(
     let mut snapshot_writer = SnapshotWriter::new(files, segments.log_id);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     let mut replayer = Replayer::new(snapshot, initial_tip);
-    let mut damage = Vec::new();
+    let (mut damage, mut last_write) = (Vec::new(), Vec::<RawRecord>::new());
     for item in &mut scanner {
         match item? {
             LogItem::Record(record) => {
@@ -148,13 +197,24 @@ fn replay_log(
                     if offset.segment < segments.tiers.get_archived_files().get_segment_end() {
                         return Err(StorageError::UnusableArchive(format!("{offset}: {error}")));
                     }
-                    tracing::error!(%offset, %error, "cannot replay: moving the rest to damaged/");
+                    record_loss(segments, options, &format!("cannot replay {offset}: {error}"))?;
+                    tracing::error!(%offset, "moving the rest of the log to damaged/");
                     segments.set_aside_from(offset)?;
                     return Ok(None);
                 }
+                let get_write_start = |it: &RawRecord| (it.extent.offset.segment, it.write_start);
+                if last_write.last().map(get_write_start) != Some(get_write_start(&record)) {
+                    last_write.clear();
+                }
+                last_write.push(record);
             }
             LogItem::Damage(found) if evict_damaged_segment(segments, &found)? => return Ok(None),
-            LogItem::Damage(found) => damage.push(found),
+            LogItem::Damage(found) => {
+                if damage.is_empty() {
+                    record_loss(segments, options, &found.to_string())?;
+                }
+                damage.push(found);
+            }
             LogItem::TornTail(offset) => tracing::info!(%offset, "discarding a torn last write"),
         }
         if replayer.index.is_flush_due() {
@@ -162,13 +222,16 @@ fn replay_log(
         }
     }
     let log_end = scanner.offset();
-    if log_end < expected_end || !segments.contains(expected_end) {
-        tracing::error!(%log_end, %expected_end, "the log is shorter than at the last snapshot");
+    if log_end < expected_end || !segments.contains(expected_end)? {
+        let cause = format!(
+            "the log is shorter than at the last snapshot: it ends at {log_end}, expected {expected_end}"
+        );
+        record_loss(segments, options, &cause)?;
         segments.save_damaged_bytes(log_end, None)?;
         Snapshot::remove(files)?;
         return Ok(None);
     }
-    Ok(Some(CompleteReplay { replayer, damage, log_end, snapshot_bounds }))
+    Ok(Some(CompleteReplay { replayer, damage, log_end, snapshot_bounds, last_write }))
 }
 
 /// Removes the local segment with `damage` if the archive has it intact, and returns whether so.

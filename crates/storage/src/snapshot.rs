@@ -243,10 +243,7 @@ pub(crate) struct SnapshotBounds {
 
 /// A missing file is returned as empty, which is damaged.
 fn read_optional_file(path: &Path) -> Result<Vec<u8>, StorageError> {
-    match file::read_envelope_file(path) {
-        Err(error) if error.is_not_found() => Ok(Vec::new()),
-        result => result,
-    }
+    file::find_envelope_file(path).map(Option::unwrap_or_default)
 }
 
 fn get_path(files: &IndexFiles) -> PathBuf {

@@ -9,6 +9,7 @@ use rustix::fs::OFlags;
 use crate::StorageError;
 use crate::archive::{Archive, FileSet, Manifest};
 use crate::disk::{Disk, PagedFile};
+use crate::file::find_metadata;
 use crate::file_id::FileId;
 use crate::layout::LogPart;
 
@@ -56,9 +57,11 @@ impl Tiers {
         self.part.get_path(self.data_directory.as_deref().unwrap_or("".as_ref()), &name.to_string())
     }
 
-    pub fn find_local_bytes(&self, file: FileId) -> Option<u64> {
-        self.data_directory.as_ref()?;
-        Some(self.get_path(file).metadata().ok()?.len())
+    pub fn find_local_bytes(&self, file: FileId) -> Result<Option<u64>, StorageError> {
+        if self.data_directory.is_none() {
+            return Ok(None);
+        }
+        Ok(find_metadata(&self.get_path(file))?.map(|metadata| metadata.len()))
     }
 
     pub fn list_local(&self, directory: &str) -> Result<Vec<FileId>, StorageError> {
@@ -73,24 +76,35 @@ impl Tiers {
     pub fn find_archive(&self, file: FileId) -> Option<&Arc<Archive>> {
         let archive = self.archive.as_ref()?;
         self.disk.io.record_lookups(1);
-        if self.is_shared
-            && !archive.contains(file)
-            && let Ok(Some(manifest)) = Manifest::read(self.data_directory.as_ref()?, self.part)
-        {
-            archive.set_files(manifest.files);
-        }
         archive.contains(file).then_some(archive)
     }
 
-    pub fn locate_file(&self, file: FileId) -> Tier<'_> {
-        match self.find_local_bytes(file) {
-            Some(_) => Tier::Local,
-            None => self.find_archive(file).map_or(Tier::Missing, Tier::Archived),
+    /// Like [`Tiers::find_archive`] for a file that is not local, which another process may have evicted.
+    fn refresh_and_find_archive(
+        &self,
+        file: FileId,
+    ) -> Result<Option<&Arc<Archive>>, StorageError> {
+        if self.is_shared
+            && let Some((archive, directory)) =
+                self.archive.as_ref().zip(self.data_directory.as_ref())
+            && !archive.contains(file)
+            && let Some(manifest) = Manifest::read(directory, self.part)?
+        {
+            archive.set_files(manifest.files);
         }
+        Ok(self.find_archive(file))
     }
 
+    pub fn locate_file(&self, file: FileId) -> Result<Tier<'_>, StorageError> {
+        Ok(match self.find_local_bytes(file)? {
+            Some(_) => Tier::Local,
+            None => self.refresh_and_find_archive(file)?.map_or(Tier::Missing, Tier::Archived),
+        })
+    }
+
+    /// False if the local path cannot be inspected, so that the caller's access to it reports the error.
     pub fn is_evicted(&self, file: FileId) -> bool {
-        self.find_archive(file).is_some() && self.find_local_bytes(file).is_none()
+        self.find_archive(file).is_some() && matches!(self.find_local_bytes(file), Ok(None))
     }
 
     pub fn open_local(&self, file: FileId, flags: OFlags) -> Result<PagedFile, StorageError> {
@@ -105,7 +119,7 @@ impl Tiers {
                 local => return local?.read(offset, length),
             }
         }
-        match self.find_archive(file) {
+        match self.refresh_and_find_archive(file)? {
             Some(archive) => Ok(archive.read(file, offset, length)?),
             None => Ok(Bytes::new()),
         }

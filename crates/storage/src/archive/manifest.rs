@@ -186,10 +186,7 @@ impl Manifest {
     pub fn read(data_directory: &Path, part: LogPart) -> Result<Option<Self>, StorageError> {
         let mut result = Ok(None);
         for path in MANIFEST_PATHS.map(|name| part.get_path(data_directory, name)) {
-            let bytes = match file::read_envelope_file(&path) {
-                Err(_) if !path.exists() => continue,
-                bytes => bytes?,
-            };
+            let Some(bytes) = file::find_envelope_file(&path)? else { continue };
             match file::decode_envelope(MANIFEST_MAGIC, &bytes, &path)? {
                 None => result = Err(StorageError::DamagedManifest(path)),
                 manifest => return Ok(manifest),

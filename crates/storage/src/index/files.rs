@@ -57,29 +57,35 @@ impl IndexFiles {
     }
 
     /// Whether either tier has the newest of the first `page_count` pages.
-    fn has_newest_pages(&self, id: TableId, page_count: u64) -> bool {
+    fn has_newest_pages(&self, id: TableId, page_count: u64) -> Result<bool, StorageError> {
         let find_pages_before = |end: u64| Some(get_file_pages(end.checked_sub(1)?).start..end);
         let parts = successors(find_pages_before(page_count), |it| find_pages_before(it.start));
-        parts.take(CHECKED_FILE_COUNT).all(|pages| {
+        for pages in parts.take(CHECKED_FILE_COUNT) {
             let file = FileId::from_page(id, pages.start);
-            pages.end <= self.get_unsplit_table(id).get_page_count()
+            let is_stored = pages.end <= self.get_unsplit_table(id).get_page_count()
                 || self.tiers.find_archive(file).is_some()
-                || self.tiers.find_local_bytes(file) >= Some(get_byte_range(&pages).end)
-        })
+                || self.tiers.find_local_bytes(file)? >= Some(get_byte_range(&pages).end);
+            if !is_stored {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Removes the local pages that were written after `state`. Returns false if one of the newest
     /// pages of `state` is in neither tier.
     pub fn truncate_to(&self, state: &IndexState) -> Result<bool, StorageError> {
-        if !TableId::iter_all().all(|id| self.has_newest_pages(id, state.get_page_count(id))) {
-            return Ok(false);
+        for id in TableId::iter_all() {
+            if !self.has_newest_pages(id, state.get_page_count(id))? {
+                return Ok(false);
+            }
         }
         for id in TableId::iter_all() {
             self.get_unsplit_table(id).truncate_to(state.get_page_count(id))?;
             for Range { start, .. } in split_by_file(state.get_page_count(id)..u64::MAX) {
                 let file = FileId::from_page(id, start);
                 match get_byte_range(&(start..start)).start {
-                    _ if self.tiers.find_local_bytes(file).is_none() => break,
+                    _ if self.tiers.find_local_bytes(file)?.is_none() => break,
                     0 => file::remove_file(&self.tiers.get_path(file))?,
                     length => self.tiers.open_local(file, OFlags::RDWR)?.truncate(length)?,
                 }

@@ -36,11 +36,12 @@ impl UnsplitTable {
     pub(super) fn open(id: TableId, tiers: Arc<Tiers>) -> Result<Self, StorageError> {
         let (first, path) =
             (FileId::from_page(id, 0), tiers.get_path(format!("{INDEX_DIRECTORY}/{id}.unsplit")));
-        if tiers.find_local_bytes(first) > Some(get_offset(get_file_pages(0).end)) {
+        if tiers.find_local_bytes(first)? > Some(get_offset(get_file_pages(0).end)) {
             fs::rename(tiers.get_path(first), &path).context("rename to", &path)?;
             file::sync_parent(&path)?;
         }
-        let page_count = path.metadata().map_or(0, |metadata| metadata.len() / PAGE_BYTES as u64);
+        let page_count =
+            file::find_metadata(&path)?.map_or(0, |metadata| metadata.len() / PAGE_BYTES as u64);
         Ok(Self { id, path, tiers, page_count: page_count.into() })
     }
 

@@ -6,7 +6,7 @@ use nuvale_types::{Header, Height};
 
 use super::snapshot_file::list_snapshot_paths;
 use crate::layout::{LogPart, get_nested_directory};
-use crate::{LogOffset, LogReader, StorageError};
+use crate::{LogOffset, LogReader, StorageError, file};
 
 impl LogReader {
     /// Opens the parts of a data directory's log in the order of their blocks. Each may repeat the last
@@ -22,8 +22,8 @@ impl LogReader {
                 }
                 log => log,
             };
-            let has_snapshot =
-                list_snapshot_paths(data_directory, part).iter().any(|it| it.exists());
+            let [path, copy_path] = list_snapshot_paths(data_directory, part);
+            let has_snapshot = file::is_present(&path)? || file::is_present(&copy_path)?;
             match log {
                 Err(StorageError::NoLog(_)) if has_snapshot => {
                     return Err(StorageError::MissingJoinedLog(data_directory.into()));

@@ -51,7 +51,7 @@ pub(super) fn load_join_snapshots(
         let get_path = |name: &str| part.get_path(data_directory, name);
         let snapshot = match read_join_snapshot(data_directory, part, genesis)? {
             Some(snapshot) => snapshot,
-            None if get_path(&FileId::Segment(0).to_string()).exists()
+            None if file::is_present(&get_path(&FileId::Segment(0).to_string()))?
                 || Manifest::read(data_directory, part)?.is_some() =>
             {
                 derive_join_snapshot(data_directory, part, snapshots.last(), genesis)?
@@ -71,8 +71,8 @@ fn read_join_snapshot(
     part: LogPart,
     genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
-    for path in list_snapshot_paths(data_directory, part).iter().filter(|path| path.exists()) {
-        let bytes = file::read_envelope_file(path)?;
+    for path in &list_snapshot_paths(data_directory, part) {
+        let Some(bytes) = file::find_envelope_file(path)? else { continue };
         if let Some(encoded) = file::decode_envelope::<Vec<u8>>(SNAPSHOT_MAGIC, &bytes, path)?
             && let Ok(snapshot) = JoinSnapshot::decode(genesis.clone(), &encoded)
         {

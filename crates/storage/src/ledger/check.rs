@@ -50,6 +50,9 @@ impl Ledger {
 
     fn check_segment(&self, index: u32, accept: Sink) -> Result<bool, Interruption> {
         let (end, mut is_intact) = (self.get_checkable_end(), true);
+        if index == self.log.get_durable_end().segment {
+            self.restore_last_segment()?;
+        }
         let scanner = LogScanner::new(self.log.segments.clone(), LogOffset::from_segment(index))
             .stop_at(end.min(LogOffset::from_segment(index + 1)))
             .with_durable_end(end)

@@ -1,6 +1,6 @@
 //! R5: repair of the log in place.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use nuvale_execution::{FullBlock, LogRecord, verify_block_signatures};
@@ -46,11 +46,10 @@ impl Ledger {
             }
             FileId::Segment(index) if index >= self.get_checkable_end().segment => Ok(true),
             FileId::Segment(index) if !self.damaged_blocks.lock().is_empty() => {
-                let [start, end] = [index, index + 1].map(|index| {
-                    let row = self.count_blocks_before(LogOffset::from_segment(index));
-                    row.map(|row| self.index.read().get_block_height(row))
-                });
-                Ok(self.damaged_blocks.lock().range(start?..end?).next().is_some())
+                let rows = self.find_segment_rows(index)?;
+                let [start, end] =
+                    [rows.start, rows.end].map(|row| self.index.read().get_block_height(row));
+                Ok(self.damaged_blocks.lock().range(start..end).next().is_some())
             }
             FileId::Segment(_) | FileId::Snapshot(_) => Ok(false),
         }
@@ -80,6 +79,7 @@ impl Ledger {
         if !is_committed {
             return Ok(false);
         }
+        self.restore_last_segment()?;
         if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
             self.log.overwrite_record(extent.offset, &content)?;
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
@@ -88,6 +88,22 @@ impl Ledger {
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
         self.remove_completed_repairs();
         Ok(true)
+    }
+
+    /// Restores the last segment if it was deleted or replaced, and counts its blocks as repaired.
+    pub(super) fn restore_last_segment(&self) -> Result<(), StorageError> {
+        for index in self.log.relink_last_segment()? {
+            self.status.lock().found_damage_total += 1;
+            let rows = self.find_segment_rows(index)?;
+            self.status.lock().repaired_block_total += rows.end - rows.start;
+        }
+        Ok(())
+    }
+
+    /// The rows of the committed blocks in segment `index`.
+    fn find_segment_rows(&self, index: u32) -> Result<Range<u64>, StorageError> {
+        let count_blocks = |index| self.count_blocks_before(LogOffset::from_segment(index));
+        Ok(count_blocks(index)?..count_blocks(index + 1)?)
     }
 
     /// Verifies the parts of a block's record that the header's digest does not determine.

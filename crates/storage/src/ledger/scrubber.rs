@@ -103,7 +103,7 @@ impl Scrubber<'_> {
     fn run_pass(&mut self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
         let (ledger, tiers) = (self.ledger, self.ledger.tiers());
         let files = self.skip_failure(self.list_files())?.unwrap_or_default();
-        let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file)).sum();
+        let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file).ok()?).sum();
         let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
         let mut pacer = Pacer::new(rate, Instant::now());
         ledger.status.lock().scrub_bytes_per_second = rate;
@@ -145,7 +145,7 @@ impl Scrubber<'_> {
         let table_count = files.partition_point(|file| file.as_segment().is_none());
         let segments = &mut files[table_count..];
         segments.rotate_left(rand::random_range(0..=segments.len()));
-        files.sort_by_cached_key(|file| tiers.find_local_bytes(*file).is_some());
+        files.sort_by_cached_key(|file| matches!(tiers.find_local_bytes(*file), Ok(Some(_))));
         Ok(files)
     }
 

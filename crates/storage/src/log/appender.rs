@@ -1,41 +1,15 @@
 //! Synchronous writes at the end of the log.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-
-use super::{LogOffset, MAX_RECORD_BYTES, RecordContent, SegmentDirectory};
+use super::open_segments::OpenSegments;
+use super::{LogOffset, MAX_RECORD_BYTES, RecordContent};
 use crate::StorageError;
-use crate::disk::PagedFile;
+use crate::disk::{MediaErrorPolicy, PagedFile};
 use crate::file::{AlignedBuffer, PAGE_BYTES, align_down};
 
 /// A write takes no more records once it has this length.
 const TARGET_WRITE_BYTES: usize = 4 << 20;
-
-/// The segment at the end of the log and the one after it. Its lock keeps the appender and the
-/// preallocator from both creating one file.
-pub(super) struct OpenSegments {
-    directory: SegmentDirectory,
-    segments: Mutex<BTreeMap<u32, Arc<PagedFile>>>,
-}
-
-impl OpenSegments {
-    pub fn new(directory: SegmentDirectory) -> Self {
-        Self { directory, segments: Mutex::default() }
-    }
-
-    pub fn get_or_open(&self, index: u32) -> Result<Arc<PagedFile>, StorageError> {
-        let mut segments = self.segments.lock();
-        if let Some(segment) = segments.get(&index) {
-            return Ok(segment.clone());
-        }
-        let segment = Arc::new(self.directory.open_for_writing(index)?);
-        segments.retain(|other, _| *other + 1 >= index);
-        segments.insert(index, segment.clone());
-        Ok(segment)
-    }
-}
 
 /// Collects records and writes them with the last partial page, so that the log needs no padding.
 /// A call that has failed can be repeated.
@@ -51,8 +25,8 @@ impl Appender {
     pub fn new(segments: Arc<OpenSegments>, end: LogOffset) -> Result<Self, StorageError> {
         let segment = segments.get_or_open(end.segment)?;
         let mut buffer = AlignedBuffer::with_huge_pages(TARGET_WRITE_BYTES + 2 * MAX_RECORD_BYTES);
-        let last_page =
-            segment.read(align_down(end.byte.into()), end.byte as usize % PAGE_BYTES)?;
+        let (start, length) = (align_down(end.byte.into()), end.byte as usize % PAGE_BYTES);
+        let last_page = segment.read_with_policy(start, length, MediaErrorPolicy::Fail)?;
         buffer.append_with(|buffer| buffer.extend_from_slice(&last_page));
         Ok(Self { segments, segment, durable_end: end, buffer })
     }
@@ -75,6 +49,10 @@ impl Appender {
             self.buffer.resize(0);
             self.buffer.append_with(|buffer| buffer.extend_from_slice(&header));
         }
+        // A start can then tell that a seal without a next segment is no crash, but a loss.
+        if matches!(content, RecordContent::Seal) {
+            self.segments.get_or_open(offset.segment + 1)?;
+        }
         assert_eq!(offset, self.get_buffer_start().advance(self.buffer.len()));
         let (log_id, write_start) = (self.segments.directory.log_id, self.durable_end.byte);
         self.buffer.append_with(|buffer| content.encode(log_id, offset, write_start, buffer));
@@ -87,6 +65,7 @@ impl Appender {
         if start.advance(length) > self.durable_end {
             self.buffer.resize(length.next_multiple_of(PAGE_BYTES));
             let result = self.segment.write_pages(start.byte.into(), &self.buffer);
+            let result = result.and_then(|()| self.relink_up_to(start.advance(length)));
             result.inspect_err(|_| self.buffer.resize(length))?;
             self.buffer.copy_within(length - length % PAGE_BYTES..length, 0);
             self.buffer.resize(length % PAGE_BYTES);
@@ -95,8 +74,31 @@ impl Appender {
         Ok(self.durable_end)
     }
 
+    /// Restores the last segment if it was deleted or replaced.
+    pub fn relink_segment(&mut self) -> Result<(), StorageError> {
+        self.relink_up_to(self.durable_end)
+    }
+
+    fn relink_up_to(&mut self, end: LogOffset) -> Result<(), StorageError> {
+        if !self.segment.is_linked()? {
+            self.segment = self.segments.restore_segment(&self.segment, end)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces durable bytes of any segment.
+    pub fn overwrite_bytes(&mut self, offset: LogOffset, bytes: &[u8]) -> Result<(), StorageError> {
+        let segment = match offset.segment == self.durable_end.segment {
+            true => self.segment.clone(),
+            false => Arc::new(self.segments.directory.open_for_writing(offset.segment)?),
+        };
+        segment.overwrite(offset.byte.into(), bytes, MediaErrorPolicy::FillPage)?;
+        self.patch_last_page(offset, bytes);
+        Ok(())
+    }
+
     /// Applies a repair to the buffered page, which the next write would otherwise undo.
-    pub fn patch_last_page(&mut self, offset: LogOffset, bytes: &[u8]) {
+    fn patch_last_page(&mut self, offset: LogOffset, bytes: &[u8]) {
         let buffer_start = self.get_buffer_start();
         let start = offset.max(buffer_start);
         let end = offset.advance(bytes.len()).min(self.durable_end);

@@ -2,6 +2,8 @@
 
 mod appender;
 mod catalog;
+mod end_file;
+mod open_segments;
 mod overlap;
 mod preallocator;
 mod reader;
@@ -16,8 +18,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 
-use appender::{Appender, OpenSegments};
+use appender::Appender;
 pub(crate) use catalog::Catalog;
+pub(crate) use end_file::{RecordedEnd, read_end_file, write_end_file};
+use open_segments::OpenSegments;
 pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};
 pub(crate) use record::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, locate_batches};
@@ -26,6 +30,7 @@ pub(crate) use segment::{LogId, SegmentDirectory};
 pub use writer::LogWriter;
 
 use crate::file::{DirectoryLock, PAGE_BYTES};
+use crate::file_id::FileId;
 use crate::{DiskSpace, StorageError};
 
 /// How long a read waits for committed bytes to reach this node's disk.
@@ -55,6 +60,7 @@ impl Log {
         directory_lock: Arc<DirectoryLock>,
     ) -> Result<Self, StorageError> {
         segments.truncate(end)?;
+        write_end_file(&segments, end)?;
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         Ok(Self {
             segments,
@@ -123,13 +129,31 @@ impl Log {
 
     /// Appends pause meanwhile, because they rewrite the last page.
     pub fn overwrite(&self, offset: LogOffset, bytes: &[u8]) -> Result<(), StorageError> {
-        let mut appender = self.appender.lock();
-        match self.segments.open_for_writing(offset.segment) {
+        let is_evicted = || self.segments.tiers.is_evicted(FileId::Segment(offset.segment));
+        match self.appender.lock().overwrite_bytes(offset, bytes) {
             // The archiver has just found the archived copy intact, and removed this one.
-            Err(error) if error.is_not_found() => return Ok(()),
-            segment => segment?.overwrite(offset.byte.into(), bytes)?,
+            Err(error) if error.is_not_found() && is_evicted() => Ok(()),
+            result => result,
         }
-        appender.patch_last_page(offset, bytes);
-        Ok(())
+    }
+
+    /// Restores the last segment if it was deleted or replaced. Returns the segments that were
+    /// restored since the last call.
+    pub fn relink_last_segment(&self) -> Result<Vec<u32>, StorageError> {
+        // An append that holds the lock does the same, and may be waiting for disk space.
+        if let Some(mut appender) = self.appender.try_lock_for(DURABILITY_TIMEOUT) {
+            appender.relink_segment()?;
+        }
+        Ok(std::mem::take(&mut self.open_segments.restored_indexes.lock()))
+    }
+
+    /// Records the end of a log that gets no more appends.
+    fn record_clean_stop(&self) -> Result<(), StorageError> {
+        self.appender.lock().relink_segment()?;
+        match write_end_file(&self.segments, self.get_durable_end()) {
+            // The next start then knows as much as after a crash.
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => result,
+        }
     }
 }

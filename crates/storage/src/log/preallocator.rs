@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::LogOffset;
-use super::appender::OpenSegments;
+use super::open_segments::OpenSegments;
 use crate::file::align_up;
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
@@ -75,8 +75,8 @@ fn prepare_space(
         if end == 0 {
             continue;
         }
-        let (segment, end) = (segments.get_or_open(index)?, align_up(end.min(segment_bytes)));
-        let length = segment.get_length()?;
+        let Some(segment) = segments.open_unless_sealed(index)? else { continue };
+        let (length, end) = (segment.get_length()?, align_up(end.min(segment_bytes)));
         if length < end {
             segment.allocate(length, end - length)?;
         }

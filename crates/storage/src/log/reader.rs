@@ -75,9 +75,9 @@ impl LogReader {
         Ok(indexes.filter_map(|index| self.find_segment_bytes(index)).sum())
     }
 
-    /// The length of one local segment file, with preallocated space.
+    /// The length of one local segment file, with preallocated space, for estimates of progress.
     pub fn find_segment_bytes(&self, index: u32) -> Option<u64> {
-        self.segments.tiers.find_local_bytes(FileId::Segment(index))
+        self.segments.tiers.find_local_bytes(FileId::Segment(index)).ok()?
     }
 
     /// Scans to the end of the log from `start`: [`LogOffset::START`], the offset of a record, or
@@ -210,7 +210,10 @@ impl LogScanner {
         }
         if self.is_header_valid.is_none() {
             let cause = self.window.segments.check_header(self.offset.segment)?;
-            if cause == Some(DamageCause::MissingSegment) && !self.has_later_records()? {
+            if cause == Some(DamageCause::MissingSegment)
+                && self.offset >= self.durable_end
+                && !self.has_later_records()?
+            {
                 return Ok(None);
             }
             self.is_header_valid = Some(cause.is_none());
@@ -358,7 +361,7 @@ impl Window {
         }
         let file = FileId::Segment(offset.segment);
         self.archived.take_if(|reader| reader.file != file);
-        self.bytes = match self.segments.tiers.locate_file(file) {
+        self.bytes = match self.segments.tiers.locate_file(file)? {
             Tier::Archived(archive) if self.read_bytes > CHUNK_BYTES => {
                 let open = || SequentialReader::new(archive.clone(), file, self.read_bytes);
                 self.archived.get_or_insert_with(open).read(offset.byte.into(), length)?

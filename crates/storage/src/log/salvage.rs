@@ -1,14 +1,39 @@
-//! Decodes a block whose checksum is wrong, so that an audit can name the damaged entry.
+//! Decodes a block or a segment header whose checksum is wrong.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use nuvale_execution::FullBlock;
 
-use super::StoredBlock;
+use super::end_file::read_end_file;
+use super::record::RecordHeader;
+use super::segment::SEGMENT_HEADER_BYTES;
+use super::{LogId, LogOffset, RECORD_HEADER_BYTES, StoredBlock};
+use crate::StorageError;
 use crate::file::compute_checksum;
+use crate::file_id::FileId;
+use crate::tiers::Tiers;
 
 /// The polynomial of CRC-32C, lowest degree in the highest bit.
 const POLYNOMIAL: u32 = 0x82F6_3B78;
+/// In a segment header, the log ID follows the magic string, the version and the ledger ID.
+const LOG_ID_OFFSET: usize = 44;
 
+/// The ID of a log that has a first segment and no valid segment header. Each record's checksum
+/// covers that ID, so the first record confirms a candidate.
+pub(super) fn salvage_log_id(tiers: &Tiers) -> Result<Option<LogId>, StorageError> {
+    let bytes = tiers.read(FileId::Segment(0), 0, SEGMENT_HEADER_BYTES + RECORD_HEADER_BYTES)?;
+    let Some((header, record)) = bytes.split_at_checked(SEGMENT_HEADER_BYTES) else {
+        return Ok(None);
+    };
+    let stored_id = (&header[LOG_ID_OFFSET..]).get_u64_le();
+    let byte_errors =
+        (0..u64::BITS).step_by(8).flat_map(|shift| (0..=0xff).map(move |it| it << shift));
+    let confirmed_id = byte_errors
+        .map(|flipped_bits: u64| LogId(stored_id ^ flipped_bits))
+        .find(|log_id| RecordHeader::parse(*log_id, LogOffset::START, record).is_some());
+    Ok(confirmed_id.or(read_end_file(tiers)?.map(|recorded| recorded.log_id)))
+}
+
+/// Lets an audit name the damaged entry.
 #[derive(Clone, Debug)]
 pub struct DamagedBlock {
     pub stored: StoredBlock,

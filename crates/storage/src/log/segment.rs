@@ -10,9 +10,10 @@ use bytes::Bytes;
 use nuvale_types::LedgerId;
 use rustix::fs::OFlags;
 
-use super::{DamageCause, LogOffset};
+use super::salvage::salvage_log_id;
+use super::{DamageCause, LogOffset, RawRecord};
 use crate::archive::{Archive, ArchiveWriter, Manifest};
-use crate::disk::{Disk, PagedFile};
+use crate::disk::{Disk, MediaErrorPolicy, PagedFile};
 use crate::error::IoContext;
 use crate::file_id::{FileId, LOG_DIRECTORY};
 use crate::layout::LogPart;
@@ -22,9 +23,10 @@ use crate::{StorageError, StorageOptions, file};
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
 const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
 /// A start takes this many missing files after a segment as the end of the log, and lists no
-/// directory. It is far more than the log grows between two snapshots.
+/// directory. Before a longer gap, that segment is sealed, and the start then lists the directory.
 const PROBED_SEGMENT_COUNT: u32 = 1024;
 const DAMAGED_DIRECTORY: &str = "damaged";
+const LOSS_MARKER_NAME: &str = "lost-records.txt";
 
 /// Chosen at random for each data directory, because offsets differ between the nodes of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,7 +65,9 @@ impl SegmentDirectory {
                 return Err(StorageError::WrongLedger { path, actual, expected: ledger_id });
             }
             Some(existing) => existing.log_id,
-            None => LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes())),
+            None => salvage_log_id(&build_tiers(None))?.unwrap_or_else(|| {
+                LogId(u64::from_le_bytes(nuvale_types::generate_random_bytes()))
+            }),
         };
         let (archive, writer) = match (&options.archive, manifest) {
             (Some(options), manifest) => {
@@ -115,6 +119,10 @@ impl SegmentDirectory {
         self.tiers.get_path(FileId::Segment(index))
     }
 
+    pub fn is_local(&self, index: u32) -> Result<bool, StorageError> {
+        Ok(self.tiers.find_local_bytes(FileId::Segment(index))?.is_some())
+    }
+
     /// The indexes of the local segment files, in ascending order.
     pub fn list_segments(&self) -> Result<Vec<u32>, StorageError> {
         let files = self.tiers.list_local(LOG_DIRECTORY)?;
@@ -124,36 +132,36 @@ impl SegmentDirectory {
     /// Those of [`SegmentDirectory::list_segments`] from `first` on. Near the end of a long log, its
     /// cost does not depend on the number of earlier segments.
     pub fn list_segments_from(&self, first: u32) -> Result<Vec<u32>, StorageError> {
-        let is_local = |index: &u32| self.get_path(*index).exists();
-        if first >= PROBED_SEGMENT_COUNT {
-            let indexes: Vec<_> = (first..).take_while(is_local).collect();
-            let is_last =
-                |last: &u32| !(1..=PROBED_SEGMENT_COUNT).any(|gap| is_local(&(last + gap)));
-            if indexes.last().is_some_and(is_last) {
-                return Ok(indexes);
+        if first >= PROBED_SEGMENT_COUNT && self.is_local(first)? {
+            let (mut indexes, mut index) = (vec![first], first);
+            while index - indexes[indexes.len() - 1] < PROBED_SEGMENT_COUNT {
+                index += 1;
+                indexes.extend(self.is_local(index)?.then_some(index));
             }
+            return Ok(indexes);
         }
         Ok(self.list_segments()?.into_iter().filter(|index| *index >= first).collect())
     }
 
     /// The length of the log after `start`. An evicted segment counts as the longest local one.
     pub fn estimate_bytes_from(&self, start: LogOffset) -> Result<u64, StorageError> {
-        let find_bytes = |index| self.tiers.find_local_bytes(FileId::Segment(index));
+        let find_bytes = |index| self.tiers.find_local_bytes(FileId::Segment(index)).transpose();
         let archived = start.segment..self.tiers.get_archived_files().get_segment_end();
         let indexes = self.list_segments_from(start.segment)?;
         let evicted_count =
             archived.len() - indexes.iter().filter(|index| archived.contains(index)).count();
-        let lengths: Vec<_> = indexes.into_iter().filter_map(find_bytes).collect();
+        let lengths: Vec<_> =
+            indexes.into_iter().filter_map(find_bytes).collect::<Result<_, _>>()?;
         let evicted_bytes = evicted_count as u64 * lengths.iter().max().unwrap_or(&0);
         Ok((lengths.iter().sum::<u64>() + evicted_bytes).saturating_sub(start.byte.into()))
     }
 
     /// Whether the files extend to `end`.
-    pub fn contains(&self, end: LogOffset) -> bool {
+    pub fn contains(&self, end: LogOffset) -> Result<bool, StorageError> {
         let file = FileId::Segment(end.segment);
-        end == LogOffset::START
-            || self.tiers.find_local_bytes(file) >= Some(end.byte.into())
-            || self.tiers.find_archive(file).is_some()
+        Ok(end == LogOffset::START
+            || self.tiers.find_local_bytes(file)? >= Some(end.byte.into())
+            || self.tiers.find_archive(file).is_some())
     }
 
     /// Reads `length` bytes, or fewer if the segment is shorter or missing.
@@ -169,7 +177,7 @@ impl SegmentDirectory {
     /// Returns what is wrong with the header of segment `index`, if anything.
     pub fn check_header(&self, index: u32) -> Result<Option<DamageCause>, StorageError> {
         Ok(match self.read_header(index)? {
-            None if matches!(self.tiers.locate_file(FileId::Segment(index)), Tier::Missing) => {
+            None if matches!(self.tiers.locate_file(FileId::Segment(index))?, Tier::Missing) => {
                 Some(DamageCause::MissingSegment)
             }
             None => Some(DamageCause::InvalidSegmentHeader),
@@ -190,12 +198,38 @@ impl SegmentDirectory {
 
     /// Opens segment `index`, which is created if it is missing. Each write is durable on return.
     pub fn open_for_writing(&self, index: u32) -> Result<PagedFile, StorageError> {
-        let path = self.get_path(index);
-        // A new file would hide an archived one.
-        if !path.exists() && self.tiers.find_archive(FileId::Segment(index)).is_none() {
-            file::write_atomically(&path, &self.encode_header(index))?;
+        let open = || self.tiers.open_local(FileId::Segment(index), OFlags::RDWR | OFlags::DSYNC);
+        match open() {
+            // A new file would hide an archived one.
+            Err(error)
+                if error.is_not_found()
+                    && self.tiers.find_archive(FileId::Segment(index)).is_none() =>
+            {
+                file::write_atomically(&self.get_path(index), &self.encode_header(index))?;
+                open()
+            }
+            result => result,
         }
-        self.tiers.open_local(FileId::Segment(index), OFlags::RDWR | OFlags::DSYNC)
+    }
+
+    /// Makes the name of every segment durable.
+    pub fn sync_names(&self) -> Result<(), StorageError> {
+        let directory = self.tiers.get_path(LOG_DIRECTORY);
+        self.tiers.disk.io.sync_directory(&directory).context("sync", &directory)
+    }
+
+    /// Writes `records` again. If their write has failed, the page cache may have them although the
+    /// disk does not, and a sync would write nothing.
+    pub fn rewrite_records(&self, records: &[RawRecord]) -> Result<(), StorageError> {
+        for run in records.chunk_by(|left, right| left.extent.get_end() == right.extent.offset) {
+            let LogOffset { segment, byte } = run[0].extent.offset;
+            if !self.tiers.is_evicted(FileId::Segment(segment)) {
+                let bytes = run.iter().map(|it| &it.encoded[..]).collect::<Vec<_>>().concat();
+                let segment = self.open_for_writing(segment)?;
+                segment.overwrite(byte.into(), &bytes, MediaErrorPolicy::Fail)?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably removes all bytes from `end` on, so that none can be read as a record later.
@@ -205,7 +239,7 @@ impl SegmentDirectory {
         }
         // A killed process may have left its last write, which can be a seal, in a volatile cache.
         if let Some(previous) = end.segment.checked_sub(1)
-            && !self.tiers.is_evicted(FileId::Segment(previous))
+            && self.is_local(previous)?
         {
             self.open_for_writing(previous)?.sync()?;
         }
@@ -243,15 +277,27 @@ impl SegmentDirectory {
         start: LogOffset,
         end: Option<u32>,
     ) -> Result<(), StorageError> {
-        let Ok(metadata) = fs::metadata(self.get_path(start.segment)) else { return Ok(()) };
+        let Some(metadata) = file::find_metadata(&self.get_path(start.segment))? else {
+            return Ok(());
+        };
         let length = end.map_or(metadata.len(), u64::from).saturating_sub(start.byte.into());
         let bytes = self.read(start, length as usize)?;
         file::write_atomically(&self.prepare_damaged_path(start)?, &bytes)
     }
 
+    /// Leaves a durable sign that the log has lost records, for `recovery export`.
+    pub fn write_loss_marker(&self, cause: &str) -> Result<(), StorageError> {
+        let path = self.prepare_damaged_file(LOSS_MARKER_NAME)?;
+        file::write_atomically(&path, format!("{cause}\n").as_bytes())
+    }
+
     fn prepare_damaged_path(&self, start: LogOffset) -> Result<PathBuf, StorageError> {
         let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let name = format!("{:010}-{:010}-{time_us}.bytes", start.segment, start.byte);
+        self.prepare_damaged_file(&name)
+    }
+
+    fn prepare_damaged_file(&self, name: &str) -> Result<PathBuf, StorageError> {
         let path = self.tiers.get_path(format!("{DAMAGED_DIRECTORY}/{name}"));
         file::create_directory(path.parent().expect("the path has a directory")).map(|()| path)
     }

@@ -146,7 +146,7 @@ fn write_appends(
     let mut pending = Append::new().into_iter();
     loop {
         if pending.len() == 0 {
-            let Ok(append) = appends.recv() else { return Ok(()) };
+            let Ok(append) = appends.recv() else { return log.record_clean_stop() };
             flush_requests.recv_timeout(MAX_WRITE_DELAY).ok();
             pending = append.into_iter();
         }

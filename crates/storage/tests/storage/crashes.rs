@@ -94,6 +94,7 @@ fn snapshot_keeps_a_commit_whose_certificate_was_never_logged() {
 
 /// Leaves the log of `directory` as it was when it ended at `end`, with zeros after that.
 fn cut_log(directory: &Path, end: LogOffset) {
+    remove_clean_stop_record(directory);
     for index in end.segment.. {
         let Ok(mut bytes) = fs::read(get_segment_path(directory, index)) else { return };
         let kept_bytes = if index == end.segment { end.byte } else { LogOffset::START.byte };
@@ -139,6 +140,7 @@ fn valid_records_after_a_hole_in_the_last_write_never_reappear() {
     let mut node = TestNode::open(directory.path(), build_options());
     history.commits.chunks(4).for_each(|commits| node.commit(commits));
     drop(node);
+    remove_clean_stop_record(directory.path());
     let hole = read_records(directory.path())[8].extent.offset;
     overwrite_bytes(&get_segment_path(directory.path(), 0), hole.byte.into(), &[0; 512]);
     assert!(

@@ -277,6 +277,11 @@ pub fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
     directory.join(format!("log/{index:010}.segment"))
 }
 
+/// After a crash, nothing records where the log ended.
+pub fn remove_clean_stop_record(directory: &Path) {
+    fs::remove_file(directory.join("log.end")).ok();
+}
+
 pub fn overwrite_bytes(path: &Path, offset: u64, bytes: &[u8]) {
     File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
 }

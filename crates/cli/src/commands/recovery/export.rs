@@ -1,6 +1,7 @@
 //! `nuvale recovery export`: writes a stopped survivor's report.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -88,13 +89,23 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
     let path = location.get_data_directory();
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
-    let options = StorageOptions { scrub_bytes_per_second: Some(0), ..StorageOptions::default() };
+    let options = StorageOptions {
+        scrub_bytes_per_second: Some(0),
+        refuses_lost_records: true,
+        ..StorageOptions::default()
+    };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;
     let damage_path = path.join("damaged");
-    let has_damage = fs::read_dir(&damage_path).is_ok_and(|mut entries| entries.next().is_some());
+    let has_damage = match fs::read_dir(&damage_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => false,
+        entries => {
+            entries.with_context(|| format!("cannot list {damage_path:?}"))?.next().is_some()
+        }
+    };
     ensure!(
-        !storage.has_lost_records && !has_damage,
-        "its log has lost records; if {damage_path:?} is from an earlier, completed repair, delete it"
+        !has_damage,
+        "its log has lost records, as {damage_path:?} shows; delete that directory only if the node has \
+         been ready since its newest file was written, and otherwise leave the node out"
     );
     Ok(storage)
 }

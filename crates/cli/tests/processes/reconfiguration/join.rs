@@ -166,6 +166,7 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with("join")) {
         fs::remove_file(entry.path()).unwrap();
     }
+    fs::remove_file(data_directory.join("joined-log.end")).unwrap();
     let export = format_export(node_id);
     cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
     // Without its votes, node 0 is like a new node.

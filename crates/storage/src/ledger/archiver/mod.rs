@@ -222,8 +222,8 @@ impl Archiver {
             }
         };
         files.sort_by(|left, right| get_share(left).total_cmp(&get_share(right)));
-        let add_length = |file| (file, tiers.find_local_bytes(file).unwrap_or(0));
-        Ok(files.into_iter().map(add_length).collect())
+        let add_length = |file| Ok((file, tiers.find_local_bytes(file)?.unwrap_or(0)));
+        files.into_iter().map(add_length).collect()
     }
 
     /// Whether only a repair can change `file`, and a restart does not read it.

@@ -88,7 +88,7 @@ impl Archiver {
         evictor: &mut Evictor,
         incomplete: &mut IncompleteFiles,
     ) -> Result<bool, Interruption> {
-        let is_local = self.ledger.tiers().find_local_bytes(file).is_some();
+        let is_local = self.ledger.tiers().find_local_bytes(file)?.is_some();
         // The fault may have been in one response, or the operator has restored the object.
         let Some(fault) = evictor.find_fault(file)? else {
             let is_intact = || matches!(self.ledger.check_file(file, &mut |_| Ok(())), Ok(true));
