@@ -151,6 +151,7 @@ groups:
         expr: >
           nuvale_storage_damaged_blocks > 0 and increase(nuvale_storage_repaired_blocks_total[10m]) == 0
           or nuvale_storage_damaged_index_pages > 0 and increase(nuvale_storage_rebuilt_index_pages_total[10m]) == 0
+          or nuvale_storage_damaged_files > 0 and increase(nuvale_storage_repaired_blocks_total[10m]) == 0
         for: 10m
         labels:
           severity: critical

@@ -36,6 +36,9 @@ pub struct Measurements {
     pub missing_entry_count: Option<u64>,
     /// Committed blocks that are damaged or missing on the disk.
     pub damaged_block_count: u64,
+    pub damaged_page_count: u64,
+    /// Local files with known damage.
+    pub damaged_file_count: u64,
     /// Files that are damaged or missing in the archive.
     pub damaged_archive_file_count: u64,
     /// B1: how far this node's clock is ahead of the voters' median, or 0 if that is unknown.
@@ -65,6 +68,8 @@ impl Measurements {
             batch_age: Duration::ZERO,
             missing_entry_count: None,
             damaged_block_count: 0,
+            damaged_page_count: 0,
+            damaged_file_count: 0,
             damaged_archive_file_count: 0,
             clock_offset_ms: 0,
             block_time_offset: Duration::ZERO,
@@ -130,6 +135,8 @@ impl Measurements {
             }),
             check_damage(self.damaged_block_count, "blocks"),
             check_damage(self.damaged_archive_file_count, "archived files"),
+            check_damage(self.damaged_page_count, "index pages"),
+            check_damage(self.damaged_file_count, "local files"),
             (self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS).then(|| {
                 ClockWrong.with_message(format!("its clock is off by {} ms", self.clock_offset_ms))
             }),

@@ -92,7 +92,7 @@ impl StoredBlocks {
         let mut certificates = Vec::new();
         for stored in stored.blocks.iter().filter(|_| selection == PageCertificates::Logged) {
             let logged = self.ledger.get_reader().read_certificates_after(&stored.block.header);
-            certificates.extend(logged.unwrap_or_default());
+            certificates.extend(logged?);
         }
         certificates.extend(stored.certificate);
         let blocks: Vec<_> = stored.blocks.into_iter().map(build_page_block).collect();

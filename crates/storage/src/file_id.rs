@@ -4,6 +4,8 @@ use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::index::TableId;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
@@ -15,7 +17,9 @@ pub(crate) const INDEX_DIRECTORY: &str = "index";
 const MIN_TABLE_FILE_PAGES: u64 = 64;
 const MAX_TABLE_FILE_PAGES: u64 = 4096;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) enum FileId {
     Segment(u32),
     Table {

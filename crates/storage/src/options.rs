@@ -25,6 +25,9 @@ pub struct StorageOptions {
     pub scrub_bytes_per_second: Option<u64>,
     /// The pause between two passes of the scrubber.
     pub scrub_pause: Duration,
+    /// The most damaged blocks, and the most damaged index pages, that are kept in memory. The others are
+    /// found again in their files.
+    pub max_queued_repairs: usize,
     pub page_io: Arc<dyn PageIo>,
     /// Bounds the local disk use. It is off because only the operator can name a store. Turn it on
     /// before the ledger outgrows the disk: see `journal/archive.md`.
@@ -43,6 +46,7 @@ impl Default for StorageOptions {
             snapshot_interval_bytes: 384 << 20,
             scrub_bytes_per_second: None,
             scrub_pause: Duration::from_secs(60),
+            max_queued_repairs: 1 << 16,
             page_io: Arc::new(SystemPageIo),
             archive: None,
             delayed_write_bytes: 0,

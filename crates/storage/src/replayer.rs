@@ -33,6 +33,11 @@ impl Replayer {
     pub fn push_record(&mut self, raw_record: &RawRecord) -> Result<(), VerifyError> {
         let Some(record) = self.decode_record(raw_record)? else { return Ok(()) };
         self.catalog.insert(&record, raw_record.extent);
+        self.apply_record(record)
+    }
+
+    /// For a certificate that the log may lack, or a record that is in the catalog.
+    pub fn apply_record(&mut self, record: LogRecord) -> Result<(), VerifyError> {
         if let Some(commit) = self.replay.push_record(record)? {
             let extents = self.catalog.apply_commit(&commit, self.replay.state());
             self.index.apply_commit(&commit, &extents, self.replay.state());

@@ -67,11 +67,12 @@ impl ReplayedStore {
             recovery.index,
             recovery.index_files,
             recovery.snapshot_bounds,
+            options.max_queued_repairs,
         ));
-        ledger.resume_pending_repairs();
+        ledger.resume_pending_repairs()?;
         for damage in &recovery.damage {
             match ledger.contain_damage(damage) {
-                // The scrubber finds the damage again once the index is readable.
+                // The repairer finds the damage again once the index is readable.
                 Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => {}
                 result => result?,
             }

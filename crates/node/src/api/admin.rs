@@ -171,8 +171,7 @@ pub async fn challenge_history(
     let nonce = decode(&request.nonce).map_err(convert_invalid)?;
     call.wait_for_size(proto::Freshness { min_size: request.size, ..Default::default() }).await?;
     let status = call.served.ledger.get_status();
-    if status.damaged_block_count > 0 || status.archive.is_some_and(|it| it.damaged_file_count > 0)
-    {
+    if status.has_local_damage() || status.archive.is_some_and(|it| it.damaged_file_count > 0) {
         return Err(Status::unavailable("the node has damage that is not yet repaired"));
     }
     call.read_ledger(0, move |reader| {

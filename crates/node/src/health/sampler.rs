@@ -143,6 +143,8 @@ impl Sampler {
             clock_offset_ms: clock_offset_ms.unwrap_or(0),
             block_time_offset: clock_offset_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
+            damaged_page_count: storage.damaged_page_count,
+            damaged_file_count: storage.damaged_file_count,
             // Every object of an unmounted directory appears to be missing.
             damaged_archive_file_count: (storage
                 .archive

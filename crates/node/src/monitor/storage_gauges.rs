@@ -33,6 +33,11 @@ pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
             "Index pages that await their rebuild",
             status.damaged_page_count as f64,
         ),
+        (
+            "storage_damaged_files",
+            "Local files with damage that is not fully repaired",
+            status.damaged_file_count as f64,
+        ),
         ("storage_disk_full", "1 while a write waits for disk space", status.is_disk_full.into()),
         ("scrub_progress_ratio", "The checked fraction of the current pass", status.scrub_progress),
         (

@@ -52,7 +52,7 @@ impl IndexFiles {
         Ok(Self { directory, unsplit_tables, log_id, tiers, unsynced_files: Mutex::default() })
     }
 
-    fn get_unsplit_table(&self, id: TableId) -> &UnsplitTable {
+    pub fn get_unsplit_table(&self, id: TableId) -> &UnsplitTable {
         &self.unsplit_tables[id.get_index()]
     }
 

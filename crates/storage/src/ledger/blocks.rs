@@ -11,7 +11,7 @@ use nuvale_types::{Certificate, Epoch, Header, Height};
 use super::Ledger;
 use super::entries::count_within;
 use crate::index::{BlockRow, TableId};
-use crate::log::{Log, RECORD_HEADER_BYTES};
+use crate::log::RECORD_HEADER_BYTES;
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock};
 
 /// The most blocks that one read returns.
@@ -73,7 +73,8 @@ impl Ledger {
         let mut blocks = Vec::with_capacity(extents.len());
         for (row, bytes) in rows.iter().zip(self.log.read_extents(&extents)?) {
             let Some(block) = self.parse_block(row, &bytes) else {
-                let error = self.report_damaged_block(start + blocks.len() as u64);
+                let error =
+                    self.report_damaged_block(start + blocks.len() as u64, row.extent.offset);
                 return if blocks.is_empty() {
                     Err(error)
                 } else {
@@ -142,9 +143,9 @@ impl Ledger {
             let header = bytes
                 .get(RECORD_HEADER_BYTES..)
                 .and_then(|mut body| decode_prefix::<Header>(&mut body).ok());
-            header
-                .filter(|header| rows[index].matches_header(header))
-                .ok_or_else(|| store.report_damaged_block(first_row + index as u64))
+            header.filter(|header| rows[index].matches_header(header)).ok_or_else(|| {
+                store.report_damaged_block(first_row + index as u64, rows[index].extent.offset)
+            })
         };
         store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header).collect()
     }
@@ -154,14 +155,14 @@ impl Ledger {
         &self,
         epoch: Epoch,
         height: Height,
-    ) -> Result<Option<(&Log, Range<LogOffset>)>, StorageError> {
+    ) -> Result<Option<(&Self, Range<LogOffset>)>, StorageError> {
         let (store, Range { start: row, .. }) = self.locate_block_rows(epoch, height)?;
         if row + 1 >= store.get_row_count(TableId::Blocks) {
             return Ok(None);
         }
         let rows: Vec<BlockRow> = store.get_reader().read_rows(TableId::Blocks, row..row + 2)?;
         let offsets = rows[0].extent.get_end()..rows[1].extent.offset;
-        Ok((!offsets.is_empty()).then_some((&*store.log, offsets)))
+        Ok((!offsets.is_empty()).then_some((store, offsets)))
     }
 
     /// The store that has a committed block, and its rows from that block to the end of the epoch.
@@ -173,6 +174,13 @@ impl Ledger {
         let store = self.find_store_of(epoch, height)?;
         let rows = store.index.read().get_block_rows(epoch).expect("the epoch has a block");
         Ok((store, rows.start + height.0 - 1..rows.end))
+    }
+
+    /// The row of a committed block that this store's log has.
+    pub(super) fn find_row_index(&self, epoch: Epoch, height: Height) -> Option<u64> {
+        let skipped_count = usize::try_from(height.0.checked_sub(1)?).ok()?;
+        let row = self.index.read().get_block_rows(epoch)?.nth(skipped_count)?;
+        (row >= self.get_rows(TableId::Blocks).start).then_some(row)
     }
 
     /// Returns `None` unless `bytes` are the intact record of the block that `row` names.

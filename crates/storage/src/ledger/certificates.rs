@@ -8,6 +8,7 @@ use nuvale_types::{Certificate, Header, Justification, Position};
 use super::LedgerReader;
 use super::block_search::search_range;
 use crate::file::PAGE_BYTES;
+use crate::file_id::FileId;
 use crate::log::LogScanner;
 use crate::{LogItem, RecordKind, StorageError};
 
@@ -94,20 +95,28 @@ impl LedgerReader<'_> {
         header: &Header,
     ) -> Result<Vec<Arc<Certificate>>, StorageError> {
         let mut certificates = Vec::new();
-        let Some((log, offsets)) = self.ledger.locate_gap_after(header.epoch, header.height)?
+        let Some((store, offsets)) = self.ledger.locate_gap_after(header.epoch, header.height)?
         else {
             return Ok(certificates);
         };
         self.check_disk_access()?;
-        log.wait_until_durable(offsets.end)?;
-        let scanner = LogScanner::new(log.segments.clone(), offsets.start).stop_at(offsets.end);
+        store.log.wait_until_durable(offsets.end)?;
+        let scanner =
+            LogScanner::new(store.log.segments.clone(), offsets.start).stop_at(offsets.end);
         for item in scanner.with_durable_end(offsets.end).with_read_bytes(2 * PAGE_BYTES) {
             match item? {
                 LogItem::Record(record) if record.kind == RecordKind::Certificate => {
                     certificates.extend(decode(&record.body).ok());
                 }
-                LogItem::Record(_) => {}
-                LogItem::Damage(_) | LogItem::TornTail(_) => break,
+                LogItem::Record(_) | LogItem::TornTail(_) => {}
+                // A later certificate would give the entries a later time.
+                LogItem::Damage(damage) => {
+                    store.store_found_damage(None, FileId::Segment(damage.start.segment));
+                    return Err(StorageError::DamagedBlock {
+                        epoch: header.epoch,
+                        height: header.height,
+                    });
+                }
             }
         }
         Ok(certificates)

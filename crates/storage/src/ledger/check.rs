@@ -1,11 +1,12 @@
-//! Checks a whole local file, for the scrubber and the archiver.
+//! Checks a whole local file, for the scrubber, the repairer and the archiver.
 
-use super::Ledger;
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
+use super::{Ledger, PendingRepair};
+use crate::archive::FileSet;
 use crate::file::PAGE_BYTES;
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::TableId;
-use crate::{LogItem, LogOffset, LogScanner};
+use crate::{LogItem, LogOffset, LogScanner, StorageError};
 
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
 
@@ -14,6 +15,23 @@ impl Ledger {
     pub(super) fn get_checkable_end(&self) -> LogOffset {
         let committed_end = self.index.read().committed_end;
         committed_end.min(self.log.get_durable_end())
+    }
+
+    /// The files that hold committed records or written pages, in either tier.
+    pub(super) fn list_expected_files(&self) -> FileSet {
+        let last_table_files = TableId::iter_all().filter_map(|id| {
+            let page_count = self.index.read().get_table(id).written_page_count;
+            Some(FileId::from_page(id, page_count.checked_sub(1)?))
+        });
+        let last_segment = FileId::Segment(self.get_checkable_end().segment);
+        FileSet::from_last_files(last_table_files.chain([last_segment]))
+    }
+
+    /// Those of which the data directory has the only copy.
+    pub(super) fn list_unarchived_files(&self) -> FileSet {
+        let mut files = self.list_expected_files();
+        files.remove_all(&self.tiers().get_archived_files());
+        files
     }
 
     /// Passes the valid bytes of `file` to `accept` in order, and starts the repair of the others.
@@ -41,7 +59,16 @@ impl Ledger {
                 is_intact &= bytes.is_some();
                 match bytes {
                     Some(bytes) => accept(&bytes)?,
-                    None => drop(self.report_damaged_page(id, page)),
+                    None => {
+                        self.store_pending_repairs([PendingRepair::File(FileId::from_page(
+                            id, page,
+                        ))])?;
+                        let error = StorageError::DamagedIndex {
+                            path: self.files.get_path(id, page),
+                            page,
+                        };
+                        self.queue_repair(&self.damaged_pages, (id, page), &error);
+                    }
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Reading and repairing the committed ledger.
 
 mod archiver;
+mod block_rows;
 mod block_search;
 mod blocks;
 mod certificates;
@@ -16,6 +17,7 @@ mod reader;
 mod rebuild;
 mod recent_batches;
 mod repair;
+mod repairer;
 mod scrubber;
 mod splitter;
 mod status;
@@ -32,12 +34,13 @@ use nuvale_types::{Epoch, EpochChain, Header, Height, VerifiedCertificate};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
+use block_rows::BlockSummaries;
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use certificates::CertifiedGroup;
 pub use entries::Leaf;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
-use pending_repairs::PendingRepair;
+use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
 pub use status::StorageStatus;
@@ -51,10 +54,6 @@ use crate::log::{Log, LogOffset};
 use crate::snapshot::SnapshotBounds;
 use crate::tiers::Tiers;
 use crate::{DiskSpace, StorageError};
-
-/// The most damaged blocks, and the most damaged index pages, that await repair. The scrubber
-/// finds the others again.
-const MAX_PENDING_REPAIRS: usize = 1 << 16;
 
 /// 32 MiB of table pages, which is every page of the newest 500,000 entries.
 const CACHED_PAGE_COUNT: usize = 8_192;
@@ -79,7 +78,12 @@ pub struct Ledger {
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
-    /// Orders the changes to the file that lists the damaged blocks and pages.
+    /// Of each of those two queues.
+    max_queued_repairs: usize,
+    block_summaries: Mutex<BlockSummaries>,
+    /// Never held during I/O.
+    repair_list: Mutex<RepairList>,
+    /// Orders the writes of `repair_list`.
     pending_repairs_lock: Mutex<()>,
     /// Without the fields that `get_status` takes from elsewhere.
     status: Mutex<StorageStatus>,
@@ -92,6 +96,7 @@ impl Ledger {
         index: Index,
         files: IndexFiles,
         snapshot_bounds: SnapshotBounds,
+        max_queued_repairs: usize,
     ) -> Self {
         log.segments.tiers.archive.iter().for_each(|archive| archive.disable_read_retries());
         Self {
@@ -106,6 +111,9 @@ impl Ledger {
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),
+            max_queued_repairs,
+            block_summaries: Mutex::default(),
+            repair_list: Mutex::default(),
             pending_repairs_lock: Mutex::default(),
             status: Mutex::default(),
         }
@@ -149,36 +157,57 @@ impl Ledger {
 
     fn report_damaged_page(&self, id: TableId, page: u64) -> StorageError {
         let error = StorageError::DamagedIndex { path: self.files.get_path(id, page), page };
-        self.queue_repair(&self.damaged_pages, (id, page), PendingRepair::Page(id, page), error)
+        let is_queued = self.queue_repair(&self.damaged_pages, (id, page), &error);
+        self.store_found_damage(
+            is_queued.then_some(PendingRepair::Page(id, page)),
+            FileId::from_page(id, page),
+        );
+        error
     }
 
-    fn report_damaged_block(&self, row: u64) -> StorageError {
+    /// `offset` is within the block.
+    fn report_damaged_block(&self, row: u64, offset: LogOffset) -> StorageError {
         let (epoch, height) = self.index.read().get_block_height(row);
-        let error = StorageError::DamagedBlock { epoch, height };
+        let repair = self.queue_block_repair(row).then_some(PendingRepair::Block(epoch, height));
+        self.store_found_damage(repair, FileId::Segment(offset.segment));
+        StorageError::DamagedBlock { epoch, height }
+    }
+
+    /// Lists `repair`, or else all of `file`.
+    fn store_found_damage(&self, repair: Option<PendingRepair>, file: FileId) {
+        let repair = repair.filter(|_| !self.repair_list.lock().is_long());
+        if let Err(error) =
+            self.store_pending_repairs([repair.unwrap_or(PendingRepair::File(file))])
+        {
+            tracing::warn!(%error, "cannot yet list the damage for the next start");
+        }
+    }
+
+    fn queue_block_repair(&self, row: u64) -> bool {
+        let (epoch, height) = self.index.read().get_block_height(row);
         self.queue_repair(
             &self.damaged_blocks,
             (epoch, height),
-            PendingRepair::Block(epoch, height),
-            error,
+            &StorageError::DamagedBlock { epoch, height },
         )
     }
 
-    /// Logs `error` and stores `repair` if `key` is new in `pending`. Returns `error`.
+    /// Logs `error` if `key` is new in `pending`. Returns false if there is no room for it.
     fn queue_repair<Key: Ord>(
         &self,
         pending: &Mutex<BTreeSet<Key>>,
         key: Key,
-        repair: PendingRepair,
-        error: StorageError,
-    ) -> StorageError {
+        error: &StorageError,
+    ) -> bool {
         let mut pending = pending.lock();
-        if pending.len() < MAX_PENDING_REPAIRS && pending.insert(key) {
+        if pending.len() >= self.max_queued_repairs {
+            return pending.contains(&key);
+        }
+        if pending.insert(key) {
             tracing::warn!(%error, "found damage");
             self.status.lock().found_damage_total += 1;
-            drop(pending);
-            self.store_pending_repair(repair);
         }
-        error
+        true
     }
 }
 

@@ -60,7 +60,7 @@ impl LedgerReader<'_> {
                     // The search for the block may read the disk.
                     self.check_disk_access()?;
                     let block_row = self.ledger.count_blocks_before(row.extent.offset)?;
-                    return Err(self.ledger.report_damaged_block(block_row));
+                    return Err(self.ledger.report_damaged_block(block_row, row.extent.offset));
                 };
                 if !accept(position, entry) {
                     return Ok(());

@@ -10,7 +10,7 @@ use super::Ledger;
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::{BlockRow, TableId};
 use crate::log::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent};
-use crate::{Damage, LogOffset, StorageError};
+use crate::{Damage, Extent, LogOffset, StorageError};
 
 impl Ledger {
     /// Up to `max_count` of the committed blocks that were found damaged and are not yet repaired.
@@ -45,18 +45,24 @@ impl Ledger {
                 Ok(!is_written || self.damaged_pages.lock().range(pages).next().is_some())
             }
             FileId::Segment(index) if index >= self.get_checkable_end().segment => Ok(true),
-            FileId::Segment(index) if !self.damaged_blocks.lock().is_empty() => {
-                let rows = self.find_segment_rows(index)?;
-                let [start, end] =
-                    [rows.start, rows.end].map(|row| self.index.read().get_block_height(row));
-                Ok(self.damaged_blocks.lock().range(start..end).next().is_some())
-            }
-            FileId::Segment(_) | FileId::Snapshot(_) => Ok(false),
+            FileId::Segment(index) => self.has_queued_block(index),
+            FileId::Snapshot(_) => Ok(false),
         }
     }
 
+    pub(super) fn has_queued_block(&self, segment: u32) -> Result<bool, StorageError> {
+        if self.damaged_blocks.lock().is_empty() {
+            return Ok(false);
+        }
+        let rows = self.find_segment_rows(segment)?;
+        let [start, end] =
+            [rows.start, rows.end].map(|row| self.index.read().get_block_height(row));
+        Ok(self.damaged_blocks.lock().range(start..end).next().is_some())
+    }
+
     /// Rewrites the stored copy of `block` if that is damaged. Returns whether it is now intact,
-    /// which is false if `block` is not exactly a committed block with valid signatures.
+    /// which is false if `block` is not exactly a committed block with valid signatures. A block
+    /// that the rebuild of its row awaits is accepted for that, and is listed again afterward.
     pub fn repair_block(&self, block: &FullBlock) -> Result<bool, StorageError> {
         let header = &block.block.header;
         // Both stores have the first blocks above the snapshot.
@@ -66,11 +72,10 @@ impl Ledger {
                 return Ok(is_intact);
             }
         }
-        let rows = self.index.read().get_block_rows(header.epoch);
-        let row = rows
-            .zip(header.height.0.checked_sub(1))
-            .and_then(|(mut rows, skipped)| rows.nth(usize::try_from(skipped).ok()?));
-        let Some(row) = row else { return Ok(false) };
+        let Some(row) = self.find_row_index(header.epoch, header.height) else { return Ok(false) };
+        if self.block_summaries.lock().is_awaited(row) {
+            return Ok(self.verify_block(block).is_ok() && self.accept_block_summary(row, block));
+        }
         let row @ BlockRow { extent, .. } = self.get_reader().read_row(TableId::Blocks, row)?;
         let content = RecordContent::Record(LogRecord::Block(Arc::new(block.clone())));
         let is_committed = row.matches_header(header)
@@ -81,19 +86,44 @@ impl Ledger {
         }
         self.restore_last_segment()?;
         if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
+            self.check_adjacent_records(extent)?;
             self.log.overwrite_record(extent.offset, &content)?;
+            // A disk may accept the write and still fail the read.
+            if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
+                return Err(StorageError::DamagedBlock {
+                    epoch: header.epoch,
+                    height: header.height,
+                });
+            }
             tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
             self.status.lock().repaired_block_total += 1;
         }
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
-        self.remove_completed_repairs();
-        Ok(true)
+        self.remove_completed_repairs().map(|()| true)
+    }
+
+    /// Lists the segment if the damage extends beyond the block at `extent`.
+    fn check_adjacent_records(&self, extent: Extent) -> Result<(), StorageError> {
+        let (start, end) = (extent.offset, extent.get_end());
+        let previous = (start.byte > LogOffset::START.byte)
+            .then(|| LogOffset { byte: start.byte - 1, ..start });
+        let mut is_isolated =
+            !self.repair_list.lock().contains_file(FileId::Segment(start.segment))
+                && self.log.segments.check_header(start.segment)?.is_none();
+        for offset in previous.into_iter().chain((end < self.log.get_durable_end()).then_some(end))
+        {
+            is_isolated = is_isolated
+                && self.log.segments.find_intact_record(Extent { offset, length: 1 })?.is_some();
+        }
+        if is_isolated { Ok(()) } else { self.store_damaged_segment(start.segment) }
     }
 
     /// Restores the last segment if it was deleted or replaced, and counts its blocks as repaired.
     pub(super) fn restore_last_segment(&self) -> Result<(), StorageError> {
         for index in self.log.relink_last_segment()? {
             self.status.lock().found_damage_total += 1;
+            // The open file may have been damaged too.
+            self.store_damaged_segment(index)?;
             let rows = self.find_segment_rows(index)?;
             self.status.lock().repaired_block_total += rows.end - rows.start;
         }
@@ -127,6 +157,7 @@ impl Ledger {
         if self.is_evicted(start) {
             return Ok(());
         }
+        self.store_damaged_segment(start.segment)?;
         if start.byte == 0 {
             self.status.lock().found_damage_total += 1;
             self.log.segments.save_damaged_bytes(start, end)?;
@@ -138,7 +169,7 @@ impl Ledger {
         let mut gap_start = start;
         for (row, block) in rows.clone().zip(blocks) {
             self.replace_records(gap_start, Some(block.extent.offset.byte), row)?;
-            self.report_damaged_block(row);
+            self.queue_block_repair(row);
             gap_start = block.extent.get_end();
         }
         self.replace_records(gap_start, end, rows.end)
@@ -181,7 +212,7 @@ impl Ledger {
 
     /// The certificate that ends the epoch before block row `row`, if that row starts an epoch.
     /// It is the only certificate that no later one replaces.
-    fn get_epoch_certificate_before(&self, row: u64) -> Option<RecordContent> {
+    pub(super) fn get_epoch_certificate_before(&self, row: u64) -> Option<RecordContent> {
         let index = self.index.read();
         let ended_epoch = index.first_block_rows[1..].binary_search(&row).ok()?;
         let certificate = index.epochs.proofs()[ended_epoch].certificate.clone();

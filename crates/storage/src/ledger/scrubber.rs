@@ -9,19 +9,15 @@ use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::StorageOptions;
-use crate::archive::{Archive, FileSet};
+use crate::archive::Archive;
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
-use crate::index::TableId;
 use crate::worker::Worker;
-
-/// How soon a rebuild starts after a read has found a damaged index page.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// By default a pass takes this long, at a rate within the two limits.
 const LOCAL_PASS_DAYS: u64 = 7;
 const ARCHIVE_PASS_DAYS: u64 = 90;
 const MIN_DEFAULT_BYTES_PER_SECOND: u64 = 8 << 20;
-const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 256 << 20;
+pub(super) const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 256 << 20;
 
 fn compute_default_rate(total_bytes: u64, pass_days: u64) -> u64 {
     (total_bytes.div_ceil(pass_days * 24 * 3600))
@@ -40,8 +36,7 @@ pub(super) fn start_scrubbers(
     if rate != Some(0) {
         let ledger = ledger.clone();
         workers.push(Worker::spawn("scrub", crossbeam_channel::bounded(0), move |stop| {
-            let (stop, next_rebuild_time) = (StopSignal(stop), Instant::now());
-            let mut scrubber = Scrubber { ledger: &ledger, stop, pause, next_rebuild_time };
+            let scrubber = Scrubber { ledger: &ledger, stop: StopSignal(stop), pause };
             while scrubber.run_pass(rate).is_ok() {}
         }));
     }
@@ -89,18 +84,16 @@ fn scrub_archive(
     stop.sleep(pause)
 }
 
-/// Checks the data directory, and rebuilds damaged index pages meanwhile.
+/// Checks the data directory.
 struct Scrubber<'ledger> {
     ledger: &'ledger Ledger,
     stop: StopSignal,
     pause: Duration,
-    /// After a rebuild fails, the next one waits for the pause between passes.
-    next_rebuild_time: Instant,
 }
 
 impl Scrubber<'_> {
     /// Fails only with [`Interruption::Stopped`].
-    fn run_pass(&mut self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
+    fn run_pass(&self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
         let (ledger, tiers) = (self.ledger, self.ledger.tiers());
         let files = self.skip_failure(self.list_files())?.unwrap_or_default();
         let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file).ok()?).sum();
@@ -114,26 +107,20 @@ impl Scrubber<'_> {
                 status.scrubbed_bytes_total += bytes.len() as u64;
                 status.scrub_progress = compute_progress(&pacer, total_bytes);
                 drop(status);
-                duration.map_or(Ok(()), |duration| self.sleep_and_rebuild(duration))
+                duration.map_or(Ok(()), |duration| self.stop.sleep(duration))
             });
             self.skip_failure(result)?;
         }
         let mut status = ledger.status.lock();
         (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
         drop(status);
-        self.sleep_and_rebuild(self.pause)
+        self.stop.sleep(self.pause)
     }
 
     /// The files that should be local. The tables come first, because a segment's repair uses them.
-    /// Missing files also precede all others, so that the node does not count as a complete copy for days.
     /// The segments start at a random one, so that frequent restarts leave no part unchecked.
     fn list_files(&self) -> Result<Vec<FileId>, Interruption> {
-        let last_table_files = TableId::iter_all().filter_map(|id| {
-            let page_count = self.ledger.index.read().get_table(id).written_page_count;
-            Some(FileId::from_page(id, page_count.checked_sub(1)?))
-        });
-        let last_segment = FileId::Segment(self.ledger.get_checkable_end().segment);
-        let mut expected = FileSet::from_last_files(last_table_files.chain([last_segment]));
+        let mut expected = self.ledger.list_expected_files();
         let tiers = self.ledger.tiers();
         let archived = tiers.get_archived_files();
         let mut files =
@@ -145,7 +132,6 @@ impl Scrubber<'_> {
         let table_count = files.partition_point(|file| file.as_segment().is_none());
         let segments = &mut files[table_count..];
         segments.rotate_left(rand::random_range(0..=segments.len()));
-        files.sort_by_cached_key(|file| matches!(tiers.find_local_bytes(*file), Ok(Some(_))));
         Ok(files)
     }
 
@@ -158,22 +144,6 @@ impl Scrubber<'_> {
                 Ok(None)
             }
             result => result.map(Some),
-        }
-    }
-
-    fn sleep_and_rebuild(&mut self, mut duration: Duration) -> Result<(), Interruption> {
-        loop {
-            let interval = duration.min(POLL_INTERVAL);
-            self.stop.sleep(interval)?;
-            if Instant::now() >= self.next_rebuild_time
-                && self.skip_failure(self.ledger.rebuild_damaged_pages(&self.stop))? != Some(true)
-            {
-                self.next_rebuild_time = Instant::now() + self.pause;
-            }
-            duration -= interval;
-            if duration.is_zero() {
-                return Ok(());
-            }
         }
     }
 }

@@ -10,6 +10,8 @@ pub struct StorageStatus {
     pub damaged_block_count: u64,
     /// Index pages that await their rebuild.
     pub damaged_page_count: u64,
+    /// Local files in which damage was found, until a check finds them intact.
+    pub damaged_file_count: u64,
     /// Damaged blocks, index pages and other ranges of the log.
     pub found_damage_total: u64,
     /// Reads of a page that the disk failed.
@@ -35,9 +37,12 @@ impl Ledger {
     pub fn get_status(&self) -> StorageStatus {
         let totals = *self.status.lock();
         let damaged_block_count = self.damaged_blocks.lock().len() as u64;
+        let damaged_page_count = self.damaged_pages.lock().len() as u64;
+        let damaged_file_count = self.repair_list.lock().iter_files().count() as u64;
         let status = StorageStatus {
             damaged_block_count,
-            damaged_page_count: self.damaged_pages.lock().len() as u64,
+            damaged_page_count,
+            damaged_file_count,
             unreadable_page_total: self.tiers().disk.get_unreadable_page_count(),
             is_disk_full: self.space().is_exhausted(),
             archive: self.tiers().archive.as_ref().map(|archive| archive.get_status()),
@@ -49,9 +54,15 @@ impl Ledger {
 }
 
 impl StorageStatus {
+    /// Whether the data directory is known not to be a complete copy.
+    pub fn has_local_damage(&self) -> bool {
+        self.damaged_block_count + self.damaged_page_count + self.damaged_file_count > 0
+    }
+
     fn add_history(mut self, history: Self) -> Self {
         self.damaged_block_count += history.damaged_block_count;
         self.damaged_page_count += history.damaged_page_count;
+        self.damaged_file_count += history.damaged_file_count;
         self.found_damage_total += history.found_damage_total;
         self.unreadable_page_total += history.unreadable_page_total;
         self.repaired_block_total += history.repaired_block_total;

@@ -70,8 +70,11 @@ impl Ledger {
         height: Height,
     ) -> Result<Vec<Arc<Block>>, StorageError> {
         let mut blocks = Vec::new();
-        let Some((log, offsets)) = self.locate_gap_after(epoch, height)? else { return Ok(blocks) };
-        let scanner = LogScanner::new(log.segments.clone(), offsets.start).stop_at(offsets.end);
+        let Some((store, offsets)) = self.locate_gap_after(epoch, height)? else {
+            return Ok(blocks);
+        };
+        let scanner =
+            LogScanner::new(store.log.segments.clone(), offsets.start).stop_at(offsets.end);
         for item in scanner.with_durable_end(offsets.end).with_read_bytes(SCAN_READ_BYTES) {
             if let LogItem::Record(record) = item?
                 && record.kind == RecordKind::Block

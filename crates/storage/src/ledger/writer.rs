@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::archiver::Archiver;
+use super::repairer::start_repairer;
 use super::scrubber::start_scrubbers;
 use super::splitter::start_splitter;
 use super::time_index::start_time_indexer;
@@ -32,6 +33,7 @@ pub struct LedgerWriter {
     flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
+    _repairer: Worker<Infallible>,
     _splitter: Option<Worker<Infallible>>,
     _time_indexer: Worker<Infallible>,
     archiver: Option<Worker<Infallible>>,
@@ -57,6 +59,7 @@ impl LedgerWriter {
         let mut writer = Self {
             _scrubbers: start_scrubbers(&ledger, options),
             archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
+            _repairer: start_repairer(ledger.clone()),
             _splitter: start_splitter(ledger.clone()),
             _time_indexer: start_time_indexer(ledger.clone()),
             replay_segment,

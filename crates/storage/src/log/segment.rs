@@ -282,6 +282,10 @@ impl SegmentDirectory {
         };
         let length = end.map_or(metadata.len(), u64::from).saturating_sub(start.byte.into());
         let bytes = self.read(start, length as usize)?;
+        // The repair of a missing segment would otherwise create a file per record.
+        if bytes.iter().all(|byte| *byte == 0) {
+            return Ok(());
+        }
         file::write_atomically(&self.prepare_damaged_path(start)?, &bytes)
     }
 

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nuvale_storage::{PageIo, RawRecord, RecordKind, StorageError, StorageOptions};
+use nuvale_types::{Epoch, Height};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io::Errno;
@@ -16,6 +17,7 @@ use tempfile::tempdir;
 use crate::crashes::catch_up;
 use crate::damage::{find_records, list_damage_causes, write_long_history};
 use crate::harness::*;
+use crate::known_damage::repair_known_damage;
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -103,6 +105,44 @@ fn unreadable_pages_of_the_log_and_the_index_are_repaired_and_counted() {
         status.repaired_block_total >= 3 && status.found_damage_total > status.repaired_block_total
     );
     assert_eq!(status.rebuilt_page_total, 1);
+}
+
+#[test]
+fn repair_of_one_block_on_an_unreadable_page_leads_to_that_of_its_neighbors() {
+    let (history, directory) = write_long_history();
+    let (path, blocks) = (directory.path(), find_records(directory.path(), RecordKind::Block));
+    let disk = BadPages::new(Errno::IO, [locate_page(path, &blocks[9])]);
+    let node = TestNode::open(path, disk.build_options());
+    node.storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+    repair_known_damage(path, &node, &history);
+}
+
+/// No write remaps these pages.
+#[derive(Debug)]
+struct PermanentBadPages(Arc<BadPages>);
+
+impl PageIo for PermanentBadPages {
+    fn read_at(
+        &self,
+        file: &File,
+        path: &Path,
+        pages: &mut [u8],
+        offset: u64,
+    ) -> io::Result<usize> {
+        self.0.read_at(file, path, pages, offset)
+    }
+}
+
+#[test]
+fn block_that_stays_unreadable_after_its_write_is_not_repaired() {
+    let (history, directory) = write_long_history();
+    let (path, blocks) = (directory.path(), find_records(directory.path(), RecordKind::Block));
+    let disk = PermanentBadPages(BadPages::new(Errno::IO, [locate_page(path, &blocks[9])]));
+    let node = TestNode::open(path, StorageOptions { page_io: Arc::new(disk), ..build_options() });
+    let ledger = &node.storage.ledger;
+    ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+    ledger.repair_block(history.get_block(Epoch(0), Height(10))).unwrap_err();
+    assert!(ledger.list_damaged_blocks(None, usize::MAX).contains(&(Epoch(0), Height(10))));
 }
 
 #[test]

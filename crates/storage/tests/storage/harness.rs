@@ -144,6 +144,14 @@ impl History {
         self.push_commit(commit);
     }
 
+    /// [`TestNode::get_missing`] does not see these blocks, because they have no leaf.
+    pub fn add_empty_blocks(&mut self, block_count: usize) {
+        for _ in 0..block_count {
+            let commit = self.builder.commit_batches(Vec::new());
+            self.push_commit(commit);
+        }
+    }
+
     pub fn end_epoch(&mut self) {
         let committee = self.builder.state.committee();
         let record =

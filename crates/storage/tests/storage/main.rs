@@ -11,6 +11,7 @@ mod faulty_store;
 mod full_disk;
 mod harness;
 mod join;
+mod known_damage;
 mod lost_files;
 mod reads;
 mod times;

@@ -1,0 +1,167 @@
+//! Looks for missing files, checks the files with known damage, and rebuilds index pages. Unlike the
+//! scrubber, it always runs.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::pacer::{Interruption, Pacer, StopSignal};
+use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
+use super::{Ledger, PendingRepair};
+use crate::file::PAGE_BYTES;
+use crate::file_id::{FileId, get_file_pages};
+use crate::log::RECORD_HEADER_BYTES;
+use crate::worker::Worker;
+use crate::{LogOffset, StorageError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+/// A search for missing files is followed by a pause of this many times its duration.
+const SEARCH_PAUSE_FACTOR: u32 = 10;
+
+pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Worker<Infallible> {
+    Worker::spawn("repair-files", crossbeam_channel::bounded(0), move |stop| {
+        let stop = StopSignal(stop);
+        let mut repairer = Repairer::default();
+        while stop.sleep(POLL_INTERVAL).is_ok() {
+            repairer.run_round(&ledger, &stop);
+        }
+    })
+}
+
+/// Delays the next attempt at a step that has failed.
+#[derive(Default)]
+struct Backoff {
+    interval: Duration,
+    retry_time: Option<Instant>,
+}
+
+impl Backoff {
+    /// `step` returns whether it has succeeded.
+    fn run_step(&mut self, step: impl FnOnce() -> Result<bool, Interruption>) {
+        if self.retry_time.is_some_and(|time| Instant::now() < time) {
+            return;
+        }
+        match step() {
+            Ok(true) => return *self = Self::default(),
+            Ok(false) | Err(Interruption::Stopped) => {}
+            Err(Interruption::Failed(error)) => {
+                tracing::error!(%error, "a repair will be repeated")
+            }
+        }
+        self.interval = (2 * self.interval).clamp(POLL_INTERVAL / 2, MAX_RETRY_INTERVAL);
+        self.retry_time = Some(Instant::now() + self.interval);
+    }
+}
+
+#[derive(Default)]
+struct Repairer {
+    next_search_time: Option<Instant>,
+    /// Of the sealed segments, at the last search.
+    segment_lengths: HashMap<FileId, u64>,
+    /// Whether a replay has failed, and the rows of blocks await summaries from peers.
+    is_rebuilding_rows: bool,
+    restore_backoff: Backoff,
+    list_backoff: Backoff,
+    rebuild_backoff: Backoff,
+    check_backoffs: HashMap<FileId, Backoff>,
+}
+
+impl Repairer {
+    fn run_round(&mut self, ledger: &Ledger, stop: &StopSignal) {
+        self.restore_backoff.run_step(|| Ok(ledger.restore_last_segment().map(|()| true)?));
+        let start = Instant::now();
+        if self.next_search_time.is_none_or(|time| start >= time) {
+            let files = self.find_missing_files(ledger);
+            let pause = (SEARCH_PAUSE_FACTOR * start.elapsed()).min(MAX_RETRY_INTERVAL);
+            self.next_search_time = Some(Instant::now() + pause);
+            ledger.repair_list.lock().insert_reports(files.into_iter().map(PendingRepair::File));
+        }
+        self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
+        self.check_listed_files(ledger, stop);
+        let rebuilt_count = ledger.status.lock().rebuilt_page_total;
+        self.rebuild_backoff.run_step(|| {
+            if !std::mem::take(&mut self.is_rebuilding_rows)
+                && ledger.rebuild_damaged_pages(stop)?
+            {
+                return Ok(true);
+            }
+            self.is_rebuilding_rows = ledger.rebuild_block_rows(stop)?;
+            if !self.is_rebuilding_rows && ledger.status.lock().rebuilt_page_total == rebuilt_count
+            {
+                tracing::error!("cannot yet rebuild index pages from the log");
+            }
+            Ok(self.is_rebuilding_rows)
+        });
+        // The failures may have been for lack of those pages.
+        if ledger.status.lock().rebuilt_page_total > rebuilt_count {
+            (self.rebuild_backoff, self.check_backoffs) = Default::default();
+        }
+    }
+
+    /// Includes files that are too short, or cannot be inspected.
+    fn find_missing_files(&mut self, ledger: &Ledger) -> Vec<FileId> {
+        let previous_lengths = std::mem::take(&mut self.segment_lengths);
+        let (files, end) = (ledger.list_unarchived_files(), ledger.get_checkable_end());
+        let is_missing = |file: &FileId| {
+            let min_bytes = match *file {
+                FileId::Segment(index) if index == end.segment => end.byte.into(),
+                FileId::Table { id, first_page } => {
+                    let page_count = ledger.index.read().get_table(id).written_page_count;
+                    let end_page = page_count.min(get_file_pages(first_page).end);
+                    let is_unsplit =
+                        end_page <= ledger.files.get_unsplit_table(id).get_page_count();
+                    if is_unsplit { 0 } else { (end_page - first_page) * PAGE_BYTES as u64 }
+                }
+                _ => (previous_lengths.get(file).copied())
+                    .unwrap_or(0)
+                    .max(LogOffset::START.advance(RECORD_HEADER_BYTES).byte.into()),
+            };
+            let bytes = ledger.tiers().find_local_bytes(*file).ok().flatten().unwrap_or(0);
+            if file.as_segment().is_some_and(|index| index < end.segment) {
+                self.segment_lengths.insert(*file, bytes);
+            }
+            bytes < min_bytes && !ledger.tiers().is_evicted(*file)
+        };
+        files.iter_files().filter(is_missing).collect()
+    }
+
+    /// Queues the damage of each listed file, or unlists that file.
+    fn check_listed_files(&mut self, ledger: &Ledger, stop: &StopSignal) {
+        let mut files: Vec<_> = ledger.repair_list.lock().iter_files().collect();
+        // A segment's repair uses the tables.
+        files.sort_by_key(|(file, _)| file.as_segment());
+        let mut pacer = Pacer::new(MAX_DEFAULT_BYTES_PER_SECOND, Instant::now());
+        for (file, report_count) in files {
+            self.check_backoffs.entry(file).or_default().run_step(|| {
+                stop.sleep(Duration::ZERO)?;
+                if ledger.is_awaiting_queue(file)? {
+                    return Ok(true);
+                }
+                let is_intact = ledger.tiers().is_evicted(file)
+                    || ledger.check_file(file, &mut |bytes| pacer.limit_rate(bytes.len(), stop))?;
+                if is_intact {
+                    ledger.repair_list.lock().remove_file(file, report_count);
+                }
+                Ok(is_intact)
+            });
+        }
+        self.check_backoffs.retain(|_, backoff| backoff.retry_time.is_some());
+    }
+}
+
+impl Ledger {
+    /// Whether damage of `file` is queued already, or its queue is full.
+    fn is_awaiting_queue(&self, file: FileId) -> Result<bool, StorageError> {
+        match file {
+            FileId::Table { id, first_page } => {
+                let (queued, end) = (self.damaged_pages.lock(), get_file_pages(first_page).end);
+                let is_queued = queued.range((id, first_page)..(id, end)).next().is_some();
+                Ok(is_queued || queued.len() >= self.max_queued_repairs)
+            }
+            _ if self.damaged_blocks.lock().len() >= self.max_queued_repairs => Ok(true),
+            _ => file.as_segment().map_or(Ok(false), |index| self.has_queued_block(index)),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! R5: found damage counts until it is repaired, and is repaired without the scrubber.
+
+use std::fs;
+use std::path::Path;
+
+use nuvale_storage::{RecordKind, StorageOptions};
+use nuvale_types::{Epoch, Height};
+use tempfile::tempdir;
+
+use crate::damage::{find_records, list_damage_causes, write_long_history};
+use crate::harness::*;
+
+/// Waits until the node knows of no damage, and checks that its log then has none.
+pub fn repair_known_damage(directory: &Path, node: &TestNode, history: &History) {
+    wait_until("the known damage is repaired", || {
+        node.repair_from(history);
+        !node.storage.ledger.get_status().has_local_damage()
+    });
+    assert_eq!(list_damage_causes(directory), []);
+    history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn missing_and_truncated_files_are_found_without_a_read_or_the_scrubber() {
+    let (history, directory) = write_long_history();
+    let node = TestNode::open(directory.path(), build_options());
+    let faults: [fn(&Path); 3] = [
+        |directory| fs::remove_file(get_segment_path(directory, 0)).unwrap(),
+        |directory| {
+            let path = get_segment_path(directory, 1);
+            fs::File::options().write(true).open(path).unwrap().set_len(9000).unwrap();
+        },
+        |directory| fs::remove_file(directory.join("index/tree-00.table")).unwrap(),
+    ];
+    for apply_fault in faults {
+        let found_count = node.storage.ledger.get_status().found_damage_total;
+        apply_fault(directory.path());
+        wait_until("the damage is found", || {
+            node.storage.ledger.get_status().found_damage_total > found_count
+        });
+        repair_known_damage(directory.path(), &node, &history);
+    }
+}
+
+#[test]
+fn rest_of_a_lost_segment_counts_as_damage_after_the_repair_of_one_block_and_a_restart() {
+    let (history, original) = write_long_history();
+    let faults: [fn(&Path); 2] =
+        [|path| fs::remove_file(path).unwrap(), |path| overwrite_bytes(path, 60, &[0; 60_000])];
+    for apply_fault in faults {
+        let directory = copy_directory(original.path());
+        let node = TestNode::open(directory.path(), build_options());
+        apply_fault(&get_segment_path(directory.path(), 0));
+        node.storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+        assert!(node.storage.ledger.repair_block(history.get_block(Epoch(0), Height(10))).unwrap());
+        drop(node);
+        let node = TestNode::open(directory.path(), build_options());
+        assert!(node.storage.ledger.get_status().has_local_damage());
+        repair_known_damage(directory.path(), &node, &history);
+    }
+}
+
+#[test]
+fn damage_counts_after_a_restart_with_an_empty_damaged_or_earlier_list() {
+    let (history, original) = write_long_history();
+    damage_record(original.path(), &find_records(original.path(), RecordKind::Block)[9]);
+    let list_of_version_0_3_0 = [&[0][..], &0u64.to_le_bytes(), &10u64.to_le_bytes()].concat();
+    for list in [&[][..], &[0xff; 40], &list_of_version_0_3_0] {
+        let directory = copy_directory(original.path());
+        fs::write(directory.path().join("pending.repairs"), list).unwrap();
+        let node = TestNode::open(directory.path(), build_options());
+        assert!(node.storage.ledger.get_status().has_local_damage());
+        repair_known_damage(directory.path(), &node, &history);
+    }
+}
+
+#[test]
+fn damage_beyond_the_capacity_of_the_queue_is_repaired() {
+    let (history, directory) = write_long_history();
+    let blocks = find_records(directory.path(), RecordKind::Block);
+    let heights = (2..100).step_by(6);
+    heights.clone().for_each(|height| damage_record(directory.path(), &blocks[height - 1]));
+    let options = StorageOptions { max_queued_repairs: 4, ..build_options() };
+    let node = TestNode::open(directory.path(), options);
+    for height in heights {
+        node.storage.ledger.read_blocks(Epoch(0), Height(height as u64), 0).unwrap_err();
+    }
+    assert_eq!(node.storage.ledger.get_status().damaged_block_count, 4);
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+#[test]
+fn index_page_and_the_blocks_that_its_rebuild_needs_are_repaired_without_the_scrubber() {
+    let (history, directory) = write_long_history();
+    damage_record(directory.path(), &find_records(directory.path(), RecordKind::Block)[3]);
+    flip_bit(&directory.path().join("index/tree-00.table"), 20);
+    let node = TestNode::open(directory.path(), build_options());
+    node.storage.ledger.get_reader().read_leaves(0..1, 1, |_, _| false).unwrap_err();
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+#[test]
+fn damaged_certificate_fails_the_read_and_is_repaired() {
+    let (history, directory) = write_long_history();
+    damage_record(directory.path(), &find_records(directory.path(), RecordKind::Certificate)[9]);
+    let node = TestNode::open(directory.path(), build_options());
+    let header = history.get_block(Epoch(0), Height(10)).block.header;
+    node.storage.ledger.get_reader().read_certificates_after(&header).unwrap_err();
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+#[test]
+fn blocks_are_repaired_although_their_rows_are_damaged_too() {
+    let mut history = History::with_blocks(30);
+    history.add_empty_blocks(2);
+    history.add_blocks(2);
+    history.end_epoch();
+    history.add_empty_blocks(1);
+    history.add_blocks(330);
+    let original = tempdir().unwrap();
+    history.write_to(original.path(), history.commits.len());
+    let faults: [fn(&Path); 3] = [
+        |directory| (0..3).for_each(|it| fs::remove_file(get_segment_path(directory, it)).unwrap()),
+        // The last block of the page, and the first one after it.
+        |directory| {
+            let blocks = find_records(directory, RecordKind::Block);
+            blocks[126..128].iter().for_each(|block| damage_record(directory, block));
+        },
+        |directory| {
+            damage_record(directory, &find_records(directory, RecordKind::Block)[3]);
+            flip_bit(&directory.join("index/submissions.table"), 20);
+        },
+    ];
+    std::thread::scope(|scope| {
+        for apply_fault in faults {
+            let (directory, history) = (copy_directory(original.path()), &history);
+            scope.spawn(move || {
+                apply_fault(directory.path());
+                flip_bit(&directory.path().join("index/blocks.table"), 100);
+                let node = TestNode::open(directory.path(), enable_scrubber(build_options()));
+                let ledger = &node.storage.ledger;
+                wait_until("a pass has ended", || ledger.get_status().scrub_pass_total > 0);
+                repair_known_damage(directory.path(), &node, history);
+                drop(node);
+                fs::remove_dir_all(directory.path().join("index")).unwrap();
+                let node = TestNode::open(directory.path(), build_options());
+                assert!(!node.storage.has_lost_records);
+                history.assert_matches(&node.storage.ledger);
+            });
+        }
+    });
+}
+
+#[test]
+fn last_index_page_is_rebuilt_although_the_log_lacks_the_last_certificate() {
+    let (mut history, directory) = (History::with_blocks(3), tempdir().unwrap());
+    history.add_entries(build_stream(0, 0), &["entry"; 200]);
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..build_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    node.commit(&history.commits[..3]);
+    node.append(build_records(&history.commits[3])[..1].to_vec()).unwrap();
+    node.storage.ledger_writer.apply_commit(&history.commits[3]).unwrap();
+    drop(node);
+    flip_bit(&directory.path().join("index/tree-00.table"), 20);
+    let node = TestNode::open(directory.path(), build_options());
+    read_all_leaves(&node.storage.ledger).unwrap_err();
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+#[test]
+fn repair_fails_while_the_log_directory_is_missing() {
+    let (history, directory) = write_long_history();
+    let node = TestNode::open(directory.path(), build_options());
+    fs::remove_dir_all(directory.path().join("log")).unwrap();
+    let ledger = &node.storage.ledger;
+    ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+    ledger.repair_block(history.get_block(Epoch(0), Height(10))).unwrap_err();
+    assert!(ledger.get_status().has_local_damage());
+}

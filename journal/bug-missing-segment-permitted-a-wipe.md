@@ -1,0 +1,16 @@
+# A missing segment went unnoticed, and permitted a wipe
+
+**Found by** the developers, from reading. An independent model tester of durability reproduced it.
+
+**How it showed.** A sealed segment was deleted on three of four nodes. The runbook's check permitted wiping the fourth, after which no log had position 0.
+
+**Cause.** Only a read or the start of a scrubber's pass noticed a missing file, and a pass takes up to 7 days.
+
+**Fix.** A thread that always runs compares the length of each unarchived segment and table file with the expected one, twice a second. A file that is missing, has shrunk or cannot be
+inspected is listed as damaged. Polling also sees what `inotify` does not, such as an unmount or another client of a network file system.
+
+Altered bytes still need a read, the scrubber or an audit. Finding them means reading the whole copy.
+
+**Cost.** One `stat` per local file and search. The pause between searches is ten times their duration, up to 16 s.
+
+**Test.** `missing_and_truncated_files_are_found_without_a_read_or_the_scrubber` in `crates/storage/tests/storage/known_damage.rs`.
