@@ -1,5 +1,7 @@
 # One synchronous write per vote
 
+This design was withdrawn: see [the bug that it caused](bug-acknowledged-blocks-outside-the-log.md).
+
 ## Problem
 
 A vote waited for the log and then for the counter. On separate machines the two took 5 to 8 ms of each round. The log's write also

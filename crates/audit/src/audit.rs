@@ -214,6 +214,9 @@ impl Comparison {
             .min_by_key(|copy| copy.get_size());
         match highest.zip(shortest) {
             Some((expected, copy)) if copy.get_size() < expected.certificate.checkpoint().size => {
+                if copy.lacks_attachments {
+                    return Err(AuditError::MissingAttachments { name: copy.name.clone() }.into());
+                }
                 let (name, size, origin) = (&copy.name, copy.get_size(), &expected.origin);
                 let expected_size = expected.certificate.checkpoint().size;
                 let mut description =

@@ -35,6 +35,7 @@ pub(crate) struct LedgerCopy {
     pub name: String,
     pub fraction: f64,
     pub is_archive: bool,
+    pub lacks_attachments: bool,
     /// Absent if the source is an archive or a running node's API.
     data_directory: Option<PathBuf>,
     pipeline: Pipeline,
@@ -74,6 +75,7 @@ impl LedgerCopy {
             recent_records: VecDeque::new(),
             uncommitted_bytes: 0,
             has_torn_tail: false,
+            lacks_attachments: false,
             lacks_later_segments: false,
             has_read_source: false,
             has_ended: false,
@@ -130,8 +132,9 @@ impl LedgerCopy {
     fn queue_unlogged_blocks(&mut self) {
         self.has_read_source = true;
         let path = self.data_directory.as_ref().filter(|_| !self.lacks_later_segments);
-        let blocks = path.iter().flat_map(|path| read_unlogged_blocks(path, &self.replay));
-        let mut items = Vec::from_iter(blocks.map(|full_block| {
+        let blocks = path.map_or(Some(Vec::new()), |path| read_unlogged_blocks(path, &self.replay));
+        self.lacks_attachments = blocks.is_none();
+        let mut items = Vec::from_iter(blocks.into_iter().flatten().map(|full_block| {
             let batches = full_block.batches.iter().map(|batch| batch.encoded().clone()).collect();
             let content = Content::Block(StoredBlock { block: full_block.block.clone(), batches });
             hash_item(Item { content, offset: None, sender: None, fraction: 1.0 })
@@ -247,6 +250,7 @@ impl LedgerCopy {
             entry_count: self.get_size(),
             uncertified_entry_count: self.locate_defect(None) - self.get_size(),
             has_torn_tail: self.has_torn_tail,
+            lacks_attachments: self.lacks_attachments,
             lacks_later_segments: self.lacks_later_segments,
             is_archive: self.is_archive,
         }

@@ -12,6 +12,11 @@ pub enum AuditError {
     Client(#[from] nuvale_client::Error),
     #[error("{name} does not serve block {height} of epoch {epoch}: audit another node")]
     MissingBlock { name: String, epoch: Epoch, height: Height },
+    #[error(
+        "{name} ends before a receipt or an earlier audit, and has log.dirty, so its last blocks may \
+         be in a counter file that the audit cannot read: start its node, and audit again"
+    )]
+    MissingAttachments { name: String },
     #[error("the audit checkpoint is invalid: {0}")]
     InvalidCheckpoint(VerifyError),
     #[error("the receipts have more than {limit} {what}: supply the newest receipt of each bank")]

@@ -36,8 +36,12 @@ impl Report {
         let size = self.verified.checkpoint.size;
         let mut longest_copies = self.copies.iter().filter(|copy| copy.entry_count >= size);
         self.count_uncertified_entries() > 0
-            || longest_copies
-                .all(|copy| copy.has_torn_tail || copy.lacks_later_segments || copy.is_archive)
+            || longest_copies.all(|copy| {
+                copy.has_torn_tail
+                    || copy.lacks_attachments
+                    || copy.lacks_later_segments
+                    || copy.is_archive
+            })
     }
 }
 
@@ -63,6 +67,8 @@ pub struct CopySummary {
     pub uncertified_entry_count: u64,
     /// Whether the log ends in an incomplete write (R5).
     pub has_torn_tail: bool,
+    /// Whether release 0.3.0 may have left the last blocks in a counter file that the audit cannot read (S3).
+    pub lacks_attachments: bool,
     /// Whether the last record says that the log continues in another segment.
     pub lacks_later_segments: bool,
     /// An archive lacks the newest segments.

@@ -1,29 +1,24 @@
-//! The counter on disk: two slots that are overwritten in turn, and then a ring of the counters that
-//! came with an attachment (E8). No write touches the newest counter, so a torn one leaves it intact.
+//! The counter on disk: two slots that are overwritten in turn. No write touches the newest counter, so a
+//! torn one leaves it intact. A slot has two copies, so a damaged page does not bring an old counter back.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_types::{Digest, LedgerId, PublicKey, generate_random_bytes};
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
+use crate::Counter;
+use crate::counter_content::{Content, has_downgrade_guards};
 use crate::counter_record::{
-    Content, Owner, PAGE_BYTES, RING_START, Record, SLOT_COUNT, get_record_bytes,
+    HEADER_BYTES, MAGIC, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT, SLOTS_START,
 };
-use crate::record_buffer::RecordBuffer;
-use crate::{Counter, MAX_ATTACHMENT_BYTES, RETAINED_ATTACHMENT_BYTES};
 
 pub(crate) const FILE_NAME: &str = "counter";
-/// The file grows by this many zeros at a time, so that few writes change file system metadata, and
-/// none does once the ring has wrapped.
-const GROWTH_BYTES: usize = 512 << 10;
-/// Besides what it retains, the ring has room for the record being written and for an unused end.
-const RING_END: usize =
-    RING_START + RETAINED_ATTACHMENT_BYTES + 2 * get_record_bytes(MAX_ATTACHMENT_BYTES);
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The enclave of a killed host can take a moment to exit and release the lock.
 const LOCK_ATTEMPT_COUNT: u32 = 100;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -47,38 +42,65 @@ pub fn create_counter(directory: &Path, key: PublicKey) -> io::Result<()> {
     file.write_slot((Counter::default(), Owner::new(key, LedgerId::ZERO)))
 }
 
-/// Calls `replace_key`, which durably installs `key`, which has never signed, and then gives it
-/// a fresh counter (R2). Fails before the call if an enclave is using `directory`.
+/// Gives `key`, which has never signed, a fresh counter (R2), and then calls `replace_key`, which durably
+/// installs it. In between, the enclave refuses to start. Fails if an enclave is using `directory`.
 pub fn reset_counter(
     directory: &Path,
     key: PublicKey,
     replace_key: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     let mut file = CounterFile::open(directory)?;
-    replace_key()?;
-    // A damaged slot must not bring the previous key's counter back.
-    file.write_slot((Counter::default(), Owner::new(key, LedgerId::ZERO)))?;
-    file.write_slot((Counter::default(), Owner::new(key, LedgerId::ZERO)))
+    file.replace_owner(Counter::default(), key)?;
+    replace_key()
+}
+
+/// Gives the installed `key` the counter of one of `retired_keys`, with lost state (R2), because it may
+/// have signed with another file. Returns false, and changes nothing, if the counter is already its own.
+pub fn adopt_counter(
+    directory: &Path,
+    key: PublicKey,
+    retired_keys: &[PublicKey],
+) -> io::Result<bool> {
+    fs::metadata(directory.join(FILE_NAME))?;
+    let mut file = CounterFile::open(directory)?;
+    let is_owner = |key: &PublicKey| file.stored.is_some_and(|(_, it)| it.key.0 == *key.as_bytes());
+    if is_owner(&key) {
+        return Ok(false);
+    }
+    if !retired_keys.iter().any(is_owner) {
+        return Err(io::Error::other("the counter belongs to no earlier key of this node"));
+    }
+    file.replace_owner(Counter::from_lost_state(), key).map(|()| true)
 }
 
 /// Aligned for direct I/O.
 #[repr(align(4096))]
-struct Slot([u8; PAGE_BYTES]);
+struct Slot([u8; SLOT_BYTES]);
+
+impl Slot {
+    fn from_record(record: &Record) -> Self {
+        let (mut slot, header) = (Self([0; SLOT_BYTES]), record.encode(&[]));
+        slot.0
+            .chunks_mut(PAGE_BYTES)
+            .for_each(|page| page[..HEADER_BYTES].copy_from_slice(&header));
+        slot
+    }
+}
 
 pub(crate) struct CounterFile {
     writer: File,
     /// Of the counter, and of an unreadable predecessor that another process may be waiting for.
     locks: Vec<File>,
-    /// The newest durable counter.
+    /// The newest counter in the file.
     pub stored: Option<(Counter, Owner)>,
+    /// When the last write of this process succeeded.
+    pub written_at: Option<Instant>,
     secret: Digest,
     write_count: u64,
     next_slot_index: usize,
-    /// The slots that are damaged or of the first format, and so lack the secret.
-    stale_slot_count: usize,
-    ring_offset: usize,
-    file_bytes: usize,
-    /// A later write would store the vote of the failed one without its attachment.
+    /// The newest legacy slot, until both have the downgrade guard.
+    legacy_slot_index: Option<usize>,
+    /// R5: the process is about to exit.
     has_failed: bool,
 }
 
@@ -95,14 +117,18 @@ impl CounterFile {
             .mode(0o600)
             .open(&path)?;
         acquire_lock(&lock, &path)?;
+        // A killed predecessor may have left its last write in the page cache.
+        let sync_result = lock.sync_all();
+        // The pages of a failed write stay in the cache too, where no sync writes them again.
+        fadvise(&lock, 0, None, Advice::DontNeed).ok();
         let mut bytes = Vec::new();
         if let Err(error) = lock.read_to_end(&mut bytes).or_else(|_| lock.read_to_end(&mut bytes)) {
             return Self::replace_unreadable(directory, lock, error);
         }
-        // Reserves the ring's space, so that a full disk fails no vote. Not every file system can.
-        fallocate(&lock, FallocateFlags::KEEP_SIZE, 0, (RING_END + GROWTH_BYTES) as u64).ok();
-        // A killed predecessor may have left its last write in the page cache.
-        lock.sync_all()?;
+        sync_result?;
+        // Reserves the slots' space, so that a full disk delays no vote. Not every file system can.
+        let slots_bytes = (SLOT_COUNT * SLOT_BYTES) as u64;
+        fallocate(&lock, FallocateFlags::KEEP_SIZE, SLOTS_START as u64, slots_bytes).ok();
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
@@ -120,11 +146,11 @@ impl CounterFile {
             locks: vec![lock],
             stored: content.map(|it| (it.newest.counter, it.newest.owner)),
             secret: secret.unwrap_or_else(|| Digest(generate_random_bytes())),
-            write_count: content.map_or(0, |it| it.write_count),
+            write_count: content.map_or(0, |it| it.newest.write_count),
             next_slot_index: content.map_or(0, |it| (it.newest_slot_index + 1) % SLOT_COUNT),
-            stale_slot_count: content.map_or(SLOT_COUNT, |it| it.stale_slot_count),
-            ring_offset: content.map_or(RING_START, |it| it.ring_offset),
-            file_bytes: bytes.len(),
+            legacy_slot_index: (!has_downgrade_guards(&bytes))
+                .then(|| content.map_or(0, |it| it.newest_legacy_slot_index)),
+            written_at: None,
             has_failed: false,
         })
     }
@@ -158,61 +184,63 @@ impl CounterFile {
         }
     }
 
-    fn write_record(
-        &mut self,
-        (counter, owner): (Counter, Owner),
-        pages: &mut [u8],
-        attachment_bytes: usize,
-        offset: usize,
-    ) -> io::Result<()> {
+    /// R5: repeats a write that lacks space, as an overwrite can on a copy-on-write file system.
+    fn write_durably(&mut self, bytes: &[u8], offset: usize) -> io::Result<()> {
         if self.has_failed {
             return Err(io::Error::other("an earlier write has failed"));
         }
+        loop {
+            match self.write_pages(bytes, offset as u64) {
+                Err(error)
+                    if matches!(
+                        Errno::from_io_error(&error),
+                        Some(Errno::NOSPC | Errno::DQUOT)
+                    ) =>
+                {
+                    std::thread::sleep(FULL_DISK_RETRY_INTERVAL)
+                }
+                result => return result.inspect_err(|_| self.has_failed = true),
+            }
+        }
+    }
+
+    fn write_record(&mut self, (counter, owner): (Counter, Owner)) -> io::Result<()> {
         self.write_count += 1;
-        Record { write_count: self.write_count, counter, owner, secret: self.secret }
-            .encode(pages, attachment_bytes);
-        self.write_pages(pages, offset as u64).inspect_err(|_| self.has_failed = true)?;
-        self.file_bytes = self.file_bytes.max(offset + pages.len());
-        self.stored = Some((counter, owner));
+        let record = Record {
+            magic: MAGIC,
+            write_count: self.write_count,
+            counter,
+            owner,
+            secret: self.secret,
+        };
+        let offset = SLOTS_START + self.next_slot_index * SLOT_BYTES;
+        self.write_durably(&Slot::from_record(&record).0, offset)?;
+        self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
+        (self.stored, self.written_at) = (Some((counter, owner)), Some(Instant::now()));
         Ok(())
     }
 
     /// Returns once the counter is durable.
     pub(crate) fn write_slot(&mut self, stored: (Counter, Owner)) -> io::Result<()> {
-        // An earlier release would take a remaining slot of the first format for the newest counter.
-        let previous = self.stored.filter(|_| self.stale_slot_count == SLOT_COUNT);
-        for content in previous.into_iter().chain([stored]) {
-            let offset = self.next_slot_index * PAGE_BYTES;
-            self.write_record(content, &mut Slot([0; PAGE_BYTES]).0, 0, offset)?;
-            self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
-            self.stale_slot_count = self.stale_slot_count.saturating_sub(1);
+        // The counter moves only once no earlier release can take a legacy slot for it.
+        if let Some(newest_index) = self.legacy_slot_index.take() {
+            self.write_record(self.stored.unwrap_or(stored))?;
+            let guard = Slot::from_record(&Record::build_downgrade_guard());
+            for index in [(newest_index + 1) % SLOT_COUNT, newest_index] {
+                self.write_durably(&guard.0[..PAGE_BYTES], index * PAGE_BYTES)?;
+            }
         }
-        Ok(())
+        self.write_record(stored)
     }
 
-    /// E8: makes the counter and the attachment in `buffer` durable together, with one write.
-    pub(crate) fn write_ring(
-        &mut self,
-        (counter, owner): (Counter, Owner),
-        buffer: &mut RecordBuffer,
-    ) -> io::Result<()> {
-        // Each slot must lead to the ring, also for an earlier version, which then finds no counter.
-        while self.stale_slot_count > 0 {
-            self.write_slot(self.stored.unwrap_or((Counter::from_lost_state(), owner)))?;
-        }
-        let record_bytes = get_record_bytes(buffer.attachment_bytes);
-        let offset =
-            if self.ring_offset + record_bytes > RING_END { RING_START } else { self.ring_offset };
-        self.ring_offset = offset + record_bytes;
-        let (attachment_bytes, zero_count) = (
-            buffer.attachment_bytes,
-            if self.ring_offset > self.file_bytes { GROWTH_BYTES } else { 0 },
-        );
-        self.write_record((counter, owner), buffer.get_pages(zero_count), attachment_bytes, offset)
+    /// Writes both slots, so that no damage brings the previous key's counter back.
+    fn replace_owner(&mut self, counter: Counter, key: PublicKey) -> io::Result<()> {
+        (0..SLOT_COUNT)
+            .try_for_each(|_| self.write_slot((counter, Owner::new(key, LedgerId::ZERO))))
     }
 
     pub(crate) fn read_attachments(&self) -> io::Result<Vec<Vec<u8>>> {
-        let mut bytes = vec![0; self.file_bytes];
+        let mut bytes = vec![0; self.locks[0].metadata()?.len() as usize];
         self.locks[0].read_exact_at(&mut bytes, 0)?;
         Ok(Content::decode(&bytes).map_or_else(Vec::new, |content| content.copy_attachments()))
     }

@@ -6,21 +6,22 @@ use nuvale_types::{Digest, LedgerId, PublicKey};
 
 use crate::Counter;
 
-const MAGIC: [u8; 8] = *b"nuvcnt02";
-/// That format has no ring, and zeros in place of the fields that a ring needs.
-const FIRST_MAGIC: [u8; 8] = *b"nuvcnt01";
+/// Of releases 0.1.0 and 0.2.0, which have only the legacy slots.
+pub(crate) const FIRST_MAGIC: [u8; 8] = *b"nuvcnt01";
+/// Of release 0.3.0, which has the legacy slots and the ring.
+pub(crate) const RING_MAGIC: [u8; 8] = *b"nuvcnt02";
+pub(crate) const MAGIC: [u8; 8] = *b"nuvcnt03";
 pub(crate) const PAGE_BYTES: usize = 4096;
-/// One sector, which a disk writes atomically.
 pub(crate) const HEADER_BYTES: usize = 512;
 const DIGEST_OFFSET: usize = HEADER_BYTES - 32;
 /// Of the attachment's length and checksum, the secret and the owner.
 const TRAILER_OFFSET: usize = DIGEST_OFFSET - (4 + 4 + 32 + 64);
 pub(crate) const SLOT_COUNT: usize = 2;
+/// Each page of a slot has a copy of its record.
+pub(crate) const SLOT_BYTES: usize = 2 * PAGE_BYTES;
 pub(crate) const RING_START: usize = SLOT_COUNT * PAGE_BYTES;
-
-pub(crate) const fn get_record_bytes(attachment_bytes: usize) -> usize {
-    (HEADER_BYTES + attachment_bytes).next_multiple_of(PAGE_BYTES)
-}
+/// The end of the ring. Release 0.3.0 has reserved the space after it too.
+pub(crate) const SLOTS_START: usize = RING_START + (6 << 20) + 2 * PAGE_BYTES;
 
 /// The public key and the ledger that a counter belongs to. Each is zero until it is known, which in
 /// a file of version 0.1.0 is when the counter next moves.
@@ -36,8 +37,9 @@ impl Owner {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Record {
+    pub magic: [u8; 8],
     pub write_count: u64,
     pub counter: Counter,
     pub owner: Owner,
@@ -47,77 +49,41 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    /// Writes the header of `pages`, in which the attachment follows it.
-    pub fn encode(&self, pages: &mut [u8], attachment_bytes: usize) {
-        let (header, attachment) = pages.split_at_mut(HEADER_BYTES);
-        let checksum = crc_fast::crc32_iscsi(&attachment[..attachment_bytes]);
-        let mut content = encode(&(MAGIC, self.write_count, self.counter));
-        assert!(content.len() <= TRAILER_OFFSET);
-        content.resize(TRAILER_OFFSET, 0);
-        content.extend(encode(&(attachment_bytes as u32, checksum, self.secret, self.owner)));
-        content.extend(Digest::hash_parts(&[&content]).0);
-        header.copy_from_slice(&content);
+    /// Fills the legacy slots. Releases 0.2.0 and 0.3.0 refuse to start because of its owner, and release
+    /// 0.1.0 finds lost state in it.
+    pub fn build_downgrade_guard() -> Self {
+        Self {
+            magic: FIRST_MAGIC,
+            write_count: 1 << 62,
+            counter: Counter::from_lost_state(),
+            owner: Owner { key: Digest([0xff; 32]), ledger_id: LedgerId::ZERO },
+            secret: Digest::ZERO,
+        }
     }
 
-    /// Decodes the record at the start of `bytes`. Its attachment is `None` if that is torn or overwritten.
-    fn decode(bytes: &[u8]) -> Option<(Self, Option<&[u8]>)> {
+    /// Returns the header, which `attachment` must follow.
+    pub fn encode(&self, attachment: &[u8]) -> Vec<u8> {
+        let checksum = crc_fast::crc32_iscsi(attachment);
+        let mut content = encode(&(self.magic, self.write_count, self.counter));
+        assert!(content.len() <= TRAILER_OFFSET);
+        content.resize(TRAILER_OFFSET, 0);
+        content.extend(encode(&(attachment.len() as u32, checksum, self.secret, self.owner)));
+        content.extend(Digest::hash_parts(&[&content]).0);
+        content
+    }
+
+    /// Decodes the record at the start of `bytes`, and its attachment, if both are intact.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
         let (content, digest) = header.split_at(DIGEST_OFFSET);
-        let mut fields = content.strip_prefix(&MAGIC).or(content.strip_prefix(&FIRST_MAGIC))?;
+        let magic =
+            [MAGIC, RING_MAGIC, FIRST_MAGIC].into_iter().find(|it| content.starts_with(it))?;
         (Digest::hash_parts(&[content]).0 == digest).then_some(())?;
-        let (write_count, counter) = decode_prefix(&mut fields).ok()?;
+        let (write_count, counter) = decode_prefix(&mut &content[magic.len()..]).ok()?;
         let (length, checksum, secret, owner): (u32, u32, _, _) =
             decode_prefix(&mut &content[TRAILER_OFFSET..]).ok()?;
         let attachment =
-            rest.get(..length as usize).filter(|it| crc_fast::crc32_iscsi(it) == checksum);
-        Some((Self { write_count, counter, owner, secret }, attachment))
-    }
-}
-
-/// What a file with at least one intact slot holds.
-pub(crate) struct Content<'file> {
-    pub newest: Record,
-    /// Includes a torn record. A later write may complete that by chance, and must then outrank it.
-    pub write_count: u64,
-    pub newest_slot_index: usize,
-    pub stale_slot_count: usize,
-    /// The end of the ring's newest intact record.
-    pub ring_offset: usize,
-    attachments: Vec<&'file [u8]>,
-}
-
-impl<'file> Content<'file> {
-    pub fn decode(file: &'file [u8]) -> Option<Self> {
-        let decode_record = |offset: usize| Some((offset, Record::decode(&file[offset..])?));
-        let mut records: Vec<_> =
-            (0..file.len()).step_by(PAGE_BYTES).filter_map(decode_record).collect();
-        records.sort_by_key(|(_, (record, _))| record.write_count);
-        let &(offset, (slot, _)) = records.iter().rfind(|(offset, _)| *offset < RING_START)?;
-        let mut content = Self {
-            newest: slot,
-            write_count: slot.write_count,
-            newest_slot_index: offset / PAGE_BYTES,
-            stale_slot_count: SLOT_COUNT,
-            ring_offset: RING_START,
-            attachments: Vec::new(),
-        };
-        records
-            .retain(|(_, (record, _))| record.secret == slot.secret && slot.secret != Digest::ZERO);
-        for (offset, (record, attachment)) in records {
-            content.write_count = content.write_count.max(record.write_count);
-            if offset < RING_START {
-                content.stale_slot_count -= 1;
-            } else if let Some(attachment) = attachment {
-                content.attachments.push(attachment);
-                content.ring_offset = offset + get_record_bytes(attachment.len());
-                content.newest = std::cmp::max_by_key(content.newest, record, |it| it.write_count);
-            }
-        }
-        Some(content)
-    }
-
-    /// Oldest first.
-    pub fn copy_attachments(&self) -> Vec<Vec<u8>> {
-        self.attachments.iter().map(|attachment| attachment.to_vec()).collect()
+            rest.get(..length as usize).filter(|it| crc_fast::crc32_iscsi(it) == checksum)?;
+        Some((Self { magic, write_count, counter, owner, secret }, attachment))
     }
 }

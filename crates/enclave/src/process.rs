@@ -14,7 +14,7 @@ use nuvale_types::{LedgerId, NodeId, PublicKey};
 use crate::{Enclave, write_frame};
 
 /// Changes with the encoding of [`Identity`], of a request or of a response.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The enclave starts each connection with a frame that holds [`PROTOCOL_VERSION`], and then this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

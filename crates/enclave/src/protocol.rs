@@ -6,14 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::encode;
 use nuvale_types::{BlockId, Digest, Epoch, Header, Height, Signature, Statement, View};
 
-use crate::counter_record::{HEADER_BYTES, PAGE_BYTES};
-
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
-pub const MAX_ATTACHMENT_BYTES: usize = 1 << 20;
-/// E8: the enclave keeps at least this many bytes of the newest attachments...
-pub const RETAINED_ATTACHMENT_BYTES: usize = 4 << 20;
-/// ...of which each counts for this many more than its length.
-pub const ATTACHMENT_OVERHEAD_BYTES: usize = HEADER_BYTES + PAGE_BYTES;
 
 /// The enclave's durable state. It only moves forward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -59,7 +52,7 @@ pub enum Request {
     GetCounter,
     Propose(Box<Header>),
     /// `headers` form a chain in one view. The enclave votes for the last `vote_count` of them. The
-    /// others link those to its last vote. The next frame is the attachment (E8), which may be empty.
+    /// others link those to its last vote.
     Vote {
         headers: Vec<Header>,
         vote_count: u32,
@@ -90,6 +83,10 @@ pub enum Request {
     },
     /// E8.
     GetAttachments,
+    /// C8: like `GetCounter`, and writes the counter again unless a write has succeeded within `max_age_ms`.
+    CheckWrite {
+        max_age_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -131,7 +128,7 @@ pub fn write_frame(mut writer: impl Write, value: &impl BorshSerialize) -> io::R
     writer.write_all(&encode(&encode(value)))
 }
 
-pub(crate) fn read_frame_length(mut reader: impl Read, max_bytes: usize) -> io::Result<usize> {
+fn read_frame_length(mut reader: impl Read, max_bytes: usize) -> io::Result<usize> {
     let mut length = [0; 4];
     reader.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;

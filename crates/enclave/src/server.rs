@@ -1,17 +1,16 @@
 //! Serves the signing rules over sockets, and makes the counter durable before each response.
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 
 use nuvale_types::{Digest, Epoch, LedgerId, SigningKey, View};
 use parking_lot::Mutex;
 
 use crate::counter_file::{CounterFile, FILE_NAME};
 use crate::counter_record::Owner;
-use crate::protocol::read_frame_length;
-use crate::record_buffer::RecordBuffer;
-use crate::{Counter, MAX_ATTACHMENT_BYTES, Request, Response, Signer, read_frame, write_frame};
+use crate::{Counter, Request, Response, Signer, read_frame, write_frame};
 
 /// Connections may be served concurrently, so that a proposal never waits for a vote's fsync.
 pub struct Enclave {
@@ -57,16 +56,16 @@ impl Enclave {
     /// Answers requests until the host disconnects or sends a malformed frame. An error is a failed
     /// write of the counter, after which the process must exit (R5).
     pub fn serve_connection(&self, stream: &UnixStream) -> io::Result<()> {
-        let (mut reader, mut buffer) = (BufReader::new(stream), RecordBuffer::new()?);
-        while let Ok(request) = read_request(&mut reader, &mut buffer) {
-            if write_frame(stream, &self.handle_request(&request, &mut buffer)?).is_err() {
+        let mut reader = BufReader::new(stream);
+        while let Ok(request) = read_frame(&mut reader) {
+            if write_frame(stream, &self.handle_request(&request)?).is_err() {
                 break;
             }
         }
         Ok(())
     }
 
-    fn handle_request(&self, request: &Request, buffer: &mut RecordBuffer) -> io::Result<Response> {
+    fn handle_request(&self, request: &Request) -> io::Result<Response> {
         let is_covered = match request {
             Request::GetAttachments => {
                 return self.file.lock().read_attachments().map(Response::Attachments);
@@ -82,28 +81,26 @@ impl Enclave {
         if is_covered {
             return Ok(self.signer.lock().handle_request(request));
         }
-        // E8: the lock keeps another request from storing a vote without its attachment.
         let (mut file, mut signer) = (self.file.lock(), self.signer.lock());
         let (response, counter) = (signer.handle_request(request), *signer.counter());
         drop(signer);
-        if buffer.attachment_bytes > 0 && matches!(response, Response::Signed { .. }) {
-            file.write_ring((counter, self.owner), buffer)?;
-        } else if file.stored.is_none_or(|(stored_counter, _)| stored_counter != counter) {
-            file.write_slot((counter, self.owner))?;
+        let write_age = file.written_at.map_or(Duration::MAX, |time| time.elapsed());
+        let needs_write = match *request {
+            Request::GetCounter => false,
+            Request::CheckWrite { max_age_ms } => {
+                write_age >= Duration::from_millis(max_age_ms.into())
+            }
+            // What this process has only read may be the cached pages of a failed write.
+            _ => file.written_at.is_none(),
+        };
+        match file.stored.filter(|(stored_counter, _)| *stored_counter == counter) {
+            None => file.write_slot((counter, self.owner))?,
+            Some(stored) if needs_write => file.write_slot(stored)?,
+            Some(_) => {}
         }
         *self.durable_view.lock() = Some((counter.epoch, counter.view));
         Ok(response)
     }
-}
-
-/// Leaves the request's attachment in `buffer`.
-fn read_request(mut reader: impl Read, buffer: &mut RecordBuffer) -> io::Result<Request> {
-    let request = read_frame(&mut reader)?;
-    let length = match request {
-        Request::Vote { .. } => read_frame_length(&mut reader, MAX_ATTACHMENT_BYTES)?,
-        _ => 0,
-    };
-    reader.read_exact(buffer.resize_attachment(length)).map(|()| request)
 }
 
 /// A counter that has signed nothing may change its ledger, as after a correction of the genesis.

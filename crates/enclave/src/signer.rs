@@ -57,7 +57,9 @@ impl Signer {
                     Statement::ViewStart { view, base_height, base_digest },
                 )?]
             }
-            Request::GetCounter => return Ok(self.get_counter_response()),
+            Request::GetCounter | Request::CheckWrite { .. } => {
+                return Ok(self.get_counter_response());
+            }
             // Only a counter file has any.
             Request::GetAttachments => return Ok(Response::Attachments(Vec::new())),
             Request::DeclareLostState => {

@@ -1,141 +1,123 @@
-//! E8: a vote and its attachment are durable together, or not at all.
+//! The counter files of earlier releases, and the attachments that release 0.3.0 left in them (E8).
 
 use std::fs;
 use std::os::unix::net::UnixStream;
 
-use nuvale_enclave::{
-    ATTACHMENT_OVERHEAD_BYTES, Enclave, MAX_ATTACHMENT_BYTES, RETAINED_ATTACHMENT_BYTES, Request,
-    Response, create_counter, read_counter, read_frame, write_frame,
-};
+use nuvale_enclave::fixtures::{encode_first_slot, encode_ring_file};
+use nuvale_enclave::{Counter, Enclave, Request, Response, read_counter, read_frame, write_frame};
 use nuvale_types::fixtures::derive_enclave_key;
-use nuvale_types::{
-    BlockRef, Checkpoint, Digest, Epoch, FORMAT_VERSION, Header, Height, NodeId, View,
-};
+use nuvale_types::{Digest, Epoch, NodeId, View};
 use tempfile::TempDir;
+
+const PAGE_BYTES: usize = 4096;
+const SECRET: Digest = Digest([1; 32]);
 
 struct CounterDirectory(TempDir);
 
 impl CounterDirectory {
-    fn new() -> Self {
+    fn new(bytes: &[u8]) -> Self {
         let directory = TempDir::new().unwrap();
-        create_counter(directory.path(), derive_enclave_key(NodeId(0)).public_key()).unwrap();
+        fs::write(directory.path().join("counter"), bytes).unwrap();
         Self(directory)
     }
 
-    /// Starts an enclave for one vote. Returns whether it signs.
-    fn cast_vote(&self, view: u64, attachment: &[u8]) -> bool {
-        let (digest, checkpoint) = (Digest::ZERO, Checkpoint::empty());
-        let header = Header {
-            format_version: FORMAT_VERSION,
-            ledger_id: digest,
-            epoch: Epoch(0),
-            view: View(view),
-            height: Height(1),
-            parent: digest,
-            batch_list_digest: digest,
-            checkpoint,
-            prepared: BlockRef { height: Height(0), digest, checkpoint },
-            timestamp_ms: 0,
-        };
+    /// Starts an enclave for one request, and returns the file's bytes afterward.
+    fn apply_request(&self, request: &Request) -> Vec<u8> {
         let enclave =
-            Enclave::open(derive_enclave_key(NodeId(0)), digest, false, self.0.path()).unwrap();
+            Enclave::open(derive_enclave_key(NodeId(0)), Digest::ZERO, false, self.0.path())
+                .unwrap();
         let (host, server) = UnixStream::pair().unwrap();
         let thread = std::thread::spawn(move || enclave.serve_connection(&server));
-        write_frame(&host, &Request::Vote { headers: vec![header], vote_count: 1 }).unwrap();
-        let response = borsh::to_writer(&host, attachment).and_then(|()| read_frame(host));
+        write_frame(&host, request).unwrap();
+        assert!(!matches!(read_frame(host).unwrap(), Response::Refused(_)));
         thread.join().unwrap().unwrap();
-        matches!(response, Ok(Response::Signed { .. }))
+        fs::read(self.0.path().join("counter")).unwrap()
     }
 
-    /// The counter's view and the attachments.
-    fn read_state(&self) -> (u64, Vec<Vec<u8>>) {
-        let (counter, attachments) = read_counter(self.0.path()).unwrap().unwrap();
-        (counter.view.0, attachments)
-    }
-
-    fn edit_file(&self, edit: impl FnOnce(&mut Vec<u8>)) {
-        let path = self.0.path().join("counter");
-        let mut bytes = fs::read(&path).unwrap();
-        edit(&mut bytes);
-        fs::write(path, bytes).unwrap();
+    fn read_state(&self) -> (Counter, Vec<Vec<u8>>) {
+        read_counter(self.0.path()).unwrap().unwrap()
     }
 }
 
+fn build_counter(view: u64) -> Counter {
+    Counter { view: View(view), ..Counter::default() }
+}
+
 #[test]
-fn the_newest_attachments_outlast_restarts_in_a_file_of_bounded_length() {
-    let (directory, mut sent) = (CounterDirectory::new(), Vec::new());
-    for (view, length) in (1..50).zip([MAX_ATTACHMENT_BYTES, 1, 700_000, 3584].into_iter().cycle())
-    {
-        sent.push(vec![view as u8; length]);
-        assert!(directory.cast_vote(view, &sent[sent.len() - 1]));
-        let mut total_bytes = 0;
-        let retained = sent.iter().rev().take_while(|attachment| {
-            total_bytes += attachment.len() + ATTACHMENT_OVERHEAD_BYTES;
-            total_bytes <= RETAINED_ATTACHMENT_BYTES
-        });
-        let (stored_view, attachments) = directory.read_state();
-        assert!(
-            stored_view == view && attachments.ends_with(&sent[sent.len() - retained.count()..]),
-            "view {view}"
-        );
+fn a_conversion_keeps_the_counter_and_the_attachments_wherever_it_is_interrupted() {
+    let old = encode_ring_file(SECRET, &[(build_counter(1), b"a"), (build_counter(2), b"b")]);
+    let expected = (build_counter(2), vec![b"a".to_vec(), b"b".to_vec()]);
+    let directory = CounterDirectory::new(&old);
+    assert_eq!(directory.read_state(), expected);
+    let new = directory.apply_request(&Request::CheckWrite { max_age_ms: 0 });
+    // The older legacy slot is the first one, so the guards are written in the order of their offsets.
+    for written_bytes in [0, 100, PAGE_BYTES, PAGE_BYTES + 100, 2 * PAGE_BYTES] {
+        let (mut bytes, unwritten) = (new.clone(), written_bytes..2 * PAGE_BYTES);
+        bytes[unwritten.clone()].copy_from_slice(&old[unwritten]);
+        assert_eq!(CounterDirectory::new(&bytes).read_state(), expected, "{written_bytes} bytes");
     }
-    directory.edit_file(|bytes| assert!(bytes.len() < 7 << 20));
 }
 
 #[test]
 fn a_torn_attachment_takes_its_vote_with_it_for_good() {
-    let directory = CounterDirectory::new();
-    assert!(directory.cast_vote(1, b"first") && directory.cast_vote(3, &[7; 10_000]));
-    let flip_bit = || directory.edit_file(|bytes| bytes[5 * 4096] ^= 1);
-    flip_bit();
-    assert_eq!(directory.read_state(), (1, vec![b"first".to_vec()]));
-    assert!(directory.cast_vote(2, b""));
-    flip_bit();
-    assert_eq!(directory.read_state().0, 2);
-}
-
-#[test]
-fn a_refused_or_oversized_request_stores_nothing() {
-    let directory = CounterDirectory::new();
-    assert!(directory.cast_vote(2, b"kept"));
-    assert!(!directory.cast_vote(1, b"stale view"));
-    assert!(!directory.cast_vote(3, &vec![0; MAX_ATTACHMENT_BYTES + 1]));
-    assert_eq!(directory.read_state(), (2, vec![b"kept".to_vec()]));
+    let votes = [(build_counter(1), &b"first"[..]), (build_counter(3), &[7; 10_000])];
+    let mut bytes = encode_ring_file(SECRET, &votes);
+    bytes[5 * PAGE_BYTES] ^= 1;
+    let directory = CounterDirectory::new(&bytes);
+    assert_eq!(directory.read_state(), (build_counter(1), vec![b"first".to_vec()]));
+    let mut bytes = directory.apply_request(&Request::Report { epoch: Epoch(0), view: View(2) });
+    bytes[5 * PAGE_BYTES] ^= 1;
+    let (counter, _) = CounterDirectory::new(&bytes).read_state();
+    assert_eq!((counter.view, counter.has_lost_state), (View(2), false));
 }
 
 #[test]
 fn an_attachment_cannot_imitate_a_record() {
-    let [directory, forger] = [(); 2].map(|()| CounterDirectory::new());
-    (0..20).for_each(|_| assert!(forger.cast_vote(1, b"old")));
-    forger.edit_file(|bytes| assert!(directory.cast_vote(9, &bytes[512..])));
-    assert_eq!(directory.read_state().0, 9);
+    let forged = encode_ring_file(Digest([2; 32]), &[(build_counter(1), &b"old"[..]); 20]);
+    let bytes = encode_ring_file(SECRET, &[(build_counter(9), &forged[512..])]);
+    assert_eq!(CounterDirectory::new(&bytes).read_state().0, build_counter(9));
 }
 
 #[test]
 fn either_slot_leads_to_the_ring() {
     for slot_index in 0..2 {
-        let directory = CounterDirectory::new();
-        assert!(directory.cast_vote(1, b"block"));
-        directory.edit_file(|bytes| bytes[slot_index * 4096 + 20] ^= 1);
-        assert_eq!(directory.read_state(), (1, vec![b"block".to_vec()]));
+        let mut bytes = encode_ring_file(SECRET, &[(build_counter(1), b"block")]);
+        bytes[slot_index * PAGE_BYTES + 20] ^= 1;
+        let expected = (build_counter(1), vec![b"block".to_vec()]);
+        assert_eq!(CounterDirectory::new(&bytes).read_state(), expected);
     }
 }
 
 #[test]
 fn the_first_write_leaves_no_old_counter_for_an_earlier_release() {
-    for attachment in [&b""[..], b"block"] {
-        let directory = CounterDirectory::new();
-        directory.edit_file(|bytes| {
-            bytes[..8].copy_from_slice(b"nuvcnt01");
-            bytes[376..416].fill(0);
-            let digest = Digest::hash_parts(&[&bytes[..480]]);
-            bytes[480..512].copy_from_slice(&digest.0);
-            bytes.extend_from_within(..4096);
-        });
-        assert!(directory.cast_vote(1, attachment));
-        assert_eq!(directory.read_state().0, 1);
-        directory.edit_file(|bytes| {
-            assert!(bytes.chunks(4096).take(2).all(|slot| slot.starts_with(b"nuvcnt02")))
-        });
+    let first_file = [1, 2].map(|count| encode_first_slot(count, build_counter(count))).concat();
+    for old in [first_file, encode_ring_file(SECRET, &[(build_counter(2), b"block")])] {
+        let directory = CounterDirectory::new(&old);
+        let bytes = directory.apply_request(&Request::Report { epoch: Epoch(0), view: View(3) });
+        assert_eq!(directory.read_state().0.view, View(3));
+        for slot in bytes.chunks(PAGE_BYTES).take(2) {
+            let counter: Counter = borsh::BorshDeserialize::deserialize(&mut &slot[16..]).unwrap();
+            assert!(slot.starts_with(b"nuvcnt01") && counter.has_lost_state);
+            assert_eq!(slot[416..448], [0xff; 32], "the owner's key");
+        }
     }
+}
+
+#[test]
+fn a_counter_that_an_earlier_release_has_overwritten_is_lost_state() {
+    let ring_file = encode_ring_file(SECRET, &[(build_counter(2), b"block")]);
+    let converted =
+        CounterDirectory::new(&ring_file).apply_request(&Request::CheckWrite { max_age_ms: 0 });
+    for mut bytes in [ring_file, converted] {
+        let counter = Counter { has_lost_state: true, ..build_counter(5) };
+        bytes[..PAGE_BYTES].copy_from_slice(&encode_first_slot(1, counter));
+        assert!(CounterDirectory::new(&bytes).read_state().0.has_lost_state);
+    }
+}
+
+#[test]
+fn an_interrupted_conversion_by_release_0_3_0_is_no_lost_state() {
+    let mut bytes = encode_ring_file(SECRET, &[]);
+    bytes[..PAGE_BYTES].copy_from_slice(&encode_first_slot(1, Counter::default()));
+    assert_eq!(CounterDirectory::new(&bytes).read_state().0, Counter::default());
 }

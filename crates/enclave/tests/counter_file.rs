@@ -1,9 +1,9 @@
 //! What the counter file holds after a restart, observed through the enclave's socket.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::Shutdown;
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
@@ -14,7 +14,7 @@ use nuvale_types::fixtures::derive_enclave_key;
 use nuvale_types::{Digest, Epoch, NodeId, View};
 use tempfile::TempDir;
 
-const SLOT_BYTES: u64 = 4096;
+const PAGE_BYTES: usize = 4096;
 
 fn open_enclave(directory: &Path) -> std::io::Result<Enclave> {
     Enclave::open(derive_enclave_key(NodeId(0)), Digest::ZERO, false, directory)
@@ -54,9 +54,25 @@ fn build_counter(last_view: u64) -> TempDir {
     directory
 }
 
-fn damage_slot(directory: &Path, slot_index: u64) {
-    let file = OpenOptions::new().write(true).open(directory.join("counter")).unwrap();
-    file.write_all_at(b"torn", slot_index * SLOT_BYTES + 20).unwrap();
+/// The file before and after the write of `view`, and the pages that the write has changed.
+fn record_write(view: u64) -> (Vec<u8>, Vec<u8>, Range<usize>) {
+    let directory = build_counter(view - 1);
+    let read_file = || fs::read(directory.path().join("counter")).unwrap();
+    let before = read_file();
+    call_enclave(directory.path(), Request::Report { epoch: Epoch(0), view: View(view) });
+    let after = read_file();
+    let pages = || before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES));
+    let first_page = pages().position(|(old, new)| old != new).unwrap();
+    let last_page = pages().rposition(|(old, new)| old != new).unwrap();
+    (before, after, first_page * PAGE_BYTES..(last_page + 1) * PAGE_BYTES)
+}
+
+/// The view of the counter in `bytes`, and whether it has lost state.
+fn decode_file(bytes: &[u8]) -> (u64, bool) {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("counter"), bytes).unwrap();
+    let counter = read_counter(directory.path());
+    (counter.view.0, counter.has_lost_state)
 }
 
 #[test]
@@ -69,18 +85,54 @@ fn the_newest_counter_survives_a_restart() {
 
 #[test]
 fn a_torn_write_leaves_the_previous_counter() {
-    for (last_view, newest_slot_index) in [(2, 0), (3, 1)] {
-        let directory = build_counter(last_view);
-        damage_slot(directory.path(), newest_slot_index);
-        assert_eq!(read_counter(directory.path()).view, View(last_view - 1));
+    for view in [2, 3] {
+        let (mut bytes, after, written) = record_write(view);
+        let prefix = written.start..written.start + 100;
+        bytes[prefix.clone()].copy_from_slice(&after[prefix]);
+        assert_eq!(decode_file(&bytes), (view - 1, false));
+        bytes[written].fill(0xa5);
+        assert_eq!(decode_file(&bytes), (view - 1, false));
     }
+}
+
+#[test]
+fn damage_to_any_page_of_a_completed_write_leaves_the_newest_counter() {
+    for view in [2, 3] {
+        let (_, after, written) = record_write(view);
+        for offset in written.step_by(PAGE_BYTES) {
+            let mut bytes = after.clone();
+            bytes[offset + 20] ^= 1;
+            assert_eq!(decode_file(&bytes), (view, false));
+            bytes[offset..][..PAGE_BYTES].fill(0);
+            assert_eq!(decode_file(&bytes), (view, false));
+        }
+    }
+}
+
+/// The file reverts after the start, as the cached pages of a failed write do at a power loss.
+#[test]
+fn a_counter_that_a_start_has_read_is_written_again_before_a_signature() {
+    let (durable, cached, _) = record_write(2);
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("counter"), cached).unwrap();
+    let enclave = open_enclave(directory.path()).unwrap();
+    fs::write(directory.path().join("counter"), durable).unwrap();
+    let (host, server) = UnixStream::pair().unwrap();
+    write_frame(&host, &Request::Report { epoch: Epoch(0), view: View(2) }).unwrap();
+    host.shutdown(Shutdown::Write).unwrap();
+    enclave.serve_connection(&server).unwrap();
+    assert!(matches!(read_frame(host).unwrap(), Response::Signed { .. }));
+    drop(enclave);
+    assert_eq!(read_counter(directory.path()).view, View(2));
 }
 
 #[test]
 fn a_missing_or_unreadable_counter_is_lost_state() {
     let [missing, unreadable] = [(); 2].map(|()| build_counter(3));
     fs::remove_file(missing.path().join("counter")).unwrap();
-    (0..2).for_each(|slot_index| damage_slot(unreadable.path(), slot_index));
+    let mut bytes = fs::read(unreadable.path().join("counter")).unwrap();
+    bytes.chunks_mut(PAGE_BYTES).for_each(|page| page[20] ^= 1);
+    fs::write(unreadable.path().join("counter"), bytes).unwrap();
     for directory in [missing, unreadable] {
         // The second start reads what the first one wrote.
         assert!(read_counter(directory.path()).has_lost_state);

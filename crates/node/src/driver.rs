@@ -18,6 +18,7 @@ use nuvale_types::VerifiedBatch;
 
 use crate::clock::Clock;
 use crate::committer::BatchOutcome;
+use crate::dirty_marker::DirtyMarker;
 use crate::enclave::{EnclaveClient, OpenedSession};
 use crate::events::{Event, EventSender};
 use crate::metrics::Metrics;
@@ -142,6 +143,7 @@ fn queue_inputs(stage: &mut ConsensusStage<dyn StateMachine, QueuePermit>, input
 pub struct Host {
     pub clock: Clock,
     pub log: LogWriter,
+    pub dirty_marker: DirtyMarker,
     pub enclave: EnclaveClient,
     pub peers: Arc<Peers>,
     pub commits: SyncSender<BatchOutcome>,
@@ -172,21 +174,18 @@ impl ConsensusHost for Host {
     }
 
     fn observe_input(&mut self, input: &Input) {
+        self.dirty_marker.observe_input(input);
         self.timings.record_input(input, self.clock.read_time());
     }
 
     fn perform_output(&mut self, output: Output) -> anyhow::Result<()> {
+        self.dirty_marker.observe_output(&output);
         self.timings.record_output(&output, self.clock.read_time());
         match output {
             Output::Send(recipients, envelope) => self.peers.send_message(recipients, &envelope),
             Output::SendBatch(recipients, batch) => self.peers.send_batch(recipients, &batch),
             Output::Append(record) => self.log.append(vec![record]),
-            Output::CallEnclave(channel, request) => {
-                if matches!(request, nuvale_enclave::Request::Vote { .. }) {
-                    self.log.mark_dirty()?;
-                }
-                self.enclave.send_request(channel, &request)
-            }
+            Output::CallEnclave(channel, request) => self.enclave.send_request(channel, &request),
             // If the committer has stopped, its failure is already queued.
             Output::Commit(commit) => {
                 self.peers

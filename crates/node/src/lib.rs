@@ -21,6 +21,7 @@ mod budget;
 mod clock;
 mod committer;
 mod descriptors;
+mod dirty_marker;
 mod driver;
 mod enclave;
 mod events;

@@ -105,9 +105,7 @@ pub struct Tuning {
     pub batch_interval_us: Option<u32>,
     pub block_interval_us: Option<u32>,
     pub pipeline_depth: Option<NonZeroU64>,
-    /// At 0 every vote waits for the log, and then for the counter. That halves the written bytes. It is
-    /// off because it adds a synchronous write to each vote. Set it if the enclave's disk cannot carry the
-    /// ledger's bytes: see `journal/one-write.md`.
+    /// Has no effect. A `node.toml` of release 0.3.0 may have it.
     pub max_attachment_bytes: Option<usize>,
     pub min_view_timeout_ms: Option<std::num::NonZeroU32>,
     pub direct_io: Option<bool>,

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, select_all};
 use nuvale_api::event_loop::{EventLoop, Mailbox};
 use nuvale_api::files::generate_key;
 use nuvale_consensus::{
-    Input, Joiner, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
+    Input, Joiner, NodeState, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
 };
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::Recovered;
@@ -33,6 +33,7 @@ use crate::api::{
 use crate::clock::Clock;
 use crate::committer::{BatchOutcome, Committer};
 use crate::descriptors::SocketLimits;
+use crate::dirty_marker::DirtyMarker;
 use crate::driver::{BatchSender, Driver, DriverMessage, Host};
 use crate::enclave::EnclaveClient;
 use crate::events::EventSender;
@@ -56,6 +57,9 @@ use crate::statements::StatementWriter;
 use crate::stored_blocks::StoredBlocks;
 use crate::threads::{DedicatedRuntime, spawn_thread};
 use crate::timings::Timings;
+
+/// C8: a write of the counter this recent spares a voter the write of a check, which could delay a vote.
+const MAX_VOTER_WRITE_AGE_MS: u32 = 5000;
 
 /// What the process should do after [`run_node`].
 pub enum NodeExit {
@@ -100,6 +104,7 @@ pub async fn run_node(
     }));
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
+    let dirty_marker = DirtyMarker::new(&options.data_directory, &recovered, &counter);
     let replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
     let mut wiring = Wiring {
         membership: Membership::new(
@@ -134,7 +139,7 @@ pub async fn run_node(
         stage: ConsensusStage::new(replica),
         readers: PeerReaders::default(),
         batch_sender: wiring.start_intake(intake_loop),
-        host: wiring.build_host(log, evidence, enclave, commits, store_requests),
+        host: wiring.build_host(log, dirty_marker, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
     let joins = wiring.start_join(joiner, history);
@@ -245,6 +250,7 @@ impl Wiring {
     fn build_host(
         &self,
         log: LogWriter,
+        dirty_marker: DirtyMarker,
         evidence_store: EvidenceStore,
         enclave: EnclaveClient,
         commits: SyncSender<BatchOutcome>,
@@ -253,6 +259,7 @@ impl Wiring {
         Host {
             clock: self.clock,
             log,
+            dirty_marker,
             enclave,
             peers: self.peers.clone(),
             commits,
@@ -384,7 +391,7 @@ impl Wiring {
     }
 
     fn start_health(&mut self, monitor: &Monitor, enclave: &EnclaveClient) -> anyhow::Result<()> {
-        let call_enclave = enclave.build_caller();
+        let (call_enclave, status) = (enclave.build_caller(), self.status.clone());
         let mut disk = DiskCheck::new(self.options.data_directory.clone(), self.ledger.clone())?;
         let sampler = monitor.attach_node(HealthSources {
             clock: self.clock,
@@ -397,11 +404,16 @@ impl Wiring {
             evidence: self.evidence.clone(),
             peers: self.peers.clone(),
             enclave_connected: self.metrics.enclave_connected.clone(),
-            // This request waits for any write of the counter that is in progress.
-            enclave_probe: Probe::start("enclave-probe", move || {
-                drop(call_enclave(&Request::GetCounter))
+            // Either request waits for any write of the counter that is in progress.
+            enclave_probe: Probe::start("enclave-probe", move |is_triggered| {
+                let request = match status.get_status().state {
+                    _ if !is_triggered => Request::GetCounter,
+                    NodeState::Standby => Request::CheckWrite { max_age_ms: 0 },
+                    _ => Request::CheckWrite { max_age_ms: MAX_VOTER_WRITE_AGE_MS },
+                };
+                call_enclave(&request).map(drop)
             })?,
-            disk_probe: Probe::start("disk-probe", move || disk.check_disk())?,
+            disk_probe: Probe::start("disk-probe", move |_| Some(disk.check_disk()))?,
         });
         self.outcomes.push(async { sampler.await.context("the health sampler stopped") }.boxed());
         Ok(())

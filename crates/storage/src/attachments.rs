@@ -1,21 +1,26 @@
-//! The end of a log that a crash has left in the enclave's counter file (S3).
+//! The end of a log that a crash of release 0.3.0 has left in the enclave's counter file (S3).
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nuvale_execution::{Attachment, FullBlock, Replay};
 
-/// This file exists while the log may lack a block that the node has voted for.
+/// Release 0.3.0 created this file. While it exists, the log may lack a block that the node has voted for.
 pub fn get_dirty_marker_file(data_directory: &Path) -> PathBuf {
     data_directory.join("log.dirty")
 }
 
-/// The attached blocks that continue `replay`, which has the whole log of `data_directory`. There are
-/// none unless a readable counter is beside that directory.
-pub fn read_unlogged_blocks(data_directory: &Path, replay: &Replay) -> Vec<Arc<FullBlock>> {
-    let counter = nuvale_enclave::read_counter(&data_directory.join("../enclave"));
-    let Ok(Some((_, attachments))) = counter else { return Vec::new() };
+/// The attached blocks that continue `replay`, which has the whole log of `data_directory`. Returns `None`
+/// if the log may be dirty, and no readable counter without lost state is beside that directory.
+pub fn read_unlogged_blocks(data_directory: &Path, replay: &Replay) -> Option<Vec<Arc<FullBlock>>> {
+    // The two differ if the data directory is a symbolic link.
+    let directories = [data_directory.with_file_name("enclave"), data_directory.join("../enclave")];
+    let counter = directories.iter().find_map(|path| nuvale_enclave::read_counter(path).ok()?);
+    let is_clean = matches!(get_dirty_marker_file(data_directory).try_exists(), Ok(false));
+    let Some((_, attachments)) = counter.filter(|(counter, _)| !counter.has_lost_state) else {
+        return is_clean.then(Vec::new);
+    };
     let mut recovered = replay.clone().finish();
     recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
-    recovered.unlogged_blocks
+    Some(recovered.unlogged_blocks)
 }

@@ -13,9 +13,6 @@ const MIN_LOCAL_SEGMENT_COUNT: u64 = 16;
 pub struct StorageOptions {
     /// A segment is sealed after the record that reaches this length. From 4 KiB to 1 GiB.
     pub segment_bytes: u32,
-    /// Blocks may wait a few milliseconds to form a write of this length. For a caller whose votes do
-    /// not wait for so few bytes (S3).
-    pub delayed_write_bytes: u32,
     /// Bypasses the page cache where the file system allows it. Writes are synchronous either way.
     /// Turning it off doubles p99 at peak, so do that only to compare: see `journal/storage.md`.
     pub direct_io: bool,
@@ -49,7 +46,6 @@ impl Default for StorageOptions {
             max_queued_repairs: 1 << 16,
             page_io: Arc::new(SystemPageIo),
             archive: None,
-            delayed_write_bytes: 0,
             replay_progress: Arc::default(),
             refuses_lost_records: false,
         }

@@ -1,31 +1,27 @@
-//! S3: the last blocks of a crashed node, which only its counter file has.
+//! S3: the last blocks of a crashed node of release 0.3.0, which only its counter file has.
 
-use std::os::unix::net::UnixStream;
+use std::fs;
 use std::sync::Arc;
 
-use nuvale_enclave::{Enclave, Request, Response, read_frame, write_frame};
+use nuvale_enclave::Counter;
+use nuvale_enclave::fixtures::encode_ring_file;
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{Attachment, FullBlock, LogRecord};
 use nuvale_types::encoding::encode;
-use nuvale_types::fixtures::derive_enclave_key;
-use nuvale_types::{NodeId, Signature, View};
+use nuvale_types::{Digest, Signature, View};
 
-use crate::harness::{DataDirectory, build_genesis};
+use crate::harness::{Chain, DataDirectory, build_genesis};
 
 /// Audits a node whose enclave has `attached`, after an attachment that does not decode.
 fn count_audited_entries(logged: &[Arc<FullBlock>], attached: &[Arc<FullBlock>]) -> u64 {
     let (genesis, records) = (build_genesis(), logged.iter().cloned().map(LogRecord::Block));
     let directory = DataDirectory::write(&genesis, records.collect());
-    let (key, path) = (derive_enclave_key(NodeId(0)), directory.get_path().join("../enclave"));
-    let enclave = Enclave::open(key, genesis.ledger_id(), false, &path).unwrap();
-    let (host, server) = UnixStream::pair().unwrap();
-    std::thread::spawn(move || enclave.serve_connection(&server));
     let logged_height = logged.iter().map(|block| block.id.height).max().unwrap_or_default();
-    let request = Request::Vote { headers: vec![attached[0].block.header], vote_count: 1 };
-    for attachment in [vec![1], encode(&Attachment { logged_height, blocks: attached.into() })] {
-        write_frame(&host, &request).and_then(|()| borsh::to_writer(&host, &attachment)).unwrap();
-        assert!(matches!(read_frame(&host), Ok(Response::Signed { .. })));
-    }
+    let attachment = encode(&Attachment { logged_height, blocks: attached.into() });
+    let votes = [&[1], &attachment[..]].map(|attachment| (Counter::default(), attachment));
+    let path = directory.get_path().join("../enclave");
+    fs::create_dir_all(&path).unwrap();
+    fs::write(path.join("counter"), encode_ring_file(Digest([1; 32]), &votes)).unwrap();
     let report = directory.run_audit();
     assert!(report.outcome.is_ok(), "{:?}", report.outcome);
     report.copies[0].entry_count + report.copies[0].uncertified_entry_count
@@ -52,4 +48,12 @@ fn an_attached_block_with_an_invalid_signature_is_ignored_with_its_descendants()
     let mut blocks = Vec::from_iter(branch.iter_full_blocks());
     Arc::make_mut(&mut Arc::make_mut(&mut blocks[2]).block).proposal_signature = Signature::ZERO;
     assert_eq!(count_audited_entries(&blocks[..1], &blocks), 2);
+}
+
+#[test]
+fn a_dirty_log_without_its_counter_may_be_incomplete() {
+    let directory = Chain::with_blocks(build_genesis(), 3).write_directory();
+    assert!(!directory.run_audit().may_be_incomplete());
+    fs::write(directory.get_path().join("log.dirty"), "").unwrap();
+    assert!(directory.run_audit().may_be_incomplete());
 }

@@ -165,7 +165,9 @@ impl Sources<'_> {
             }
         });
         let result = result.and_then(|()| {
-            let mut blocks = read_unlogged_blocks(path, scan.get_replay()).into_iter();
+            let mut blocks = read_unlogged_blocks(path, scan.get_replay())
+                .ok_or("it has log.dirty, and no readable counter")?
+                .into_iter();
             Ok(blocks.try_for_each(|block| scan.push_record(LogRecord::Block(block)))?)
         });
         if let Err(error) = result {

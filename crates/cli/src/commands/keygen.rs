@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{generate_key, read_key_file, write_key_file};
 use nuvale_types::{
-    AuditorId, ClientIdentity, MemberId, NodeIdentity, OperatorId, PublicKey, validate_address,
+    AuditorId, ClientIdentity, Epoch, MemberId, NodeIdentity, OperatorId, PublicKey,
+    validate_address,
 };
 
 use super::node::NodeLocation;
@@ -132,17 +133,50 @@ fn load_identity(location: &NodeLocation) -> anyhow::Result<NodeIdentity> {
 /// Repeating the command prints the same keys.
 fn create_next_keys(location: &NodeLocation) -> anyhow::Result<NodeIdentity> {
     let identity = load_identity(location)?;
-    let [host_key, enclave_key] = get_next_key_files(location).map(|path| match path.exists() {
-        true => Ok(read_key_file(path)?.public_key()),
-        false => create_key(&path),
-    });
+    let [host_key, enclave_key] =
+        get_next_key_files(location).map(|path| match check_exists(&path)? {
+            true => Ok(read_key_file(path)?.public_key()),
+            false => create_key(&path),
+        });
     Ok(NodeIdentity { host_key: host_key?, enclave_key: enclave_key?, ..identity })
+}
+
+fn check_exists(path: &Path) -> anyhow::Result<bool> {
+    path.try_exists().with_context(|| format!("cannot access {path:?}"))
+}
+
+/// For keys that are active already. Their counter may still be a retired key's, because an earlier release
+/// replaced it last, or because an earlier run had another `--state-dir`.
+fn complete_activation(location: &NodeLocation, enclave_file: &Path) -> anyhow::Result<()> {
+    let (key, node_id) =
+        (read_key_file(enclave_file).or_usage_error()?.public_key(), location.node_id);
+    let epochs = read_epochs(location.get_directory().get_cluster_file()).or_usage_error()?;
+    let mut keys: Vec<_> = (0..=epochs.current().epoch().0)
+        .filter_map(|epoch| {
+            Some(epochs.get_committee(Epoch(epoch)).ok()?.find_node(node_id)?.enclave_key)
+        })
+        .collect();
+    keys.dedup();
+    if keys.pop() != Some(key) || keys.is_empty() {
+        let error = anyhow!("node {node_id} has no next key, which `nuvale keygen rotate` creates");
+        return Err(error).or_usage_error();
+    }
+    let has_adopted = nuvale_enclave::adopt_counter(&location.get_counter_directory(), key, &keys)
+        .with_context(|| {
+            format!("cannot check the counter of node {node_id}, which must be stopped")
+        })?;
+    let counter = if has_adopted { "a counter with lost state" } else { "their counter" };
+    print_progress(format_args!("node {node_id} has its new keys and {counter}"));
+    Ok(())
 }
 
 /// Can be repeated after a crash, because the enclave key is replaced last.
 fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     let ([host_file, enclave_file], node_id) = (get_key_files(location), location.node_id);
     let [next_host_file, next_enclave_file] = get_next_key_files(location);
+    if !check_exists(&next_enclave_file)? {
+        return complete_activation(location, &enclave_file);
+    }
     let next_key = read_key_file(&next_enclave_file)
         .context("cannot load the next key, which `nuvale keygen rotate` creates")
         .or_usage_error()?;
@@ -152,7 +186,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
          change, then run `nuvale configuration fetch`"
     );
     let replace_keys = || {
-        if next_host_file.exists() {
+        if next_host_file.try_exists()? {
             fs::rename(&next_host_file, &host_file)?;
         }
         fs::rename(&next_enclave_file, &enclave_file)?;

@@ -42,10 +42,12 @@ static int has_path_suffix(int descriptor, const char *suffix) {
     return length >= suffix_length && memcmp(path + length - suffix_length, suffix, suffix_length) == 0;
 }
 
-// A write of the log blocks while the file that TEST_HUNG_LOG_FILE names exists. While that of
+// A write of the log blocks while the file that TEST_HUNG_LOG_FILE names exists, and one of the counter while
+// that of TEST_HUNG_COUNTER_FILE does. While that of
 // TEST_FULL_DISK_FILE exists, only short files are written, and the counter within its allocated space.
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
-    while (is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) {
+    while ((is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) ||
+           (is_fault_active("TEST_HUNG_COUNTER_FILE") && has_path_suffix(descriptor, "/counter"))) {
         usleep(10000);
     }
     struct stat status;

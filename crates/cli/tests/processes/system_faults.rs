@@ -22,6 +22,16 @@ fn build_fault_library(cluster: &TestCluster) -> PathBuf {
     library
 }
 
+/// Nodes that start from now on have the fault `variable` while the returned file exists.
+pub fn prepare_fault(cluster: &mut TestCluster, variable: &str) -> PathBuf {
+    let fault_file = cluster.get_directory().path().join(variable);
+    cluster.node_variables =
+        [("LD_PRELOAD", &build_fault_library(cluster)), (variable, &fault_file)]
+            .map(|(name, path)| (name.into(), Some(path.display().to_string())))
+            .into();
+    fault_file
+}
+
 fn spawn_nodes(cluster: &TestCluster, add_fault: impl Fn(Invocation) -> Invocation) -> Vec<Child> {
     let spawn =
         |node_id| add_fault(cluster.invoke_in_directory(&format!("node --node {node_id}"))).spawn();
@@ -174,44 +184,16 @@ async fn a_node_and_its_enclave_exit_while_nobody_reads_their_stderr() {
 }
 
 #[tokio::test]
-async fn an_acknowledged_entry_that_no_log_has_is_found_by_the_audit_the_export_and_a_restart() {
+async fn no_entry_is_acknowledged_before_it_is_in_the_logs() {
     let mut cluster = TestCluster::create(4).await;
-    let hung_log_file = cluster.get_directory().path().join("hung-log");
-    cluster.node_variables =
-        [("LD_PRELOAD", &build_fault_library(&cluster)), ("TEST_HUNG_LOG_FILE", &hung_log_file)]
-            .map(|(name, path)| (name.into(), Some(path.display().to_string())))
-            .into();
+    let hung_log_file = prepare_fault(&mut cluster, "TEST_HUNG_LOG_FILE");
     cluster.start_and_wait().await;
-    cluster.kill_nodes(&[NodeId(3)]).unwrap();
-    let mut receipts = cluster.append_lines(0, "logged").await;
-    let audit_copy = async |cluster: &TestCluster| {
-        cluster.invoke_offline_audit(NodeId(0)).read_json().await.remove(0)
-    };
-    wait_until("node 0 has logged the certificate", async || {
-        audit_copy(&cluster).await["entry_count"] == 1
-    })
-    .await;
-
+    cluster.append_lines(0, "logged").await;
     fs::write(&hung_log_file, "").unwrap();
-    receipts.extend(cluster.append_lines(0, "only attached").await);
-    cluster.kill_all_nodes();
+    let append = cluster.invoke_as_member(1, "append --timeout 2s --lines -");
+    append.with_input("in no log").run().await.expect_exit_code(3);
     fs::remove_file(&hung_log_file).unwrap();
-    let audit = audit_copy(&cluster).await;
-    let counts =
-        ["entry_count", "uncertified_entry_count"].map(|field| audit[field].as_u64().unwrap());
-    assert_eq!(counts.iter().sum::<u64>(), 2, "{audit}");
-    let report_file = cluster.get_directory().path().join("0.report");
-    let invoke_export = |options: &str| {
-        let command = format!("recovery export --node 0 {options}");
-        cluster.invoke_in_directory(&command).with_path("--output", &report_file)
-    };
-    invoke_export("--ignore-counter").expect_error(1, "may lack the last blocks").await;
-    invoke_export("").run().await.expect_exit_code(0);
-    assert!(String::from_utf8_lossy(&fs::read(report_file).unwrap()).contains("only attached"));
-
-    (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
-    receipts.extend(cluster.append_lines(0, "after the restart").await);
-    cluster.assert_ledger_equals(&receipts).await;
+    cluster.append_lines(0, "after the hang").await;
 }
 
 #[tokio::test]

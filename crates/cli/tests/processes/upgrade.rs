@@ -1,5 +1,7 @@
 //! Follows "Upgrade" in `docs/runbooks.md`, on a cluster that version 0.1.0 wrote.
 
+mod counter_files;
+
 use std::fs;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
@@ -68,6 +70,13 @@ async fn check_ledger(cluster: &TestCluster, new_receipts: &[Value]) {
     cluster.verify_lines(&first_receipt).await;
 }
 
+/// Returns the executable and its version.
+async fn find_previous_release() -> (PathBuf, String) {
+    let executable = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
+    let output = Invocation::from_executable(&executable, "--version").run().await.stdout;
+    (executable, output.split_whitespace().nth(1).unwrap().to_owned())
+}
+
 async fn list_versions(cluster: &TestCluster) -> Vec<String> {
     let reports = cluster.get_operator_client().get_status().await;
     reports.into_iter().filter_map(|report| Some(report.status.ok()?.version)).collect()
@@ -108,9 +117,8 @@ async fn a_counter_without_an_owner_is_refused_if_the_log_lacks_its_vote() {
 #[tokio::test]
 #[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
 async fn clients_of_the_previous_release_append_through_an_upgrade() {
-    let previous = PathBuf::from(std::env::var_os("NUVALE_PREVIOUS_RELEASE").unwrap());
-    let output = Invocation::from_executable(&previous, "--version").run().await.stdout;
-    let previous_version = output.split_whitespace().nth(1).unwrap();
+    let (previous, previous_version) = find_previous_release().await;
+    let previous_version = previous_version.as_str();
     let (_guard, mut cluster) = open_fixture().await;
     (cluster.executable, cluster.client_executable) = (previous.clone(), previous);
     cluster.start_and_wait().await;

@@ -1,12 +1,12 @@
 //! One connection to the enclave, served by the consensus thread's event loop.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
 
 use mio::Interest;
 use mio::net::UnixStream;
 use nuvale_api::event_loop::{Registry, Token};
-use nuvale_enclave::{MAX_ATTACHMENT_BYTES, Request, Response, read_frame, write_frame};
-use nuvale_types::encoding::encode_into;
+use nuvale_enclave::{Request, Response, read_frame, write_frame};
 
 /// It has at most one request in flight. Dropping it closes the connection.
 pub struct Channel {
@@ -30,8 +30,6 @@ impl Channel {
         token: Token,
     ) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        // The kernel may grant less, and a long request then takes several writes.
-        rustix::net::sockopt::set_socket_send_buffer_size(&stream, MAX_ATTACHMENT_BYTES)?;
         let (mut stream, registry) = (UnixStream::from_std(stream), registry.try_clone()?);
         registry.register(&mut stream, token, Interest::READABLE)?;
         Ok(Self {
@@ -44,9 +42,6 @@ impl Channel {
 
     pub fn send_request(&mut self, request: &Request) {
         write_frame(&mut self.unwritten, request).expect("a vector accepts every write");
-        if matches!(request, Request::Vote { .. }) {
-            encode_into(&mut self.unwritten, &0u32);
-        }
         if !self.flush_request() {
             self.set_interest(Interest::READABLE | Interest::WRITABLE);
         }
@@ -55,14 +50,25 @@ impl Channel {
     /// A Unix socket reports space whenever its peer has read, which would wake the loop for each request.
     fn set_interest(&mut self, interest: Interest) {
         let (registry, token) = &self.registration;
-        registry.reregister(&mut self.stream, *token, interest).expect("the stream is registered");
+        if let Err(error) = registry.reregister(&mut self.stream, *token, interest) {
+            self.end_connection(&error);
+        }
     }
 
-    /// Returns whether the request is written. A failed write shows up as the end of the connection.
+    /// Returns whether the request needs no further write.
     fn flush_request(&mut self) -> bool {
-        let written = ignore_would_block(self.stream.write(&self.unwritten));
-        self.unwritten.drain(..written.map_or(self.unwritten.len(), Option::unwrap_or_default));
+        match ignore_would_block(self.stream.write(&self.unwritten)) {
+            Ok(written) => drop(self.unwritten.drain(..written.unwrap_or_default())),
+            Err(error) => self.end_connection(&error),
+        }
         self.unwritten.is_empty()
+    }
+
+    /// Not every error ends a connection by itself, and no response would come. This wakes the event loop.
+    fn end_connection(&mut self, error: &io::Error) {
+        tracing::warn!(%error, "cannot send a request to the enclave");
+        self.unwritten.clear();
+        self.stream.shutdown(Shutdown::Both).ok();
     }
 
     /// Continues the request, or reads its response. Fails once the connection has ended.
@@ -80,5 +86,22 @@ impl Channel {
                 result.map(Some)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_write_ends_the_connection() {
+        let (poll, (host, enclave)) =
+            (mio::Poll::new().unwrap(), std::os::unix::net::UnixStream::pair().unwrap());
+        // The host's writes fail, and its reads still wait.
+        enclave.shutdown(Shutdown::Read).unwrap();
+        let mut channel = Channel::register(host, poll.registry(), Token(0)).unwrap();
+        assert!(channel.poll_response().unwrap().is_none());
+        channel.send_request(&Request::GetCounter);
+        assert!(channel.poll_response().is_err());
     }
 }

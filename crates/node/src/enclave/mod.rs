@@ -120,7 +120,9 @@ impl EnclaveClient {
         let session = self.session.clone();
         move |request| {
             let stream = session.lock().as_ref()?.control_stream.clone();
-            stream.call_enclave(request).ok()
+            let end_session =
+                |_: &_| session.lock().iter().for_each(|it| it.handle_failed_call(&stream));
+            stream.call_enclave(request).inspect_err(end_session).ok()
         }
     }
 

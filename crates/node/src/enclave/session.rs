@@ -146,6 +146,13 @@ impl EnclaveSession {
         }
     }
 
+    /// Makes the consensus thread replace this session, unless `stream` is of an earlier one.
+    pub fn handle_failed_call(&self, stream: &ControlStream) {
+        if Arc::ptr_eq(&self.control_stream.0, &stream.0) {
+            let _ = self.counter_stream.shutdown(std::net::Shutdown::Both);
+        }
+    }
+
     /// Closes the streams. Fails if the child ended by itself.
     pub fn close(self) -> anyhow::Result<()> {
         for stream in [&self.proposal_stream, &self.counter_stream] {

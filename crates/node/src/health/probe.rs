@@ -20,7 +20,7 @@ const MAX_QUEUED_TRIGGERS: usize = 1024;
 pub struct ProbeTrigger(crossbeam_channel::Sender<oneshot::Sender<()>>);
 
 impl ProbeTrigger {
-    /// Returns whether a call has both started and ended within `timeout`.
+    /// Returns whether a call has both started and succeeded within `timeout`.
     pub async fn run_call(&self, timeout: Duration) -> bool {
         let (sender, receiver) = oneshot::channel();
         self.0.try_send(sender).is_ok()
@@ -42,7 +42,11 @@ struct ProbeState<T> {
 }
 
 impl<T: Clone + Default + Send + 'static> Probe<T> {
-    pub fn start(name: &str, mut call: impl FnMut() -> T + Send + 'static) -> io::Result<Self> {
+    /// `call` is told whether a trigger waits for it, and returns `None` if it fails.
+    pub fn start(
+        name: &str,
+        mut call: impl FnMut(bool) -> Option<T> + Send + 'static,
+    ) -> io::Result<Self> {
         let state = Arc::new(Mutex::new(ProbeState::default()));
         let weak_state = Arc::downgrade(&state);
         let (sender, triggers) =
@@ -52,9 +56,14 @@ impl<T: Clone + Default + Send + 'static> Probe<T> {
             while let Some(state) = weak_state.upgrade() {
                 let waiters: Vec<_> = first_waiter.into_iter().chain(triggers.try_iter()).collect();
                 state.lock().called_at = Some(Instant::now());
-                let last_result = call();
-                *state.lock() = ProbeState { called_at: None, last_result };
-                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+                let result = call(!waiters.is_empty());
+                let has_succeeded = result.is_some();
+                *state.lock() =
+                    ProbeState { called_at: None, last_result: result.unwrap_or_default() };
+                waiters
+                    .into_iter()
+                    .filter(|_| has_succeeded)
+                    .for_each(|waiter| _ = waiter.send(()));
                 first_waiter = triggers.recv_timeout(PROBE_INTERVAL).ok();
             }
         })?;

@@ -39,7 +39,7 @@ impl SharedHealth {
         })
     }
 
-    /// Returns whether the enclave answers a new request. The health shows a hang only after seconds.
+    /// Returns whether the enclave answers a new request, and can write. The health shows a hang only after seconds.
     pub async fn check_enclave(&self) -> bool {
         let Some(trigger) = self.enclave_trigger.lock().clone() else { return false };
         trigger.run_call(ENCLAVE_CHECK_TIMEOUT).await

@@ -1,20 +1,14 @@
 //! The queue from consensus to the log's thread.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
 
 use super::preallocator::Preallocator;
 use super::{Extent, Log, LogOffset, RecordContent};
-use crate::file::{remove_file, write_atomically};
 use crate::worker::Worker;
-use crate::{StorageError, StorageOptions, get_dirty_marker_file};
-
-/// See [`StorageOptions::delayed_write_bytes`].
-const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
+use crate::{StorageError, StorageOptions};
 
 /// The records of one call of [`LogWriter::append`], and the seals between them.
 type Append = Vec<(Extent, RecordContent)>;
@@ -24,11 +18,6 @@ pub struct LogWriter {
     log: Arc<Log>,
     end: LogOffset,
     segment_bytes: u32,
-    delayed_write_bytes: u32,
-    /// Whether this writer has created the dirty marker.
-    is_dirty: Arc<AtomicBool>,
-    /// Ends the thread's delay. It is dropped before `worker`, which has the same effect.
-    flush_requests: Sender<()>,
     worker: Worker<Append>,
 }
 
@@ -39,35 +28,20 @@ impl LogWriter {
         mut on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
     ) -> Self {
         let preallocator = Preallocator::start(log.open_segments.clone(), options);
-        let (thread_log, (flush_requests, flushes)) = (log.clone(), crossbeam_channel::bounded(1));
-        let is_dirty = Arc::new(AtomicBool::new(false));
-        let thread_is_dirty = is_dirty.clone();
+        let thread_log = log.clone();
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
-            let mut result =
-                write_appends(&thread_log, &appends, &flushes, preallocator, &mut on_durable);
-            if result.is_ok() && thread_is_dirty.load(Ordering::Relaxed) {
-                result = remove_file(&get_dirty_marker_file(&thread_log.space.directory));
-            }
+            let result = write_appends(&thread_log, &appends, preallocator, &mut on_durable);
             if let Err(error) = result {
                 on_durable(Err(error));
             }
         });
-        Self {
-            end: log.get_durable_end(),
-            log,
-            segment_bytes: options.segment_bytes,
-            delayed_write_bytes: options.delayed_write_bytes,
-            is_dirty,
-            flush_requests,
-            worker,
-        }
+        Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker }
     }
 
     /// Queues `records` without waiting for the disk. The caller bounds the queue, by appending
     /// only a limited amount beyond what `on_durable` has reported.
     pub fn append(&mut self, records: Vec<LogRecord>) {
-        let (mut append, start) = (Append::with_capacity(records.len()), self.end);
-        let has_only_blocks = records.iter().all(|record| matches!(record, LogRecord::Block(_)));
+        let mut append = Append::with_capacity(records.len());
         for record in records {
             self.assign_extent(RecordContent::Record(record), &mut append);
             if self.end.byte >= self.segment_bytes {
@@ -78,31 +52,7 @@ impl LogWriter {
         if !append.is_empty() {
             // The channel closes only after `on_durable` has reported the error.
             self.worker.sender.send(append).ok();
-            if !has_only_blocks || self.get_write_index(start) != self.get_write_index(self.end) {
-                self.request_flush();
-            }
         }
-    }
-
-    /// S3: call it before each vote, which may rest on attachments. The marker is removed once this writer
-    /// is dropped and has written every record. That of a crash thus stays until the node has voted again.
-    pub fn mark_dirty(&mut self) -> Result<(), StorageError> {
-        if self.is_dirty.swap(true, Ordering::Relaxed) {
-            return Ok(());
-        }
-        let path = get_dirty_marker_file(&self.log.space.directory);
-        self.log.space.retry_write(|| write_atomically(&path, &[]))
-    }
-
-    /// The boundaries between writes depend on the log ID, so that the nodes do not all write at once.
-    fn get_write_index(&self, offset: LogOffset) -> u32 {
-        offset.byte.wrapping_add(self.log.segments.log_id.0 as u32)
-            / self.delayed_write_bytes.max(1)
-    }
-
-    /// Has the queued records written now, without waiting for more.
-    pub fn request_flush(&self) {
-        self.flush_requests.try_send(()).ok();
     }
 
     /// Ends the log with a segment that has only an empty padding record. Returns the log's end.
@@ -113,7 +63,6 @@ impl LogWriter {
             self.end = LogOffset::from_segment(self.end.segment + 1);
             self.assign_extent(padding, &mut append);
             self.worker.sender.send(append).ok();
-            self.request_flush();
         }
         self.end
     }
@@ -138,7 +87,6 @@ impl Drop for LogWriter {
 fn write_appends(
     log: &Log,
     appends: &Receiver<Append>,
-    flush_requests: &Receiver<()>,
     mut preallocator: Preallocator,
     on_durable: &mut impl FnMut(Result<u64, StorageError>),
 ) -> Result<(), StorageError> {
@@ -147,7 +95,6 @@ fn write_appends(
     loop {
         if pending.len() == 0 {
             let Ok(append) = appends.recv() else { return log.record_clean_stop() };
-            flush_requests.recv_timeout(MAX_WRITE_DELAY).ok();
             pending = append.into_iter();
         }
         log.space.wait_for_reserve()?;

@@ -195,6 +195,7 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
         },
         AuditError::Client(error) => error.into(),
         AuditError::MissingBlock { .. }
+        | AuditError::MissingAttachments { .. }
         | AuditError::Storage(StorageError::MissingHistory | StorageError::MissingJoinedLog(_)) => {
             UnavailableError(error.into()).into()
         }

@@ -1,5 +1,5 @@
 //! Finds a survivor's counter, which alone shows a wipe or a restore (R4), and the blocks that a
-//! crash has kept from its log (S3).
+//! crash of release 0.3.0 has kept from its log (S3).
 
 use std::fs::File;
 use std::io::ErrorKind;

@@ -31,7 +31,7 @@ pub struct ExportArguments {
     /// Get the counter from the enclave that listens on this socket, instead of from its file
     #[arg(long, value_name = "PATH")]
     enclave_socket: Option<PathBuf>,
-    /// Do not read the counter. The node must have stopped cleanly, and the plan must retire its keys
+    /// Do not read the counter. The plan must retire the node's keys
     #[arg(long)]
     ignore_counter: bool,
 }
@@ -72,12 +72,12 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// S3: after any other stop, the node's last blocks may be only in its counter file.
+/// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.
 fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
     let marker_file = get_dirty_marker_file(&location.get_data_directory());
     ensure!(
         !marker_file.try_exists()?,
-        "it has not stopped cleanly after its last vote, so its log may lack the last blocks; omit \
+        "it has not stopped cleanly under release 0.3.0, so its log may lack the last blocks; omit \
          --ignore-counter if its counter is intact, and otherwise leave it out. Deleting \
          {marker_file:?} admits it as a faulty survivor, which can lose acknowledged entries"
     );

@@ -161,7 +161,6 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
     // This leaves what a crash after the first copy of the snapshot leaves.
     let data_directory = cluster.get_state_path(node_id, StatePart::Data);
     fs::remove_dir_all(data_directory.join("index/joined")).unwrap();
-    fs::remove_file(data_directory.join("log.dirty")).unwrap();
     let entries = fs::read_dir(data_directory.join("log")).unwrap().map(Result::unwrap);
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with("join")) {
         fs::remove_file(entry.path()).unwrap();

@@ -18,7 +18,7 @@ async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters()
     let mut cluster = TestCluster::start(4).await;
     let mut receipts = cluster.append_lines(0, "before the loss").await;
     let node_ids = cluster.list_nodes();
-    cluster.stop_nodes(&node_ids).await.unwrap();
+    cluster.kill_all_nodes();
     for &node_id in &node_ids {
         cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
         invoke_export(&cluster, node_id, "").expect_error(1, "has no counter").await;
@@ -53,19 +53,26 @@ async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters()
 }
 
 #[tokio::test]
-async fn a_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter() {
+async fn a_dirty_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter() {
     let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
     cluster.kill_nodes(&[NodeId(3)]).unwrap();
     cluster.append_lines(0, "needs the vote of node 0").await;
     cluster.kill_all_nodes();
+    // What a crash of release 0.3.0 leaves.
+    let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("log.dirty");
+    fs::write(&marker_file, "").unwrap();
     cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
     cluster.start_node(node_id).unwrap();
     cluster.wait_for_log(node_id, "has_lost_state=true").await;
     cluster.stop_nodes(&[node_id]).await.unwrap();
     let export = || invoke_export(&cluster, node_id, "--ignore-counter");
     export().expect_error(1, "may lack the last blocks").await;
-    fs::remove_file(cluster.get_state_path(node_id, StatePart::Data).join("log.dirty")).unwrap();
+    fs::remove_file(&marker_file).unwrap();
     export().run().await.expect_exit_code(0);
+
+    fs::write(&marker_file, "").unwrap();
+    cluster.start_and_wait().await;
+    assert!(!marker_file.exists(), "a new vote shows that the log is complete");
 }
 
 #[tokio::test]

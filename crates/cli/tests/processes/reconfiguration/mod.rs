@@ -1,6 +1,7 @@
 //! Keys, the genesis, configuration changes and disaster recovery.
 
 mod clients;
+mod counters;
 mod disaster;
 mod epoch_file;
 mod false_reports;

@@ -1,0 +1,52 @@
+//! The counter during a rotation of keys and a promotion.
+
+use std::fs;
+
+use nuvale_testkit::local_cluster::StatePart;
+use nuvale_types::NodeId;
+
+use crate::support::{TIMEOUT, TestCluster};
+use crate::system_faults::prepare_fault;
+
+const ACTIVATE_COMMAND: &str = "keygen activate --cluster-dir . --node 0";
+
+#[tokio::test]
+async fn an_interrupted_activation_can_be_repeated_and_resets_no_counter_in_use() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.rotate_keys(node_id).await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let old_counter = cluster.back_up_state(node_id, &[StatePart::Counter]).unwrap();
+    let key_files =
+        ["nodes/0/enclave.key", "nodes/0/enclave.key.next"].map(|it| cluster.resolve_path(it));
+    let keys = key_files.each_ref().map(|path| fs::read(path).unwrap());
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+
+    // What a kill before the last step leaves.
+    key_files.iter().zip(keys).for_each(|(path, key)| fs::write(path, key).unwrap());
+    cluster.invoke_in_directory("node --node 0").run().await.expect_exit_code(2);
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+    // What a kill of release 0.3.0 leaves.
+    cluster.roll_back_state(&old_counter).unwrap();
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+    cluster.start_and_wait().await;
+
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let counter_file = cluster.get_state_path(node_id, StatePart::Counter).join("counter");
+    let before = fs::read(&counter_file).unwrap();
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+    assert!(fs::read(&counter_file).unwrap() == before);
+}
+
+#[tokio::test]
+async fn a_node_whose_enclave_answers_and_cannot_write_is_not_promoted() {
+    let mut cluster = TestCluster::start(4).await;
+    let hung_counter_file = prepare_fault(&mut cluster, "TEST_HUNG_COUNTER_FILE");
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.prepare_change("--replace 3=4").await;
+    fs::write(&hung_counter_file, "").unwrap();
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 3s change.json");
+    submit.expect_error(1, "the change was not submitted").await;
+    fs::remove_file(&hung_counter_file).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+}
