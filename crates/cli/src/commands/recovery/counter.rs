@@ -6,8 +6,9 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use nuvale_api::epoch_file::read_epochs;
 use nuvale_enclave::{Counter, read_counter};
-use nuvale_node::fetch_counter;
+use nuvale_node::{MismatchError, fetch_counter};
 use nuvale_types::EpochChain;
 
 use crate::commands::node::NodeLocation;
@@ -20,7 +21,17 @@ pub fn load_counter(
 ) -> anyhow::Result<(Counter, Vec<Vec<u8>>)> {
     let (directory, node_id) = (location.get_directory(), location.node_id);
     if let Some(socket) = enclave_socket {
-        return fetch_counter(socket, &directory, node_id, epochs);
+        // The node may have activated keys of an epoch that its log has not reached.
+        return match fetch_counter(socket, &directory, node_id, epochs) {
+            Err(error) if error.is::<MismatchError>() => {
+                let saved_epochs = read_epochs(directory.get_cluster_file())?;
+                match saved_epochs.current().epoch() > epochs.current().epoch() {
+                    true => fetch_counter(socket, &directory, node_id, &saved_epochs),
+                    false => Err(error),
+                }
+            }
+            result => result,
+        };
     }
     ensure!(
         File::open(directory.get_enclave_key_file(node_id)).is_ok(),

@@ -62,7 +62,14 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
-    let result = SurvivorReport::write(output, kind, node_id, &host_key, &recovered);
+    let result = SurvivorReport::write(
+        output,
+        kind,
+        node_id,
+        &host_key,
+        &recovered,
+        &ledger.list_missing_positions(),
+    );
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",

@@ -2,6 +2,7 @@
 
 mod counter;
 mod export;
+mod history;
 mod install;
 mod plan;
 mod report;

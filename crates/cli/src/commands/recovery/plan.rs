@@ -1,6 +1,7 @@
 //! `nuvale recovery plan`: rebuilds the chain (C6), and writes the proposal that ends its epoch.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +12,7 @@ use nuvale_operator_rules::{
 };
 use nuvale_types::{Configuration, Epoch, EpochChain, NodeId};
 
+use super::history::find_lost_positions;
 use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
@@ -27,6 +29,9 @@ pub struct PlanArguments {
     /// The report of every survivor, and of each standby node that the plan promotes
     #[arg(value_name = "REPORT", required = true)]
     reports: Vec<PathBuf>,
+    /// Plan although no remaining node holds some positions, whose entries then stay unreadable
+    #[arg(long)]
+    accept_lost_history: bool,
     #[command(flatten)]
     edits: Box<Edits>,
 }
@@ -38,6 +43,8 @@ struct Survivors<'path> {
     paths: BTreeMap<NodeId, &'path Path>,
     /// Also has the standby nodes, whose reports show only that they have their counters.
     kinds: BTreeMap<NodeId, ReportKind>,
+    /// Also has the standby nodes.
+    missing_positions: BTreeMap<NodeId, Vec<Range<u64>>>,
 }
 
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
@@ -45,7 +52,8 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let survivors = Survivors::read(&arguments.reports, &mut known_epochs)?;
     let chain = survivors.rebuild_chain()?;
     let committee = chain.epochs().current();
-    let plan = chain.build_plan(select_configuration(&chain, &arguments.edits, &survivors)?);
+    let next = select_configuration(&chain, &arguments.edits, &survivors)?;
+    let plan = chain.build_plan(next.clone());
     let survivor_count = survivors.reports.len();
     print_progress(format_args!(
         "{survivor_count} survivors, of whose reports {} may be false or incomplete; {} entries are \
@@ -65,6 +73,14 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     }
     let snapshot_id =
         chain.compute_snapshot_id(&plan.validate(committee).context("the change is refused")?);
+    let size = plan.header.prepared.checkpoint.size;
+    if let Some(loss) = survivors.describe_lost_history(&next, &lagging_survivors, size) {
+        ensure!(
+            arguments.accept_lost_history,
+            "{loss}; add the report of a node that has them, and keep that node, or pass --accept-lost-history"
+        );
+        print_progress(format_args!("warning: {loss}"));
+    }
     let proposal = Proposal::new(chain.epochs(), Action::Recovery(Box::new(plan)), blocks)?
         .with_snapshot(snapshot_id.digest);
     proposal.create(&arguments.output)?;
@@ -86,7 +102,8 @@ impl<'path> Survivors<'path> {
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered } = report;
+            let SurvivorReport { kind, node_id, host_key, recovered, mut missing_positions } =
+                report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -101,10 +118,37 @@ impl<'path> Survivors<'path> {
             } else {
                 let mut proofs = recovered.state.epochs().proofs().iter();
                 proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+                missing_positions.push(recovered.state.tip().checkpoint.size..u64::MAX);
             }
             survivors.kinds.insert(node_id, kind);
+            survivors.missing_positions.insert(node_id, missing_positions);
         }
+        let required = get_min_survivor_count(&committee);
+        ensure!(
+            !survivors.reports.is_empty(),
+            RebuildError::TooFewSurvivors { actual: 0, required }
+        );
         Ok(survivors)
+    }
+
+    /// Names the positions below `size` that no node of `next` has, or gets from the plan.
+    fn describe_lost_history(
+        &self,
+        next: &Configuration,
+        lagging_ids: &[NodeId],
+        size: u64,
+    ) -> Option<String> {
+        let list_gaps = |node_id| {
+            let lagging = self.reports.get(&node_id).filter(|_| lagging_ids.contains(&node_id));
+            let tail = lagging.map(|report| report.state.tip().checkpoint.size..size);
+            Some(self.missing_positions.get(&node_id)?.iter().cloned().chain(tail).collect())
+        };
+        let lost =
+            find_lost_positions(size, next.iter_all_nodes().filter_map(|node| list_gaps(node.id)));
+        let ranges =
+            Vec::from_iter(lost.iter().map(|it| format!("{} to {}", it.start, it.end - 1)));
+        (!lost.is_empty())
+            .then(|| format!("no remaining node holds positions {}", ranges.join(", ")))
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {

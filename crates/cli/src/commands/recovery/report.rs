@@ -1,6 +1,7 @@
 //! What a surviving node contributes to a disaster recovery: the end of its log, signed by its host.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,11 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_operator_rules::ReportKind;
-use nuvale_types::encoding::{decode, encode};
+use nuvale_types::encoding::{decode, decode_prefix, encode};
 use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
+/// Starts the report of a node that lacks history. Any other report starts with its `ReportKind`.
+const MISSING_HISTORY_TAG: u8 = 3;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -24,6 +27,15 @@ struct Content {
     recent_blocks: Vec<Arc<Block>>,
     /// The last committed blocks, which version 0.1.0 left out, and the uncommitted ones.
     full_blocks: Vec<Arc<FullBlock>>,
+}
+
+impl Content {
+    fn encode_signed_bytes(&self, missing_positions: &[Range<u64>]) -> Vec<u8> {
+        match missing_positions {
+            [] => Domain::SurvivorReport.encode(self),
+            _ => Domain::SurvivorReport.encode(&(MISSING_HISTORY_TAG, missing_positions, self)),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -39,6 +51,8 @@ pub struct SurvivorReport {
     /// The key that signed the report. The reader checks that it is the node's.
     pub host_key: PublicKey,
     pub recovered: Recovered,
+    /// The history that the node has yet to fetch. Reports before release 0.4.0 do not state it.
+    pub missing_positions: Vec<Range<u64>>,
 }
 
 impl SurvivorReport {
@@ -49,6 +63,7 @@ impl SurvivorReport {
         node_id: NodeId,
         host_key: &SigningKey,
         recovered: &Recovered,
+        missing_positions: &[Range<u64>],
     ) -> std::io::Result<()> {
         let content = Content {
             kind,
@@ -58,9 +73,12 @@ impl SurvivorReport {
             recent_blocks: recovered.recent_blocks.clone(),
             full_blocks: recovered.uncommitted_blocks.clone(),
         };
-        let signature = host_key.sign(&Domain::SurvivorReport.encode(&content));
+        let signature = host_key.sign(&content.encode_signed_bytes(missing_positions));
         let file = ReportFile { content, host_key: host_key.public_key(), signature };
-        create_file(path, 0o600, &encode(&file))
+        match missing_positions {
+            [] => create_file(path, 0o600, &encode(&file)),
+            _ => create_file(path, 0o600, &encode(&(MISSING_HISTORY_TAG, missing_positions, file))),
+        }
     }
 
     /// Verifies the report's signature, epoch proofs and certificate.
@@ -70,9 +88,15 @@ impl SurvivorReport {
             length <= MAX_REPORT_BYTES,
             "it has {length} bytes, above the limit of {MAX_REPORT_BYTES}"
         );
-        let ReportFile { content, host_key, signature } =
-            decode(&fs::read(path)?).context("expected the output of `nuvale recovery export`")?;
-        host_key.verify(&Domain::SurvivorReport.encode(&content), &signature)?;
+        let (bytes, expectation) =
+            (fs::read(path)?, "expected the output of `nuvale recovery export`");
+        let (missing_positions, rest) = match bytes.strip_prefix(&[MISSING_HISTORY_TAG]) {
+            Some(mut rest) => (decode_prefix(&mut rest).context(expectation)?, rest),
+            None => (Vec::new(), &bytes[..]),
+        };
+        let ReportFile { content, host_key, signature } = decode(rest).context(expectation)?;
+        drop(bytes);
+        host_key.verify(&content.encode_signed_bytes(&missing_positions), &signature)?;
         let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
         // An adopted snapshot has no certificate, and ends with its last block (J1).
@@ -86,6 +110,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),
         };
-        Ok(Self { kind, node_id, host_key, recovered })
+        Ok(Self { kind, node_id, host_key, recovered, missing_positions })
     }
 }

@@ -261,6 +261,33 @@ async fn after_a_disaster_new_nodes_join_from_the_snapshot_of_the_signed_plan() 
     cluster.finish_and_audit(load, 1).await;
 }
 
+#[tokio::test]
+async fn a_plan_names_the_history_that_no_survivor_has_fetched() {
+    let (mut cluster, _) = start_filled_cluster(4).await;
+    for node_id in [0, 1].map(NodeId) {
+        cluster.kill_nodes(&[node_id]).unwrap();
+        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        write_settings(&cluster, node_id, Backfill::Suspended);
+        cluster.start_and_wait().await;
+    }
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    for node_id in [0, 1, 2].map(NodeId) {
+        cluster.run_as_operator(&format_export(node_id)).await;
+    }
+    let edits = cluster.generate_nodes(&[4, 5]).await;
+    let plan = format!("recovery plan {edits} --replace 3=4 0.report 1.report");
+    let message = format!("to {}; add the report", OLD_ENTRY_COUNT - 1);
+    for report in ["", "2.report"] {
+        let command = format!("{plan} {report} --replace 2=5 --output refused.json");
+        cluster.invoke_as_operator(&command).expect_error(1, &message).await;
+    }
+    cluster.run_as_operator(&format!("{plan} 2.report --output complete.json")).await;
+    cluster
+        .run_as_operator(&format!("{plan} --replace 2=5 --accept-lost-history --output plan.json"))
+        .await;
+}
+
 /// Runs `nuvale bench`, and returns the totals of its report.
 fn spawn_bench(cluster: &TestCluster, rate: u32, duration_s: u32) -> JoinHandle<Value> {
     let [workload_file, report_file] =

@@ -129,6 +129,7 @@ async fn a_plan_does_not_depend_on_a_standby_node_that_has_lost_its_counter() {
         ("0.report 1.report", "may have lost its counter"),
         ("0.report 1.report 5.report", "may have lost its counter"),
         ("0.report 4.report", "1 survivors, expected at least 2"),
+        ("4.report", "0 survivors, expected at least 2"),
     ] {
         let plan = format!("recovery plan --output plan.json {edits} {reports}");
         cluster.invoke_as_operator(&plan).expect_error(1, message).await;
@@ -137,4 +138,20 @@ async fn a_plan_does_not_depend_on_a_standby_node_that_has_lost_its_counter() {
     cluster.start_and_wait().await;
     receipts.extend(cluster.append_lines(0, "after the recovery").await);
     cluster.verify_from_genesis(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_survivor_whose_log_precedes_its_new_keys_gives_a_report() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.rotate_keys(node_id).await;
+    cluster.run_as_operator("keygen activate --cluster-dir . --node 0").await;
+    cluster.kill_all_nodes();
+    let _enclave =
+        cluster.invoke_as_operator("enclave --cluster-dir . --node 0 --socket 0.sock").spawn();
+    wait_until("the enclave listens", async || cluster.resolve_path("0.sock").exists()).await;
+    invoke_export(&cluster, node_id, "--enclave-socket 0.sock").run().await.expect_exit_code(0);
+    invoke_export(&cluster, NodeId(1), "").run().await.expect_exit_code(0);
+    let edits = cluster.generate_nodes(&[4, 5]).await + " --replace 2=4 --replace 3=5";
+    install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
 }
