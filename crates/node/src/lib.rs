@@ -24,6 +24,7 @@ mod descriptors;
 mod dirty_marker;
 mod driver;
 mod enclave;
+mod epoch_discovery;
 mod events;
 mod health;
 mod identity;

@@ -59,6 +59,11 @@ impl Membership {
         known.current().configuration().iter_all_nodes().chain(removed).cloned().collect()
     }
 
+    /// The longer of `logged` and the chain that epoch proofs have shown.
+    pub fn select_newest_epochs(&self, logged: &EpochChain) -> EpochChain {
+        std::cmp::max_by_key(logged, &self.known_epochs.1.borrow(), |it| it.proofs().len()).clone()
+    }
+
     pub fn publish_known_epochs(&self, epochs: &EpochChain) {
         self.known_epochs.0.send_if_modified(|known| {
             let is_newer = epochs.current().epoch() > known.current().epoch();

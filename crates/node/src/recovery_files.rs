@@ -11,7 +11,7 @@ use nuvale_execution::{FullBlock, SnapshotId};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Epoch, EpochChain, Height, PlannedSnapshot};
 
-/// Holds the newest recovery proof from a peer, and the epoch proofs that lead to it.
+/// Holds the epoch proofs from peers that a start needs: those up to a recovery, or a missed change (C10).
 pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {
     data_directory.join("recovery.epochs.json")
 }

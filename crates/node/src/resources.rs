@@ -200,13 +200,16 @@ impl NodeOptions {
     }
 
     pub(crate) fn bind_listeners(&self, epochs: &EpochChain) -> anyhow::Result<Listeners> {
-        let peer_address = (self.settings.peer_listen_address)
-            .map_or_else(|| derive_listen_address(&self.find_identity(epochs)?.peer_address), Ok);
         Ok(Listeners {
             limits: SocketLimits::from_process_limit(epochs.current(), &self.settings)?,
-            peers: bind_listener(peer_address?)?,
+            peers: bind_listener(self.get_peer_address(epochs)?)?,
             clients: bind_listener(self.get_client_address(epochs)?)?,
         })
+    }
+
+    pub(crate) fn get_peer_address(&self, epochs: &EpochChain) -> anyhow::Result<SocketAddr> {
+        (self.settings.peer_listen_address)
+            .map_or_else(|| derive_listen_address(&self.find_identity(epochs)?.peer_address), Ok)
     }
 
     pub(crate) fn get_client_address(&self, epochs: &EpochChain) -> anyhow::Result<SocketAddr> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use anyhow::Context as _;
@@ -21,7 +22,7 @@ use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{
     EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile, Storage,
 };
-use nuvale_types::{Committee, Digest};
+use nuvale_types::{Committee, Digest, EpochChain};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -36,6 +37,7 @@ use crate::descriptors::SocketLimits;
 use crate::dirty_marker::DirtyMarker;
 use crate::driver::{BatchSender, Driver, DriverMessage, Host};
 use crate::enclave::EnclaveClient;
+use crate::epoch_discovery::EpochDiscovery;
 use crate::events::EventSender;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
@@ -64,7 +66,7 @@ const MAX_VOTER_WRITE_AGE_MS: u32 = 5000;
 /// What the process should do after [`run_node`].
 pub enum NodeExit {
     Stop,
-    /// J3: the node has adopted a snapshot, which takes effect at its next start.
+    /// The node has adopted a snapshot (J3) or missed epochs (C10), which take effect at its next start.
     Restart,
 }
 
@@ -123,7 +125,8 @@ pub async fn run_node(
         snapshot_recorder: Arc::new(Mutex::new(recorder)),
         adopted: AdoptedSnapshot::default(),
         outcomes: Vec::new(),
-        options,
+        needs_restart: Arc::default(),
+        options: Arc::new(options),
         clock,
         metrics,
         health,
@@ -143,7 +146,7 @@ pub async fn run_node(
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
     let joins = wiring.start_join(joiner, history);
-    wiring.start_peers(listeners.peers, listeners.limits, joins, driver)?;
+    wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
     wiring.start_api(listeners.clients, listeners.limits, intake)?;
     let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     let outcome = select_all(wiring.outcomes).await.0;
@@ -151,7 +154,8 @@ pub async fn run_node(
     drop(monitor);
     outcome?;
     let has_adopted = wiring.adopted.install(&wiring.options.data_directory, &wiring.status)?;
-    Ok(if has_adopted && !shutdown.is_finished() { NodeExit::Restart } else { NodeExit::Stop })
+    let needs_restart = has_adopted || wiring.needs_restart.load(Ordering::SeqCst);
+    Ok(if needs_restart && !shutdown.is_finished() { NodeExit::Restart } else { NodeExit::Stop })
 }
 
 fn build_replica(
@@ -182,7 +186,7 @@ fn build_replica(
 
 /// The handles that are shared. It exists only during the start, and no task receives it.
 struct Wiring {
-    options: NodeOptions,
+    options: Arc<NodeOptions>,
     settings: Arc<NodeSettings>,
     clock: Clock,
     metrics: Arc<Metrics>,
@@ -198,6 +202,7 @@ struct Wiring {
     events: EventSender,
     snapshot_recorder: Arc<Mutex<SnapshotRecorder>>,
     adopted: AdoptedSnapshot,
+    needs_restart: Arc<AtomicBool>,
     /// The first of these to complete ends the node.
     outcomes: Vec<BoxFuture<'static, anyhow::Result<()>>>,
 }
@@ -351,6 +356,7 @@ impl Wiring {
         &mut self,
         listener: TcpListener,
         limits: SocketLimits,
+        start_epochs: EpochChain,
         joins: Arc<JoinService>,
         driver: Mailbox<DriverMessage>,
     ) -> anyhow::Result<()> {
@@ -386,7 +392,23 @@ impl Wiring {
             metrics: self.metrics.clone(),
         };
         let handshake_runtime = DedicatedRuntime::start("peer-handshake", 1)?;
-        tokio::spawn(run_peers(connector, listener, limits.peer_handshakes, handshake_runtime));
+        let connector = Arc::new(connector);
+        let discovery = EpochDiscovery {
+            options: self.options.clone(),
+            start_epochs,
+            connector: connector.clone(),
+            ledger: self.ledger.clone(),
+            status: self.status.clone(),
+            needs_restart: self.needs_restart.clone(),
+        };
+        tokio::spawn(discovery.run());
+        tokio::spawn(run_peers(
+            connector,
+            self.ledger.clone(),
+            listener,
+            limits.peer_handshakes,
+            handshake_runtime,
+        ));
         Ok(())
     }
 

@@ -37,6 +37,15 @@ pub fn build_client_config(
     server_key: PublicKey,
     alpn: &[&[u8]],
 ) -> Arc<ClientConfig> {
+    build_config_for(key, PinnedKey(Some(server_key)), alpn)
+}
+
+/// Authenticates as `key`, and accepts any server. Use it only to fetch data that verifies by itself.
+pub fn build_unpinned_client_config(key: &SigningKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
+    build_config_for(key, PinnedKey(None), alpn)
+}
+
+fn build_config_for(key: &SigningKey, server_key: PinnedKey, alpn: &[&[u8]]) -> Arc<ClientConfig> {
     let key_pair = convert_key(key);
     let chain = vec![issue_certificate(&key_pair, &key_pair).into()];
     let identity = CertifiedKey::new(chain, Arc::new(HandshakeKey(key.clone())));
@@ -44,7 +53,7 @@ pub fn build_client_config(
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinnedKey(server_key)))
+        .with_custom_certificate_verifier(Arc::new(server_key))
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
     config.alpn_protocols = alpn.iter().map(|protocol| protocol.to_vec()).collect();
     config.resumption = Resumption::disabled();
@@ -62,7 +71,7 @@ pub fn get_server_name() -> ServerName<'static> {
 }
 
 #[derive(Debug)]
-struct PinnedKey(PublicKey);
+struct PinnedKey(Option<PublicKey>);
 
 impl ServerCertVerifier for PinnedKey {
     fn verify_server_cert(
@@ -74,7 +83,8 @@ impl ServerCertVerifier for PinnedKey {
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let error = CertificateError::ApplicationVerificationFailure.into();
-        (parse_key(certificate)? == self.0).then(ServerCertVerified::assertion).ok_or(error)
+        let key = parse_key(certificate)?;
+        self.0.is_none_or(|pinned| pinned == key).then(ServerCertVerified::assertion).ok_or(error)
     }
 
     fn verify_tls12_signature(
@@ -89,10 +99,11 @@ impl ServerCertVerifier for PinnedKey {
     fn verify_tls13_signature(
         &self,
         message: &[u8],
-        _certificate: &CertificateDer<'_>,
+        certificate: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        let is_valid = |bytes| self.0.verify(message, &Signature(bytes)).is_ok();
+        let key = self.0.map_or_else(|| parse_key(certificate), Ok)?;
+        let is_valid = |bytes| key.verify(message, &Signature(bytes)).is_ok();
         match signed.scheme == SignatureScheme::ED25519
             && signed.signature().try_into().is_ok_and(is_valid)
         {

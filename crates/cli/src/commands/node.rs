@@ -100,10 +100,11 @@ fn restart_process() -> anyhow::Result<()> {
         std::thread::sleep(Duration::from_millis(5));
     }
     drop(crate::stderr::FlushGuard);
-    let mut arguments = std::env::args_os();
+    // The counter has recorded the loss (R2), and a vote may have cleared it since.
+    let mut arguments = std::env::args_os().filter(|argument| argument != "--restored");
     let name = arguments.next().unwrap_or_default();
     let error = Command::new(find_running_executable()?).arg0(name).args(arguments).exec();
-    Err(error).context("cannot restart from the adopted snapshot: start the node again")
+    Err(error).context("cannot restart with the adopted snapshot or epochs: start the node again")
 }
 
 /// An upgrade replaces the file while the node runs, and must not take effect before the operator's

@@ -29,7 +29,7 @@ use super::link::{Connection, Link, SOCKET_BUFFER_BYTES};
 use super::origin_tag::TagKeys;
 use super::readers::OpenConnection;
 use super::socket::PeerSocket;
-use crate::listener::buffer_socket;
+use crate::listener::{BufferedSocket, buffer_socket};
 use crate::metrics::Metrics;
 use crate::settings::NodeSettings;
 
@@ -100,16 +100,8 @@ impl Connector {
         }
     }
 
-    async fn open_connection(
-        &self,
-        link: &Link,
-        channel: Channel,
-        tls: TlsConnector,
-    ) -> Result<Connection, HandshakeError> {
+    pub(super) async fn connect_socket(&self, peer: &NodeIdentity) -> io::Result<BufferedSocket> {
         let committee = self.inbound.membership.get_newest_committee();
-        let peer = (self.inbound.membership.list_linked_nodes().into_iter())
-            .find(|node| node.id == link.peer_id)
-            .ok_or(io::Error::from(io::ErrorKind::NotFound))?;
         let proxy_address =
             std::env::var(PROXY_VARIABLE).ok().filter(|_| committee.configuration().test_ledger);
         let addresses =
@@ -122,7 +114,20 @@ impl Connector {
                 .write_all(format_preamble(node_id, peer.id, &peer.peer_address).as_bytes())
                 .await?;
         }
-        let socket = buffer_socket(socket, SOCKET_BUFFER_BYTES)?;
+        buffer_socket(socket, SOCKET_BUFFER_BYTES)
+    }
+
+    async fn open_connection(
+        &self,
+        link: &Link,
+        channel: Channel,
+        tls: TlsConnector,
+    ) -> Result<Connection, HandshakeError> {
+        let committee = self.inbound.membership.get_newest_committee();
+        let peer = (self.inbound.membership.list_linked_nodes().into_iter())
+            .find(|node| node.id == link.peer_id)
+            .ok_or(io::Error::from(io::ErrorKind::NotFound))?;
+        let socket = self.connect_socket(&peer).await?;
         let handshake = async {
             let mut stream = tls.connect(get_server_name(), socket).await?;
             write_hello(&mut stream, committee.ledger_id(), channel).await?;

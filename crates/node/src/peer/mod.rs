@@ -2,6 +2,7 @@
 //! `nuvale_flow::peer::Channel`.
 
 mod connection;
+mod epoch_proofs;
 mod frame;
 mod hello;
 mod inbound;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use nuvale_api::tls::build_server_config;
 use nuvale_flow::peer::Channel;
+use nuvale_storage::Ledger;
 use nuvale_types::{LedgerId, PublicKey};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
@@ -29,25 +31,32 @@ use self::link::SOCKET_BUFFER_BYTES;
 pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit, ReaderMailbox};
 pub use self::topology::Peers;
 use crate::listener::{accept_connections, accept_tls};
+use crate::membership::Membership;
 use crate::threads::DedicatedRuntime;
 
 /// Keeps the links in step with the configuration, and hands them the connections that peers open.
 pub async fn run_peers(
-    connector: Connector,
+    connector: Arc<Connector>,
+    ledger: Arc<Ledger>,
     listener: TcpListener,
     max_handshakes: usize,
     handshake_runtime: DedicatedRuntime,
 ) {
-    let connector = Arc::new(connector);
     let (peers, mut membership) = (&connector.inbound.peers, connector.inbound.membership.clone());
     let is_allowed = {
         let peers = peers.clone();
         Arc::new(move |key: &PublicKey| peers.find_link(key).is_some())
     };
     let acceptor = Arc::new(Acceptor {
-        tls: build_server_config(&connector.host_key, is_allowed, &[ALPN_PROTOCOL]),
+        tls: build_server_config(
+            &connector.host_key,
+            is_allowed,
+            &[epoch_proofs::ALPN_PROTOCOL, ALPN_PROTOCOL],
+        ),
         ledger_id: membership.get_committee().ledger_id(),
         peers: peers.clone(),
+        membership: membership.clone(),
+        ledger,
         log: HandshakeLog::default(),
     });
     let handshake = move |socket| acceptor.clone().accept_connection(socket);
@@ -78,6 +87,8 @@ struct Acceptor {
     tls: Arc<ServerConfig>,
     ledger_id: LedgerId,
     peers: Arc<Peers>,
+    membership: Membership,
+    ledger: Arc<Ledger>,
     /// For connections that prove no listed key.
     log: HandshakeLog,
 }
@@ -89,6 +100,10 @@ impl Acceptor {
         let (key, mut stream) =
             accepted.map_err(|error| self.log.log_error(address, &error.into())).ok()?;
         let link = self.peers.find_link(&key)?;
+        if stream.get_ref().1.alpn_protocol() == Some(epoch_proofs::ALPN_PROTOCOL) {
+            let epochs = self.membership.select_newest_epochs(&self.ledger.get_epochs());
+            return epoch_proofs::serve_epoch_proof(stream, epochs).await.ok();
+        }
         let hello = read_hello(&mut stream, self.ledger_id).await;
         let channel = *hello.as_ref().unwrap_or(&Channel::Control);
         let answer = write_hello(&mut stream, self.ledger_id, channel).await;

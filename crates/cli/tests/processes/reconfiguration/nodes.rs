@@ -100,3 +100,36 @@ async fn saved_epochs_lead_to_a_ledger_whose_first_nodes_are_gone() {
     assert_eq!(get_numbers(&receipts, "position"), [0, 3, 4]);
     cluster.verify_from_genesis(&receipts).await;
 }
+
+/// Starts the node with a cluster directory that has the genesis and no epoch proof.
+async fn start_without_saved_epochs(cluster: &mut TestCluster, node_id: NodeId) {
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    fs::write(cluster.get_log_file(node_id), "").unwrap();
+    cluster.start_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "startup: starting").await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_has_missed_the_rotation_of_all_its_peers_reconnects() {
+    let mut cluster = TestCluster::start(7).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    for node_id in (1..7).map(NodeId) {
+        cluster.rotate_keys(node_id).await;
+        cluster.restart_with_next_keys(node_id).await;
+    }
+    start_without_saved_epochs(&mut cluster, NodeId(0)).await;
+}
+
+#[tokio::test]
+async fn a_moved_node_with_an_empty_disk_finds_its_addresses() {
+    let mut cluster = TestCluster::start(4).await;
+    // Node 3 dials all of its peers, and node 0 dials none.
+    for node_id in [3, 0].map(NodeId) {
+        let [peer, client] = cluster.reserve_node_addresses().unwrap();
+        cluster.change_configuration(&format!("--set-address {node_id}={peer},{client}")).await;
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        cluster.wipe_state(node_id, &StatePart::ALL).unwrap();
+        start_without_saved_epochs(&mut cluster, node_id).await;
+    }
+}

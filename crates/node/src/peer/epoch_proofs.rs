@@ -1,0 +1,63 @@
+//! C10: fetches one epoch proof from a peer whose key this node may not know.
+//!
+//! The asker sends its newest epoch (`u64`, little-endian). The peer answers with the length (`u32`) and
+//! the encoding of the proof that ends that epoch, or with the length 0.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use nuvale_api::tls::{build_unpinned_client_config, get_server_name};
+use nuvale_flow::limits::HANDSHAKE_TIMEOUT;
+use nuvale_types::encoding::{decode, encode};
+use nuvale_types::{Epoch, EpochChain, EpochProof, NodeIdentity};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsConnector;
+
+use super::connection::Connector;
+use super::hello;
+
+pub const ALPN_PROTOCOL: &[u8] = b"nuvale-epochs";
+/// Above any block, which bounds the configuration record.
+const MAX_PROOF_BYTES: u32 = 9 << 20;
+
+pub async fn serve_epoch_proof(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    epochs: EpochChain,
+) -> io::Result<()> {
+    let proof = epochs.proofs().get(stream.read_u64_le().await? as usize);
+    stream.write_all(&encode(&proof.map(encode).unwrap_or_default())).await?;
+    stream.shutdown().await
+}
+
+impl Connector {
+    /// The caller must verify the proof, because any server may have sent it.
+    pub async fn fetch_epoch_proof(
+        &self,
+        peer: &NodeIdentity,
+        epoch: Epoch,
+    ) -> anyhow::Result<Option<Arc<EpochProof>>> {
+        let socket = self.connect_socket(peer).await?;
+        // Without the second protocol, an earlier release would log that this node has another version.
+        let tls =
+            build_unpinned_client_config(&self.host_key, &[ALPN_PROTOCOL, hello::ALPN_PROTOCOL]);
+        let exchange = async {
+            let mut stream = TlsConnector::from(tls).connect(get_server_name(), socket).await?;
+            ensure!(
+                stream.get_ref().1.alpn_protocol() == Some(ALPN_PROTOCOL),
+                "it serves no epoch proofs"
+            );
+            stream.write_u64_le(epoch.0).await?;
+            stream.flush().await?;
+            let length = stream.read_u32_le().await?;
+            ensure!(
+                length <= MAX_PROOF_BYTES,
+                "its proof has {length} bytes, above {MAX_PROOF_BYTES}"
+            );
+            let mut bytes = vec![0; length as usize];
+            stream.read_exact(&mut bytes).await?;
+            Ok((length > 0).then(|| decode(&bytes)).transpose()?)
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange).await?
+    }
+}
