@@ -52,7 +52,7 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = ClusterDirectory::new(&arguments.cluster_directory);
     let genesis = Committee::from_genesis(write_cluster(&directory, arguments.base_port)?)?;
-    let get_data_directory = |node_id| directory.get_data_directory(NodeId(node_id), None);
+    let get_data_directory = |node_id| directory.get_data_directory(NodeId(node_id), None).unwrap();
     let (submission_sender, submissions) = mpsc::sync_channel(2 * STREAM_COUNT as usize);
     let (commit_sender, commits) = mpsc::sync_channel(256);
     thread::scope(|scope| {
@@ -75,7 +75,7 @@ fn write_cluster(directory: &ClusterDirectory, base_port: u16) -> Result<Configu
         write_key_file(directory.get_enclave_key_file(node.id), &derive_enclave_key(node.id))?;
         fs::write(directory.get_settings_file(node.id), "")?;
         nuvale_enclave::create_counter(
-            &directory.get_counter_directory(node.id, None),
+            &directory.get_counter_directory(node.id, None).unwrap(),
             node.enclave_key,
         )?;
     }

@@ -59,7 +59,8 @@ pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
         (directory.get_cluster_file(), directory.get_enclave_key_file(*node_id));
     let (genesis, key) = (read_cluster_file(&cluster_file)?, read_key_file(&key_file)?);
     let (ledger_id, public_key) = (genesis.compute_digest(), key.public_key());
-    let counter_directory = directory.get_counter_directory(*node_id, state_directory.as_deref());
+    let counter_directory =
+        directory.get_counter_directory(*node_id, state_directory.as_deref())?;
     let enclave = Enclave::open(key, ledger_id, genesis.test_ledger, &counter_directory).map_err(
         |error| match error.kind() {
             io::ErrorKind::InvalidData => {

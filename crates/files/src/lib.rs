@@ -250,8 +250,12 @@ impl ClusterDirectory {
     }
 
     /// Holds the ledger and everything derived from it.
-    pub fn get_data_directory(&self, node_id: NodeId, state_directory: Option<&Path>) -> PathBuf {
-        self.get_state_parent(node_id, state_directory).join("data")
+    pub fn get_data_directory(
+        &self,
+        node_id: NodeId,
+        state_directory: Option<&Path>,
+    ) -> Result<PathBuf, FileError> {
+        Ok(self.get_state_parent(node_id, state_directory)?.join("data"))
     }
 
     /// Holds the enclave's counter.
@@ -259,8 +263,8 @@ impl ClusterDirectory {
         &self,
         node_id: NodeId,
         state_directory: Option<&Path>,
-    ) -> PathBuf {
-        self.get_state_parent(node_id, state_directory).join("enclave")
+    ) -> Result<PathBuf, FileError> {
+        Ok(self.get_state_parent(node_id, state_directory)?.join("enclave"))
     }
 
     /// Makes `state_directory` the default, so that a node that is started without it does not run
@@ -278,15 +282,34 @@ impl ClusterDirectory {
         write().map_err(|error| FileError::new(&record_file, error))
     }
 
-    fn read_recorded_state_directory(&self) -> Option<PathBuf> {
-        let text = fs::read_to_string(self.path.join(STATE_DIRECTORY_FILE)).ok()?;
-        Some(self.path.join(text.trim_end_matches(['\r', '\n'])))
+    /// Only a file that does not exist selects the default, which may hold a second, empty counter.
+    pub fn read_recorded_state_directory(&self) -> Result<Option<PathBuf>, FileError> {
+        let path = self.path.join(STATE_DIRECTORY_FILE);
+        if !check_exists(&path)? {
+            return Ok(None);
+        }
+        let text = fs::read_to_string(&path).map_err(|error| FileError::new(&path, error))?;
+        Ok(Some(self.path.join(text.trim_end_matches(['\r', '\n']))))
     }
 
-    fn get_state_parent(&self, node_id: NodeId, state_directory: Option<&Path>) -> PathBuf {
-        match state_directory.map(Path::to_owned).or_else(|| self.read_recorded_state_directory()) {
-            Some(directory) => directory.join(node_id.to_string()),
-            None => self.get_node_directory(node_id),
-        }
+    fn get_state_parent(
+        &self,
+        node_id: NodeId,
+        state_directory: Option<&Path>,
+    ) -> Result<PathBuf, FileError> {
+        let directory = match state_directory {
+            Some(directory) => Some(directory.to_owned()),
+            None => self.read_recorded_state_directory()?,
+        };
+        Ok(directory
+            .map_or_else(|| self.get_node_directory(node_id), |it| it.join(node_id.to_string())))
+    }
+}
+
+/// Unlike `Path::exists`, it takes no error for absence, and a dangling symbolic link exists.
+pub fn check_exists(path: &Path) -> Result<bool, FileError> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true).map_err(|error| FileError::new(path, error)),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use nuvale_api::epoch_file::{get_planned_snapshot_file, get_recovery_block_file};
-use nuvale_api::files::read_json_file;
+use nuvale_api::files::{check_exists, read_json_file};
 use nuvale_execution::{FullBlock, SnapshotId};
 use nuvale_types::encoding::decode;
 use nuvale_types::{Epoch, EpochChain, Height, PlannedSnapshot};
@@ -53,5 +53,5 @@ pub fn read_planned_snapshot_id(
         anyhow::Ok(SnapshotId { epoch, height: Height(0), size, digest: planned.digest })
     };
     let describe = || format!("cannot load {path:?}; run `nuvale recovery install` again");
-    path.exists().then(read_id).transpose().with_context(describe)
+    check_exists(&path)?.then(read_id).transpose().with_context(describe)
 }

@@ -157,7 +157,7 @@ impl GeneratedCluster {
         self.check_paths_are_unused(state_directory)?;
         // An unusable state directory must leave no key, which would block the next attempt.
         for node in &self.configuration.nodes {
-            let path = self.directory.get_data_directory(node.id, state_directory);
+            let path = self.directory.get_data_directory(node.id, state_directory)?;
             nuvale_storage::create_directory(&path)?;
         }
         self.key_files.par_iter().try_for_each(|(path, key)| write_key_file(path, key))?;
@@ -174,13 +174,14 @@ impl GeneratedCluster {
 
     fn check_paths_are_unused(&self, state_directory: Option<&Path>) -> anyhow::Result<()> {
         let directory = &self.directory;
-        let node_paths = self.configuration.nodes.iter().flat_map(|node| {
-            [
+        let mut node_paths = Vec::new();
+        for node in &self.configuration.nodes {
+            node_paths.extend([
                 directory.get_settings_file(node.id),
-                directory.get_data_directory(node.id, state_directory),
-                directory.get_counter_directory(node.id, state_directory),
-            ]
-        });
+                directory.get_data_directory(node.id, state_directory)?,
+                directory.get_counter_directory(node.id, state_directory)?,
+            ]);
+        }
         let key_paths = self.key_files.iter().map(|(path, _)| path.clone());
         let mut paths =
             [directory.get_cluster_file()].into_iter().chain(key_paths).chain(node_paths);
@@ -207,7 +208,10 @@ impl GeneratedCluster {
             File::options().write(true).create_new(true).mode(0o600).open(settings_file)?;
         file.write_all(SETTINGS_TEMPLATE.as_bytes())?;
         nuvale_enclave::create_counter(
-            &self.directory.get_counter_directory(node.id, state_directory),
+            &self
+                .directory
+                .get_counter_directory(node.id, state_directory)
+                .map_err(std::io::Error::other)?,
             node.enclave_key,
         )
     }

@@ -143,7 +143,7 @@ impl Sources<'_> {
         // A copy of the cluster directory has the empty data directories of nodes that run elsewhere.
         let has_files =
             |path: &PathBuf| path.read_dir().is_ok_and(|mut files| files.next().is_some());
-        node_ids.into_iter().map(get_path).filter(has_files).collect()
+        node_ids.into_iter().flat_map(get_path).filter(has_files).collect()
     }
 
     /// A damaged log counts up to the damage: other nodes may hold the rest.

@@ -17,7 +17,7 @@ fn check_nodes(client: &Run, nodes: &[&Run]) -> Result<Vec<Promise>, BenchError>
     write_cluster_file(directory.get_cluster_file(), genesis.configuration()).unwrap();
     write_key_file(directory.get_auditor_key_file(), &derive_auditor_key(AuditorId(0))).unwrap();
     for (node_id, node) in (0..).map(NodeId).zip(nodes) {
-        let path = directory.get_data_directory(node_id, None);
+        let path = directory.get_data_directory(node_id, None).unwrap();
         let options = StorageOptions { segment_bytes: 1 << 16, ..StorageOptions::default() };
         let mut storage = nuvale_storage::open(&path, genesis.clone(), options, drop).unwrap();
         storage.log.append(node.log.clone());

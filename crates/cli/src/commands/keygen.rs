@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{generate_key, read_key_file, write_key_file};
+use nuvale_api::files::{check_exists, generate_key, read_key_file, write_key_file};
 use nuvale_types::{
     AuditorId, ClientIdentity, Epoch, MemberId, NodeIdentity, OperatorId, PublicKey,
     validate_address,
@@ -113,7 +113,7 @@ fn create_node(arguments: NodeArguments) -> anyhow::Result<NodeIdentity> {
     let [host_file, enclave_file] = get_key_files(&location);
     let (host_key, enclave_key) = (create_key(&host_file)?, create_key(&enclave_file)?);
     // R2: only a key that has never signed gets a fresh counter.
-    nuvale_enclave::create_counter(&location.get_counter_directory(), enclave_key)
+    nuvale_enclave::create_counter(&location.get_counter_directory()?, enclave_key)
         .context("cannot create the counter")?;
     Ok(NodeIdentity { id: location.node_id, peer_address, client_address, enclave_key, host_key })
 }
@@ -141,10 +141,6 @@ fn create_next_keys(location: &NodeLocation) -> anyhow::Result<NodeIdentity> {
     Ok(NodeIdentity { host_key: host_key?, enclave_key: enclave_key?, ..identity })
 }
 
-fn check_exists(path: &Path) -> anyhow::Result<bool> {
-    path.try_exists().with_context(|| format!("cannot access {path:?}"))
-}
-
 /// For keys that are active already. Their counter may still be a retired key's, because an earlier release
 /// replaced it last, or because an earlier run had another `--state-dir`.
 fn complete_activation(location: &NodeLocation, enclave_file: &Path) -> anyhow::Result<()> {
@@ -161,7 +157,7 @@ fn complete_activation(location: &NodeLocation, enclave_file: &Path) -> anyhow::
         let error = anyhow!("node {node_id} has no next key, which `nuvale keygen rotate` creates");
         return Err(error).or_usage_error();
     }
-    let has_adopted = nuvale_enclave::adopt_counter(&location.get_counter_directory(), key, &keys)
+    let has_adopted = nuvale_enclave::adopt_counter(&location.get_counter_directory()?, key, &keys)
         .with_context(|| {
             format!("cannot check the counter of node {node_id}, which must be stopped")
         })?;
@@ -193,7 +189,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         File::open(location.get_directory().get_node_directory(node_id))?.sync_all()
     };
     nuvale_enclave::reset_counter(
-        &location.get_counter_directory(),
+        &location.get_counter_directory()?,
         next_key.public_key(),
         replace_keys,
     )

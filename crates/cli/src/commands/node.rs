@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{ClusterDirectory, read_key_file, read_toml_file};
+use nuvale_api::files::{ClusterDirectory, check_exists, read_key_file, read_toml_file};
 use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
 use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
@@ -39,12 +39,16 @@ impl NodeLocation {
         self.cluster.get_directory()
     }
 
-    pub fn get_data_directory(&self) -> PathBuf {
-        self.get_directory().get_data_directory(self.node_id, self.state_directory.as_deref())
+    pub fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
+        self.get_directory()
+            .get_data_directory(self.node_id, self.state_directory.as_deref())
+            .or_usage_error()
     }
 
-    pub fn get_counter_directory(&self) -> PathBuf {
-        self.get_directory().get_counter_directory(self.node_id, self.state_directory.as_deref())
+    pub fn get_counter_directory(&self) -> anyhow::Result<PathBuf> {
+        self.get_directory()
+            .get_counter_directory(self.node_id, self.state_directory.as_deref())
+            .or_usage_error()
     }
 
     /// The options that name this location.
@@ -130,7 +134,7 @@ fn load_options(
     let host_key = read_key_file(directory.get_host_key_file(node_id))
         .with_context(|| format!("cannot load the host key of node {node_id}"))?;
     let settings_file = directory.get_settings_file(node_id);
-    let settings: NodeSettings = if settings_file.exists() {
+    let settings: NodeSettings = if check_exists(&settings_file)? {
         read_toml_file(settings_file)?
     } else {
         NodeSettings::default()
@@ -154,7 +158,7 @@ fn load_options(
         directory,
         node_id,
         host_key,
-        data_directory: location.get_data_directory(),
+        data_directory: location.get_data_directory()?,
         enclave,
         is_restored: restored,
         settings,

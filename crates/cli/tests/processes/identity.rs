@@ -142,3 +142,18 @@ async fn only_a_production_node_warns_that_it_can_read_its_enclave_key() {
         assert_eq!([log.contains("user can read"), metric == 1.0], [!test_ledger; 2]);
     }
 }
+
+/// A symbolic link to itself fails every access with `ELOOP`.
+#[tokio::test]
+async fn an_unreadable_optional_file_selects_no_default() {
+    let cluster = TestCluster::create(4).await;
+    for name in ["state-directory.txt", "nodes/0/node.toml"] {
+        let path = cluster.resolve_path(name);
+        fs::remove_file(&path).ok();
+        for target in [path.clone(), cluster.resolve_path("unmounted/file")] {
+            std::os::unix::fs::symlink(target, &path).unwrap();
+            cluster.invoke_in_directory("node --node 0").expect_error(2, name).await;
+            fs::remove_file(&path).unwrap();
+        }
+    }
+}

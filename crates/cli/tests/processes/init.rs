@@ -40,7 +40,7 @@ async fn writes_private_keys_and_assigns_hosts_round_robin() {
     }
     assert!(state_directory.join("4/enclave").is_dir());
     assert!(!directory.get_node_directory(NodeId(4)).join("enclave").exists());
-    let default_counter_directory = directory.get_counter_directory(NodeId(4), None);
+    let default_counter_directory = directory.get_counter_directory(NodeId(4), None).unwrap();
     assert_eq!(
         default_counter_directory,
         state_directory.canonicalize().unwrap().join("4/enclave")
@@ -55,7 +55,7 @@ async fn an_inner_state_directory_moves_with_the_cluster_directory() {
         build_init(&original, "--members 1").with_path("--state-dir", original.join("state"));
     init.run().await.expect_exit_code(0);
     fs::rename(original, &moved).unwrap();
-    let data_directory = ClusterDirectory::new(&moved).get_data_directory(NodeId(0), None);
+    let data_directory = ClusterDirectory::new(&moved).get_data_directory(NodeId(0), None).unwrap();
     assert_eq!(data_directory, moved.join("state/0/data"));
 }
 

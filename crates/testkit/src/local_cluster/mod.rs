@@ -72,6 +72,7 @@ impl LocalCluster {
         state_directory: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
         let genesis = read_cluster_file(directory.get_cluster_file())?;
+        directory.read_recorded_state_directory()?;
         let lock = File::open(directory.get_cluster_file())?;
         lock.try_lock().with_context(|| {
             format!("another process is already running the cluster in {:?}", directory.path())

@@ -33,6 +33,7 @@ impl LocalCluster {
             StatePart::Data => self.directory.get_data_directory(node_id, state_directory),
             StatePart::Counter => self.directory.get_counter_directory(node_id, state_directory),
         }
+        .expect("`open` has read the record of the state directory")
     }
 
     /// Deletes `parts` of a stopped node's state.

@@ -37,7 +37,7 @@ pub fn load_counter(
         File::open(directory.get_enclave_key_file(node_id)).is_ok(),
         "its enclave belongs to another user, and may hold its last blocks: start it, and pass --enclave-socket"
     );
-    let path = location.get_counter_directory();
+    let path = location.get_counter_directory()?;
     let counter = match read_counter(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         counter => counter.with_context(|| format!("cannot read the counter in {path:?}"))?,

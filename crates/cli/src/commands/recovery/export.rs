@@ -81,7 +81,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
 
 /// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.
 fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
-    let marker_file = get_dirty_marker_file(&location.get_data_directory());
+    let marker_file = get_dirty_marker_file(&location.get_data_directory()?);
     ensure!(
         !marker_file.try_exists()?,
         "it has not stopped cleanly under release 0.3.0, so its log may lack the last blocks; omit \
@@ -93,7 +93,7 @@ fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
 
 /// Fails if the node is running, or if there is a sign that its log lacks a block that it voted for.
 fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Result<Storage> {
-    let path = location.get_data_directory();
+    let path = location.get_data_directory()?;
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
     let options = StorageOptions {
