@@ -20,6 +20,9 @@ a plan carries its blocks, and its lost nodes must never run again.
 **Rejected.** Distributing the proof alone leaves the blocks on the removed nodes. Waiting for statuses that name the new epoch would
 rest on claims, and on a commit that may not be durable yet.
 
+**A mistake in the first fix.** With two nodes down and no load, `submit` timed out: the new epoch's first block is empty, and without a fast quorum it
+commits nothing. An operator who repeats the record now makes the node request a block (B7). `a_node_that_has_missed_the_rotation_of_all_its_peers_reconnects` showed it.
+
 **Cost.** `submit` also waits for the new epoch's first view. A node with keys that were just retired no longer exits, and reports the cause `removed`.
 
 **Tests.** `removed_nodes_restart_and_serve_the_end_of_their_epoch` and

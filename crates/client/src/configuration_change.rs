@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::select_ok;
 use nuvale_api::proto;
 use nuvale_types::encoding::encode;
-use nuvale_types::{ConfigurationChange, ConfigurationRecord, Epoch, Position};
+use nuvale_types::{ConfigurationChange, ConfigurationRecord, Position};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -35,7 +35,7 @@ impl Client {
         let retires_own_key =
             change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
         match self.commit_record(record, min_history_copies).await {
-            Ok(()) => self.wait_for_first_commit(change).await,
+            Ok(()) => self.wait_for_first_commit(record).await,
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
                 if retires_own_key && self.retry(Node::fetch_epochs).await.is_err() =>
@@ -83,10 +83,10 @@ impl Client {
     }
 
     /// C9: a certificate of the epoch shows that a quorum of its voters has logged the previous one.
-    async fn wait_for_first_commit(&self, change: &ConfigurationChange) -> Result<(), Error> {
-        let (committee, epoch) = (self.cluster().get_committee(), change.epoch);
+    async fn wait_for_first_commit(&self, record: &ConfigurationRecord) -> Result<(), Error> {
+        let (committee, epoch) = (self.cluster().get_committee(), record.change.epoch);
         let requests = committee.configuration().nodes.iter().map(|voter| {
-            Box::pin(self.retry_on_node(voter.id, move |node| node.check_commit_in(epoch)))
+            Box::pin(self.retry_on_node(voter.id, move |node| node.check_first_commit(record)))
         });
         match select_ok(requests).await {
             Ok(_) => Ok(()),
@@ -100,11 +100,15 @@ impl Client {
 }
 
 impl Node {
-    async fn check_commit_in(self, epoch: Epoch) -> Result<(), NodeError> {
-        let certified_epoch = self.read(Position(0), 0, 0).await?.certificate.header.epoch;
-        (certified_epoch >= epoch).then_some(()).ok_or_else(|| {
-            NodeError::Unavailable(format!("its last commit is of epoch {certified_epoch}"))
-        })
+    async fn check_first_commit(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
+        let certified_epoch = self.clone().read(Position(0), 0, 0).await?.certificate.header.epoch;
+        if certified_epoch >= record.change.epoch {
+            return Ok(());
+        }
+        // The node refuses the repeated record, and requests a block.
+        let request = proto::ChangeConfigurationRequest { record: encode(record).into() };
+        self.rpc.change_configuration(request).await.ok();
+        Err(NodeError::Unavailable(format!("its last commit is of epoch {certified_epoch}")))
     }
 
     async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {

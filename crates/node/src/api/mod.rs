@@ -200,6 +200,7 @@ impl Ledger for Service {
         request: Request<ChangeConfigurationRequest>,
     ) -> Reply<ChangeConfigurationResponse> {
         let call = Call::start(&self.served, &request)?;
+        self.block_requester.request_first_commit(&call);
         Ok(Response::new(self.admin.change_configuration(&call, request.get_ref())?))
     }
 

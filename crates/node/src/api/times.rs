@@ -30,6 +30,18 @@ impl BlockRequester {
         Self { events, allowed_at: Mutex::new(Instant::now()) }
     }
 
+    /// C9: an operator who repeats a change waits for a commit in the new epoch. Without `fast_quorum`
+    /// voters, an idle epoch has none.
+    pub fn request_first_commit(&self, call: &Call) {
+        let (certificate, epoch) =
+            (call.served.ledger.get_certificate(), call.served.membership.get_committee().epoch());
+        if matches!(call.role, nuvale_types::ClientRole::Operator(_))
+            && certificate.is_some_and(|certificate| certificate.header.epoch < epoch)
+        {
+            self.request_block(Instant::now());
+        }
+    }
+
     fn request_block(&self, now: Instant) {
         let mut allowed_at = self.allowed_at.lock();
         if now >= *allowed_at {
