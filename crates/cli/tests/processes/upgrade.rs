@@ -132,7 +132,7 @@ async fn clients_of_the_previous_release_append_through_an_upgrade() {
         expected_versions[usize::from(node_id.0)] = env!("CARGO_PKG_VERSION");
         let has_versions = async || list_versions(&cluster).await == expected_versions;
         wait_until("the status has each node's version", has_versions).await;
-        if previous_version != env!("CARGO_PKG_VERSION") {
+        if ["0.1.0", "0.2.0"].contains(&previous_version) {
             cluster.wait_for_log(NodeId(0), "it has peer protocol").await;
         }
     }
