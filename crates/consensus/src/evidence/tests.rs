@@ -709,3 +709,61 @@ fn a_hidden_vote_is_found_after_any_three_reports() {
         assert_eq!(is_found, received.iter().any(|(_, it)| *it == sibling), "{received:?}");
     }
 }
+
+/// Counts the point lookups of a request.
+struct CountingStore<'store>(&'store mut MemoryStore, std::cell::Cell<usize>);
+
+impl OrderedMap for CountingStore<'_> {
+    fn get_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.1.update(|count| count + 1);
+        self.0.get_value(key)
+    }
+
+    fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.0.set_value(key, value)
+    }
+
+    fn find_first(&self, keys: std::ops::Range<&[u8]>) -> Option<KeyValue> {
+        self.0.find_first(keys)
+    }
+
+    fn find_last(&self, keys: std::ops::Range<&[u8]>) -> Option<KeyValue> {
+        self.0.find_last(keys)
+    }
+}
+
+#[test]
+fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
+    let mut node = Node::new(0);
+    let chain = build_chain(node.epochs.current(), None, 1000, 0);
+    let build_record = |block, headers: &[Header]| {
+        let signed = node.sign_statement(Statement::Vote(block));
+        StatementRecord { epoch: Epoch(0), signed, headers: headers.to_vec() }
+    };
+    let build_header_record = |header: Header| build_record(header.compute_id(), &[header]);
+    // Each view has two votes that `chain` links. Only those of the last view conflict.
+    let mut records = Vec::new();
+    for view in (100..=200).map(View) {
+        let lower = BlockId { view, ..chain[0].header.compute_id() };
+        records.push(build_record(if view.0 < 200 { lower } else { invent_block(200, 1) }, &[]));
+        records.push(build_header_record(Header { view, ..chain[999].header }));
+    }
+    records.extend(chain[1..999].iter().rev().map(|block| build_header_record(block.header)));
+    let progress = Progress { epoch: Epoch(0), view: VIEW, committed_height: Height(0) };
+    for records in records.chunks(MAX_PAGE_WEIGHT / 3).map(<[_]>::to_vec) {
+        let page = StatementPage { start: ShareCursor::START, records, sender_progress: progress };
+        let request = StoreRequest {
+            epochs: node.epochs.clone(),
+            progress,
+            statements: Vec::new(),
+            pages: [(SIGNER_ID, page)].into(),
+            ready_peers: Vec::new(),
+            shared_end: ShareCursor::START,
+        };
+        let mut store = CountingStore(&mut node.store, 0.into());
+        handle_store_request(&mut store, &node.ledger, request);
+        assert!(store.1.get() < 50_000, "a request took {} lookups", store.1.get());
+    }
+    node.restart();
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+}

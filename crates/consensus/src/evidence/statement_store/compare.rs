@@ -12,6 +12,7 @@ use nuvale_types::{
     Statement,
 };
 
+use super::deferred::StepLimitReached;
 use super::map::{Key, Table};
 use super::{StatementStore, StoredStatement, get_header_key, get_kind_key, get_statement_key};
 use crate::evidence::record::{Slot, StatementKind, find_signed_block, get_kind, get_slot};
@@ -64,40 +65,51 @@ impl StatementStore<'_> {
         new: StoredStatement,
         is_stored: bool,
     ) {
-        self.compare_with_lower(epoch, new, is_stored);
-        self.compare_with_higher(epoch, new, is_stored);
+        self.compare_or_defer(epoch, new, is_stored);
         self.find_hidden_vote(epoch, new.signed);
     }
 
-    fn compare_with_lower(&mut self, epoch: Epoch, higher: StoredStatement, is_stored: bool) {
+    pub(super) fn compare_with_lower(
+        &mut self,
+        epoch: Epoch,
+        higher: StoredStatement,
+        is_stored: bool,
+    ) -> Result<(), StepLimitReached> {
         let mut keys =
             get_view_key(epoch, &higher.signed)..get_statement_key(epoch, &higher.signed);
         let mut ancestors = Vec::new();
         for _ in 0..MAX_EVIDENCE_HEADERS {
-            let Some((key, lower)) = self.tables.find_last(keys.clone()) else { return };
-            self.compare_neighbors(epoch, lower, higher, is_stored, &mut ancestors);
+            let Some((key, lower)) = self.tables.find_last(keys.clone()) else { break };
+            self.compare_neighbors(epoch, lower, higher, is_stored, &mut ancestors)?;
             if !self.is_view_misstated(epoch, lower) {
-                return;
+                break;
             }
             keys.end = key;
         }
+        Ok(())
     }
 
-    fn compare_with_higher(&mut self, epoch: Epoch, lower: StoredStatement, is_stored: bool) {
+    pub(super) fn compare_with_higher(
+        &mut self,
+        epoch: Epoch,
+        lower: StoredStatement,
+        is_stored: bool,
+    ) -> Result<(), StepLimitReached> {
         let mut keys = get_statement_key(epoch, &lower.signed).get_end()
             ..get_view_key(epoch, &lower.signed).get_end();
         for _ in 0..MAX_EVIDENCE_HEADERS {
-            let Some((key, higher)) = self.tables.find_first(keys.clone()) else { return };
-            self.compare_neighbors(epoch, lower, higher, is_stored, &mut Vec::new());
+            let Some((key, higher)) = self.tables.find_first(keys.clone()) else { break };
+            self.compare_neighbors(epoch, lower, higher, is_stored, &mut Vec::new())?;
             if !self.is_view_misstated(epoch, higher) {
                 // The header that shows the misstatement may be newer than both neighbors.
                 if self.is_view_misstated(epoch, lower) {
-                    self.compare_with_lower(epoch, higher, is_stored);
+                    self.compare_with_lower(epoch, higher, is_stored)?;
                 }
-                return;
+                break;
             }
             keys.start = key.get_end();
         }
+        Ok(())
     }
 
     /// Whether the statement names a known header with another view than its own. It is then the
@@ -116,16 +128,18 @@ impl StatementStore<'_> {
         higher: StoredStatement,
         are_stored: bool,
         ancestors: &mut Vec<Header>,
-    ) {
+    ) -> Result<(), StepLimitReached> {
+        self.count_step()?;
         let (first, second) = (lower.signed, higher.signed);
         let blocks = find_signed_block(&first.statement).zip(find_signed_block(&second.statement));
         let Some((lower_block, higher_block)) = blocks else {
-            return self.keep_conflict(epoch, first, second, Vec::new());
+            self.keep_conflict(epoch, first, second, Vec::new());
+            return Ok(());
         };
         if lower.is_committed && higher.is_committed || self.is_fork_proven(epoch, &first) {
-            return;
+            return Ok(());
         }
-        match self.link_blocks(epoch, lower_block, higher_block, ancestors) {
+        match self.link_blocks(epoch, lower_block, higher_block, ancestors)? {
             Link::Fork(headers) => self.keep_conflict(epoch, first, second, headers),
             Link::MissingHeader(height, digest) if are_stored => {
                 let key = get_header_key(Table::AwaitedHeaders, epoch, height, digest)
@@ -141,6 +155,7 @@ impl StatementStore<'_> {
             }
             Link::MissingHeader(..) | Link::NoConflict => {}
         }
+        Ok(())
     }
 
     /// Walks from `higher` down to the height of `lower`. `ancestors` has the headers that earlier
@@ -151,27 +166,28 @@ impl StatementStore<'_> {
         lower: BlockId,
         higher: BlockId,
         ancestors: &mut Vec<Header>,
-    ) -> Link {
+    ) -> Result<Link, StepLimitReached> {
         if higher.height.0 - lower.height.0 > MAX_EVIDENCE_HEADERS as u64 {
-            return Link::NoConflict;
+            return Ok(Link::NoConflict);
         }
         loop {
             let height = Height(higher.height.0 - ancestors.len() as u64);
             let digest = ancestors.last().map_or(higher.digest, |child| child.parent);
             if height == lower.height {
-                return match digest == lower.digest {
+                return Ok(match digest == lower.digest {
                     true => Link::NoConflict,
                     false => Link::Fork(ancestors.iter().rev().copied().collect()),
-                };
+                });
             }
+            self.count_step()?;
             let Some(header) = self.find_header(epoch, height, digest) else {
-                return Link::MissingHeader(height, digest);
+                return Ok(Link::MissingHeader(height, digest));
             };
             // Two committed blocks need none of the headers between them read.
             let are_committed = self.find_committed_header(epoch, height) == Some(header)
                 && self.is_committed_digest(epoch, lower);
             if are_committed || ancestors.is_empty() && header.view != higher.view {
-                return Link::NoConflict;
+                return Ok(Link::NoConflict);
             }
             ancestors.push(header);
         }

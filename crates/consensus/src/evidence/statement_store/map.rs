@@ -83,6 +83,8 @@ pub(super) enum Table {
     PendingSearches = 10,
     /// Signer: the key of its last search that could not read a block.
     FailedSearches = 11,
+    /// Signer, the key of a statement that is not compared with its neighbors yet: its epoch and itself.
+    DeferredComparisons = 12,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

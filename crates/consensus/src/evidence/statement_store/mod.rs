@@ -4,6 +4,7 @@
 //! with all peers.
 
 mod compare;
+mod deferred;
 mod map;
 mod pages;
 pub(super) mod quota;
@@ -69,6 +70,10 @@ struct StatementStore<'request> {
     progress: Progress,
     /// What this request has read from `ledger`.
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
+    /// What each signer's comparisons have cost.
+    step_counts: BTreeMap<NodeId, usize>,
+    /// Of the comparison in progress.
+    remaining_step_count: usize,
     response: StoreResponse,
 }
 
@@ -108,6 +113,8 @@ pub fn handle_store_request(
         epochs: &epochs,
         progress,
         committed_headers: BTreeMap::new(),
+        step_counts: BTreeMap::new(),
+        remaining_step_count: 0,
     };
     store.response.is_store_reset = store.response.shared_end != shared_end;
     store.insert_statements(statements);
@@ -116,6 +123,7 @@ pub fn handle_store_request(
     }
     store.run_pending_searches();
     store.link_newly_committed_headers();
+    store.run_deferred_comparisons();
     store.send_pages(&ready_peers);
     store.response
 }
@@ -127,7 +135,9 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
-        search_delay: search::has_pending_searches(tables).then_some(Duration::ZERO),
+        search_delay: (search::has_pending_searches(tables)
+            || deferred::has_deferred_comparisons(tables))
+        .then_some(Duration::ZERO),
     }
 }
 
