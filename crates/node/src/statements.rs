@@ -10,7 +10,7 @@ use nuvale_consensus::{
     CommittedBlocks, Input, KeyValue, OrderedMap, StoreRequest, handle_store_request,
     load_statement_store,
 };
-use nuvale_storage::{Ledger, StatementFile, StatementTable};
+use nuvale_storage::{Ledger, StatementFile, StatementTable, install_statement_panic_hook};
 use nuvale_types::{Block, Epoch, Header, Height};
 
 use crate::events::EventSender;
@@ -28,6 +28,7 @@ pub struct StatementWriter {
 impl StatementWriter {
     /// Queues the replica's first input, so it must precede every peer connection.
     pub fn load_statement_store(&mut self) -> anyhow::Result<()> {
+        install_statement_panic_hook();
         let epochs = self.ledger.get_epochs();
         let response =
             self.file.run_transaction(|table| load_statement_store(&mut Store(table), &epochs))?;

@@ -52,7 +52,7 @@ pub use log::{
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;
 pub use space::{DiskSpace, DiskUsage};
-pub use statement_file::{StatementFile, StatementTable};
+pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;
 pub use worker::lower_thread_priority;
 

@@ -59,8 +59,14 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offse
     return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
 }
 
-// Blocks while the file that TEST_HUNG_DISK_FILE names exists.
+// Blocks while the file that TEST_HUNG_DISK_FILE names exists. Fails for the statement store while that of
+// TEST_FAILED_SYNC_FILE does.
 int fdatasync(int descriptor) {
+    if (is_fault_active("TEST_FAILED_SYNC_FILE") &&
+        (has_path_suffix(descriptor, "/statements.journal") || has_path_suffix(descriptor, "/statements.redb"))) {
+        errno = EIO;
+        return -1;
+    }
     while (is_fault_active("TEST_HUNG_DISK_FILE")) {
         usleep(10000);
     }

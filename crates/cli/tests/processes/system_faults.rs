@@ -58,6 +58,37 @@ async fn nodes_and_clients_connect_although_each_lookup_outlasts_their_connect_t
     assert!(status[0]["leader_id"].is_u64(), "{status:?}");
 }
 
+#[tokio::test]
+async fn a_failed_sync_of_the_statement_store_stops_the_node_and_keeps_its_files() {
+    let mut cluster = TestCluster::create(4).await;
+    let [fault_file, journal_file] = ["failed-sync", "nodes/0/data/statements.journal"]
+        .map(|name| cluster.get_directory().path().join(name));
+    let node = (cluster.invoke_in_directory("node --node 0"))
+        .with_variable("LD_PRELOAD", build_fault_library(&cluster))
+        .with_variable("TEST_FAILED_SYNC_FILE", &fault_file)
+        .spawn();
+    (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    let mut durable_records = Vec::new();
+    // A record is durable once another follows it.
+    wait_until("the journal has a record", async || {
+        durable_records = fs::read(&journal_file).unwrap_or_default();
+        cluster.append_lines(0, "entry").await;
+        !durable_records.is_empty()
+    })
+    .await;
+    wait_until("the journal grows", async || {
+        cluster.append_lines(0, "entry").await;
+        fs::read(&journal_file).unwrap().len() > durable_records.len()
+    })
+    .await;
+
+    fs::write(&fault_file, "").unwrap();
+    cluster.append_lines(0, "entry").await;
+    let outcome = Outcome::collect(node).await.expect_exit_code(1);
+    assert!(!journal_file.with_extension("damaged").exists(), "{}", outcome.stderr);
+    assert!(fs::read(&journal_file).unwrap().starts_with(&durable_records));
+}
+
 async fn wait_for_summary(cluster: &TestCluster, expected: &str) {
     wait_until(expected, async || {
         cluster.invoke_as_member(0, "status").run().await.stdout.contains(expected)

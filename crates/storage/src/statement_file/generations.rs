@@ -19,6 +19,7 @@ use redb::{
     TableError,
 };
 
+use super::active_file::ActiveFile;
 use super::journal::Entries;
 use super::sealed_file::open_sealed_file;
 use super::{End, KeyValue, get_next_key};
@@ -99,8 +100,9 @@ impl Generations {
             fs::rename(active_path, &sealed_path)?;
             sealed_paths.push(sealed_path);
         }
+        let file = ActiveFile::open(active_path)?;
         let database =
-            Database::builder().set_cache_size(ACTIVE_CACHE_BYTES).create(active_path)?;
+            Database::builder().set_cache_size(ACTIVE_CACHE_BYTES).create_with_backend(file)?;
         let (transaction, mut gaps) = (begin_write(&database)?, BTreeMap::new());
         transaction.open_table(ENTRIES)?;
         for stored in transaction.open_table(GAPS)?.iter()? {

@@ -35,7 +35,8 @@ impl Journal {
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = Vec::new();
-        if let Err(error) = file.read_to_end(&mut bytes)
+        // The second attempt continues where the first has failed.
+        if let Err(error) = file.read_to_end(&mut bytes).or_else(|_| file.read_to_end(&mut bytes))
             && !file::is_media_error(&error)
         {
             return Err(error);

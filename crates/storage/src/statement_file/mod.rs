@@ -3,7 +3,9 @@
 //! A transaction is one append to the [`journal`]. A full journal is merged into the newest of the
 //! [`generations`], which are redb databases of bounded size. See `journal/evidence.md`.
 
+mod active_file;
 mod generations;
+mod isolation;
 mod journal;
 mod sealed_file;
 #[cfg(test)]
@@ -16,6 +18,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use self::generations::Generations;
+pub use self::isolation::install_statement_panic_hook;
+use self::isolation::{Isolated, build_panic_error};
 use self::journal::Journal;
 use crate::error::IoContext;
 use crate::{StorageError, file};
@@ -62,7 +66,7 @@ pub struct StatementFile {
 /// The map. After an error, reads find nothing and the transaction aborts.
 pub struct StatementTable {
     journal: Journal,
-    generations: Generations,
+    generations: Isolated<Generations>,
     error: RefCell<Option<redb::Error>>,
 }
 
@@ -80,11 +84,9 @@ impl StatementFile {
     ) -> Result<T, StorageError> {
         let mut is_active_file_new = false;
         loop {
-            // redb verifies its checksums only in a repair, and may otherwise panic on a damaged page.
-            let error = match catch_unwind(AssertUnwindSafe(|| self.try_transaction(&mut body))) {
-                Ok(Ok(output)) => return Ok(output),
-                Ok(Err(error)) => error,
-                Err(_) => redb::Error::Corrupted("a page is invalid".to_owned()),
+            let error = match self.try_transaction(&mut body) {
+                Ok(output) => return Ok(output),
+                Err(error) => error,
             };
             let newest_path = match std::mem::replace(&mut is_active_file_new, true) {
                 false => Some(self.active_path.clone()),
@@ -123,7 +125,8 @@ impl StatementFile {
         if !self.active_path.try_exists()? {
             journal.remove_entries()?;
         }
-        let generations = Generations::open(&self.active_path)?;
+        let active_path = self.active_path.clone();
+        let generations = Isolated::create(move || Generations::open(&active_path))?;
         file::sync_parent(&self.active_path).map_err(io::Error::other)?;
         Ok(StatementTable { journal, generations, error: RefCell::new(None) })
     }
@@ -141,9 +144,9 @@ fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {
             matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-                || file::is_media_error(error)
         }
         redb::Error::Corrupted(_)
+        | redb::Error::TableIsMultimap(_)
         | redb::Error::UpgradeRequired(_)
         | redb::Error::TableDoesNotExist(_)
         | redb::Error::TableTypeMismatch(_)
@@ -165,7 +168,7 @@ impl StatementTable {
     /// `None` removes the key, and so does an empty value.
     pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
         let build_tombstone = || {
-            let merged = self.generations.find_entry(key..&get_next_key(key), End::First);
+            let merged = self.find_merged_entry(key..&get_next_key(key), End::First);
             self.keep_error(merged).map(|_| Vec::new())
         };
         let value = value.map(<[u8]>::to_vec).or_else(build_tombstone);
@@ -185,7 +188,7 @@ impl StatementTable {
         while !remaining.is_empty() {
             let keys = &remaining.start[..]..&remaining.end[..];
             let recent = self.journal.find_entry(keys.clone(), end);
-            let merged = self.generations.find_entry(keys, end);
+            let merged = self.find_merged_entry(keys, end);
             let (key, value) =
                 self.keep_error(merged.map(|merged| end.select_entry(recent, merged)))?;
             match end {
@@ -197,9 +200,23 @@ impl StatementTable {
         None
     }
 
+    /// Unlike a write, a read that panics on a damaged page unwinds safely.
+    fn find_merged_entry(
+        &self,
+        keys: Range<&[u8]>,
+        end: End,
+    ) -> Result<Option<KeyValue>, redb::Error> {
+        if self.error.borrow().is_some() {
+            return Ok(None);
+        }
+        catch_unwind(AssertUnwindSafe(|| self.generations.find_entry(keys, end)))
+            .unwrap_or_else(|_| Err(build_panic_error()))
+    }
+
     /// A crash between the two steps is harmless, because the journal then repeats merged values.
     fn merge_journal(&mut self) -> Result<(), redb::Error> {
-        self.generations.write_entries(self.journal.get_entries())?;
+        let entries = self.journal.get_entries().clone();
+        self.generations.update_value(move |generations| generations.write_entries(&entries))?;
         Ok(self.journal.remove_entries()?)
     }
 

@@ -7,10 +7,11 @@
 use std::fs::File;
 use std::io;
 use std::ops::{Bound, RangeBounds};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use redb::{BackendError, ConcurrencyMode, Database, ReadOnlyDatabase, StorageBackend};
+
+use super::active_file::read_page;
 
 /// In redb's locking protocol, a writer locks this offset while the file is consistent.
 const CONSISTENT_BYTE: u64 = (1 << 62) + 4;
@@ -31,7 +32,7 @@ impl StorageBackend for SealedFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_exact_at(buffer, offset)?)
+        Ok(read_page(&self.0, offset, buffer)?)
     }
 
     fn set_len(&self, _: u64) -> Result<(), BackendError> {

@@ -224,3 +224,49 @@ fn a_damaged_page_gives_every_value_or_an_empty_file() {
     assert_eq!(counts, [0, 200].into());
     assert!(path.with_extension("damaged").exists());
 }
+
+#[test]
+fn no_inverted_bit_in_a_page_header_aborts_a_start_or_a_merge() {
+    // The test harness replaces the panic hook at its end, so a child process runs the test and exits.
+    const CHILD_VARIABLE: &str = "NUVALE_TEST_IS_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        install_statement_panic_hook();
+        std::process::exit(if catch_unwind(write_to_damaged_files).is_ok() { 42 } else { 1 });
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    child.args(["--nocapture", "no_inverted_bit_in_a_page_header"]).env(CHILD_VARIABLE, "1");
+    let output = child.output().unwrap();
+    assert_eq!(output.status.code(), Some(42), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn write_to_damaged_files() {
+    let mut store = Store::new();
+    (0..3).for_each(|key| store.set_value(&[key], Some(VALUE)));
+    store.merge_journal();
+    let path = store.file.active_path.clone();
+    // As a killed node leaves it.
+    let intact = fs::read(&path).unwrap();
+    let used_pages = intact.chunks(4096).enumerate().filter(|(_, page)| page[0] != 0);
+    for (page_index, _) in used_pages {
+        for (offset, mask) in [(2, 2), (3, 2), (4, 64), (6, 2), (7, 64), (8, 64)] {
+            store.close_files();
+            let mut damaged = intact.clone();
+            damaged[page_index * 4096 + offset] ^= mask;
+            fs::write(&path, damaged).unwrap();
+            store.set_value(&[3], Some(VALUE));
+            let merged = store.file.run_transaction(|table| table.merge_journal()).unwrap();
+            assert!(merged.as_ref().err().is_none_or(is_damage), "{merged:?}");
+            store.close_files();
+            assert!(store.list_entries().iter().all(|(_, value)| value == VALUE));
+        }
+    }
+}
+
+#[test]
+fn a_panic_of_the_caller_sets_no_file_aside() {
+    let mut store = Store::new();
+    store.set_value(&[0], Some(VALUE));
+    let run = || store.file.run_transaction::<()>(|_| panic!("the caller fails"));
+    assert!(catch_unwind(AssertUnwindSafe(run)).is_err());
+    assert_eq!(store.list_keys(), [0]);
+}
