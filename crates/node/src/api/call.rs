@@ -144,7 +144,8 @@ impl Call {
     }
 
     /// Runs `read` in the read pool, within the caller's share of it. It starts once the caller has
-    /// taken enough of its responses to be given one of `max_bytes`.
+    /// taken enough of its responses to be given one of `max_bytes`. The caller controls that delay, so its
+    /// role is checked again afterwards. The committee changes before a block of its epoch is readable.
     pub async fn read_ledger<T: Send + 'static>(
         &self,
         max_bytes: usize,
@@ -159,7 +160,8 @@ impl Call {
             let reservation = caller.responses.wait_for_charge(max_bytes).await;
             served.read_in_pool(permit, move |reader| Ok((read(reader)?, reservation))).await
         }));
-        Ok(task.await.map_err(|error| Status::internal(error.to_string()))??.0)
+        let (value, _) = task.await.map_err(|error| Status::internal(error.to_string()))??;
+        self.check_role().map(|()| value)
     }
 
     /// Like [`Call::read_ledger`] for a `read` that takes microseconds if its data is in memory.
@@ -171,7 +173,7 @@ impl Call {
     ) -> Result<T, Status> {
         drop(self.caller.responses.wait_for_charge(max_bytes).await);
         match self.read_from_memory(&read)? {
-            Some(value) => Ok(value),
+            Some(value) => self.check_role().map(|()| value),
             None => self.read_ledger(max_bytes, read).await,
         }
     }

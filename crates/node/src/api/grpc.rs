@@ -130,6 +130,9 @@ impl<S: UnaryService> GrpcServer<S> {
         request: Request<RecvStream>,
         responder: &mut SendResponse<Bytes>,
     ) -> Result<(), Status> {
+        if !self.served.membership.get_committee().is_key_listed(&caller.key) {
+            return Err(Status::permission_denied("the key is not registered"));
+        }
         let (mut parts, body) = request.into_parts();
         parts.extensions.insert(caller.clone());
         let mut requests = GrpcRequests::new(body, &caller.requests);

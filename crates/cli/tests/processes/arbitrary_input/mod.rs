@@ -6,6 +6,7 @@ mod clients;
 mod framed_reads;
 pub mod peers;
 mod resources;
+mod revocation;
 mod submissions;
 
 use std::fs;
