@@ -14,7 +14,8 @@ use rustix::io::Errno;
 use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
 use crate::counter_record::{
-    HEADER_BYTES, MAGIC, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT, SLOTS_START,
+    FIRST_MAGIC, HEADER_BYTES, MAGIC, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT,
+    SLOTS_START,
 };
 
 pub(crate) const FILE_NAME: &str = "counter";
@@ -32,14 +33,18 @@ pub fn read_counter(directory: &Path) -> io::Result<Option<(Counter, Vec<Vec<u8>
 
 /// Creates the counter of a key that has never signed (R2). Fails if `directory` has a counter.
 pub fn create_counter(directory: &Path, key: PublicKey) -> io::Result<()> {
-    let mut file = CounterFile::open(directory)?;
+    let file = CounterFile::open(directory)?;
     if file.stored.is_some() {
         return Err(io::Error::new(
             io::ErrorKind::AlreadyExists,
             format!("{} already has a counter", directory.display()),
         ));
     }
-    file.write_slot((Counter::default(), Owner::new(key, LedgerId::ZERO)))
+    // Every release reads this format, so keys can be created for a ledger that is not upgraded yet.
+    let (counter, owner) = (Counter::default(), Owner::new(key, LedgerId::ZERO));
+    let record =
+        Record { magic: FIRST_MAGIC, write_count: 1, counter, owner, secret: Digest::ZERO };
+    file.write_pages(&Slot::from_record(&record).0, 0)
 }
 
 /// Gives `key`, which has never signed, a fresh counter (R2), and then calls `replace_key`, which durably

@@ -18,14 +18,6 @@ async fn blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_lo
         return eprintln!("SKIPPED: release {version} keeps no blocks in the counter file");
     }
     let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
-    for node_id in cluster.list_nodes() {
-        let fresh_counter = nuvale_enclave::fixtures::encode_first_slot(1, Default::default());
-        fs::write(
-            cluster.get_state_path(node_id, StatePart::Counter).join("counter"),
-            fresh_counter,
-        )
-        .unwrap();
-    }
     let data_directory = cluster.get_state_path(node_id, StatePart::Data);
     fs::rename(&data_directory, cluster.resolve_path("disk")).unwrap();
     symlink(cluster.resolve_path("disk"), &data_directory).unwrap();
@@ -81,8 +73,12 @@ async fn blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_lo
 #[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
 async fn an_earlier_enclave_refuses_the_counter_and_leaves_it_unchanged() {
     let (previous, _) = find_previous_release().await;
-    let cluster = TestCluster::create(4).await;
+    let mut cluster = TestCluster::start(4).await;
+    let node_ids = cluster.list_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
     let counter_file = cluster.get_state_path(NodeId(0), StatePart::Counter).join("counter");
+    let has_stopped = async || fs::File::open(&counter_file).unwrap().try_lock().is_ok();
+    wait_until("the enclave has stopped", has_stopped).await;
     let before = fs::read(&counter_file).unwrap();
     let node = Invocation::from_executable(&previous, "node --node 0");
     let node = node.with_path("--cluster-dir", cluster.get_directory().path());
