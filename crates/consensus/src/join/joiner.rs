@@ -8,11 +8,11 @@ use nuvale_enclave::Counter;
 use nuvale_execution::{JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, NodeId, VerifyError};
 
+use super::attestation_poll::AttestationPoll;
 use super::provider::{MAX_ATTESTED_SNAPSHOTS, MAX_EPOCH_PROOFS};
 use super::{SnapshotReply, SnapshotRequest};
 use crate::{Timestamp, Transfer, TransferGoal};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a snapshot, the node also catches up block by block.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Above 10 million stream heads.
@@ -44,7 +44,7 @@ pub struct Joiner {
     attestations: BTreeMap<NodeId, Vec<SnapshotId>>,
     fetched_id: Option<SnapshotId>,
     transfer: Transfer<Vec<u8>>,
-    poll_at: Timestamp,
+    polls: BTreeMap<NodeId, AttestationPoll>,
     suspension_end: Timestamp,
 }
 
@@ -65,7 +65,7 @@ impl Joiner {
             attestations: BTreeMap::new(),
             fetched_id: None,
             transfer: Transfer::new(0..1, MAX_SNAPSHOT_BYTES),
-            poll_at: Timestamp::ZERO,
+            polls: BTreeMap::new(),
             suspension_end: now + SUSPENSION_TIMEOUT,
         }
     }
@@ -100,16 +100,20 @@ impl Joiner {
             && let Some(id) =
                 self.select_snapshot(min_size).filter(|id| Some(*id) != self.fetched_id)
         {
-            (self.fetched_id, self.poll_at) = (Some(id), now);
+            self.fetched_id = Some(id);
+            self.polls.values_mut().for_each(AttestationPoll::skip_interval);
             self.transfer.restart(0..1);
         }
         let (mut requests, fetched_digest) = (Vec::new(), self.fetched_id.map(|id| id.digest));
-        if now >= self.poll_at {
-            self.poll_at = now + POLL_INTERVAL;
-            let known_epoch = self.committee().epoch();
-            let request = SnapshotRequest::Attestation { known_epoch, min_size, fetched_digest };
-            let voters = self.committee().configuration().nodes.iter();
-            requests.extend(voters.filter(|it| it.id != self.node_id).map(|it| (it.id, request)));
+        let committee = self.epochs.current();
+        for voter in committee.configuration().nodes.iter().filter(|it| it.id != self.node_id) {
+            let poll = self.polls.entry(voter.id).or_default();
+            if let Some(known_epoch) = poll.poll_request(now, committee.epoch()) {
+                requests.push((
+                    voter.id,
+                    SnapshotRequest::Attestation { known_epoch, min_size, fetched_digest },
+                ));
+            }
         }
         if let Some(digest) = fetched_digest {
             let goal =
@@ -153,6 +157,7 @@ impl Joiner {
         VerifyError::check_limit("the snapshot count", ids.len(), MAX_ATTESTED_SNAPSHOTS)?;
         VerifyError::check_limit("the epoch proof count", epoch_proofs.len(), MAX_EPOCH_PROOFS)?;
         self.committee().get_voter(sender)?;
+        self.polls.entry(sender).or_default().record_reply();
         self.attestations.insert(sender, ids);
         let empty_count = self.attestations.values().filter(|ids| ids.is_empty()).count();
         if empty_count > self.committee().quorums().max_faulty {
@@ -162,7 +167,8 @@ impl Joiner {
             if proof.record.change.epoch > self.committee().epoch() {
                 self.epochs.extend(proof)?;
                 // The new epoch may have removed their senders, or replaced those senders' keys.
-                (self.attestations, self.fetched_id, self.poll_at) = Default::default();
+                (self.attestations, self.fetched_id) = Default::default();
+                self.polls.values_mut().for_each(AttestationPoll::skip_interval);
             }
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Joining from a snapshot (J1 to J4). These state machines run beside the replica and share nothing
 //! with it: a node that has adopted a snapshot starts a new replica from it, like after any restart.
 
+mod attestation_poll;
 mod history;
 mod joiner;
 mod provider;

@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use nuvale_enclave::{Counter, LastVote};
@@ -31,13 +32,17 @@ impl TestLedger {
         let mut ledger =
             Self { builder: ChainBuilder::new(build_committee(7, 1)), commits: vec![] };
         ledger.add_blocks(10);
-        let committee = ledger.builder.state.committee();
-        let record = sign_configuration_record(committee, committee.configuration().clone());
-        let batch =
-            ledger.builder.build_batch(vec![], vec![ControlRecord::Configuration(record.into())]);
-        ledger.commits.push(ledger.builder.commit_batches(vec![batch]));
+        ledger.end_epoch();
         ledger.add_blocks(block_count);
         ledger
+    }
+
+    fn end_epoch(&mut self) {
+        let committee = self.builder.state.committee();
+        let record = sign_configuration_record(committee, committee.configuration().clone());
+        let batch =
+            self.builder.build_batch(vec![], vec![ControlRecord::Configuration(record.into())]);
+        self.commits.push(self.builder.commit_batches(vec![batch]));
     }
 
     fn add_blocks(&mut self, block_count: u32) {
@@ -409,4 +414,33 @@ fn a_node_adopts_no_snapshot_that_lacks_an_entry_of_its_log() {
         let mut requests = joiner.poll_requests(STEP, 1).into_iter();
         assert_eq!(requests.any(|(_, it)| matches!(it, SnapshotRequest::Page { .. })), is_fetched);
     }
+}
+
+#[test]
+fn a_joiner_that_lacks_many_epoch_proofs_does_not_flood_its_link() {
+    let mut ledger = TestLedger::new(0);
+    (1..24).for_each(|_| ledger.end_epoch());
+    let (mut recorder, mut provider) =
+        (ledger.build_recorder(ledger.commits.len()), SnapshotProvider::default());
+    // One copy of all proofs takes half a second.
+    let bytes_per_second =
+        2 * borsh::object_length(ledger.builder.state.epochs().proofs()).unwrap();
+    let epochs = recover_empty().state.epochs().clone();
+    let mut joiner = Joiner::new(NodeId(6), epochs, &recover_empty(), None, Timestamp::ZERO);
+    let (mut replies, mut idle_at) = (VecDeque::new(), Timestamp::ZERO);
+    for now in (0..1000).map(|index| STEP / 10 * index) {
+        for (peer, request) in joiner.poll_requests(now, 1) {
+            let reply = provider.handle_request(now, NodeId(6), request, || &mut recorder);
+            let reply_bytes = borsh::object_length(&reply).unwrap();
+            idle_at = idle_at.max(now)
+                + Duration::from_secs_f64(reply_bytes as f64 / bytes_per_second as f64);
+            replies.push_back((idle_at, peer, reply));
+        }
+        while let Some((_, peer, reply)) = replies.pop_front_if(|(time, ..)| *time <= now) {
+            if joiner.handle_reply(now, peer, reply).unwrap().is_some() {
+                return;
+            }
+        }
+    }
+    panic!("after 10 s the joiner is in epoch {}", joiner.committee().epoch());
 }
