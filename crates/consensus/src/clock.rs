@@ -26,10 +26,10 @@ const MAX_PLAUSIBLE_LEAD_MS: u64 = 4_000;
 /// How many milliseconds each known voter's clock is ahead of their median.
 pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
 
-/// B6: why a node requests a waiver of the logging rules.
+/// B6: why a node requests a waiver of B3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WaiverRequest {
-    /// It has logged a block that it would refuse now.
+    /// It has logged a block whose time it would refuse now.
     LoggedBlock,
     /// It cannot give the report that would replace a holder's, and counts as a fault itself (R4).
     LostVote,
@@ -100,7 +100,7 @@ impl ClusterClock {
         self.adopted_offset_ms.is_some()
     }
 
-    /// B6: whether the logging rules are waived.
+    /// B6: whether B3 is waived.
     pub fn has_waiver(&self) -> bool {
         self.has_waiver
     }

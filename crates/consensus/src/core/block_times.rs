@@ -49,7 +49,7 @@ impl Chain {
             ..=parent_ms.max(clock_ms.saturating_add(MAX_AHEAD_MS))
     }
 
-    /// B6: whether the log has a block that the logging rules refuse, although no difference between
+    /// B6: whether the log has a block that B3 refuses, although no difference between
     /// correct clocks explains that. They explain no time above `max_plausible_ms`.
     pub fn needs_waiver(&self, clock_ms: u64, max_plausible_ms: u64) -> bool {
         let mut uncertified = (self.iter_validated())
@@ -61,7 +61,6 @@ impl Chain {
                 header.timestamp_ms < *allowed.start()
                     || is_far_ahead(header.timestamp_ms, clock_ms)
                     || header.timestamp_ms > max_plausible_ms.max(*allowed.end())
-                    || block.execution.useless_batch_index.is_some()
             })
     }
 }

@@ -1,7 +1,6 @@
 //! The tree of blocks around the committed tip.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -11,10 +10,11 @@ use nuvale_execution::{
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
-    Block, BlockId, BlockRef, Digest, Header, Height, NodeId, VerifiedCertificate, VerifyError,
-    View, VoteProof,
+    Block, BlockId, BlockRef, Digest, Header, Height, VerifiedCertificate, VerifyError, View,
+    VoteProof,
 };
 
+use super::pending::{PendingBlock, PendingBlocks, Requirement};
 use crate::{BlockKey, HeightWindows, Timestamp};
 
 pub(crate) fn get_key(id: BlockId) -> BlockKey {
@@ -30,27 +30,11 @@ pub(crate) fn get_parent_key(header: &Header) -> BlockKey {
     (Height(header.height.0 - 1), header.parent)
 }
 
-/// A block with a verified proposal signature that waits for its parent or its batches.
-#[derive(Clone, Debug)]
-pub(crate) struct PendingBlock {
-    pub id: BlockId,
-    pub block: Arc<Block>,
-    pub source: NodeId,
-    pub received_at: Timestamp,
-    /// The origin of each batch, as far as the proposal names them.
-    pub origins: Vec<NodeId>,
-    /// Set if the block was replayed from the log.
-    pub logged: Option<Arc<FullBlock>>,
-}
-
 #[derive(Clone, Debug)]
 pub(crate) struct Chain {
     pub windows: HeightWindows,
     state: CommittedState,
-    pending: BTreeMap<BlockKey, PendingBlock>,
-    /// The pending or missing blocks on the chains of verified reports and bases. A quorum has
-    /// certified all but the last `PIPELINE_WINDOW` of such a chain, so none is evicted.
-    required: BTreeSet<BlockKey>,
+    pending: PendingBlocks,
     /// Descendants of the committed tip that passed the checks of S2.
     validated: BTreeMap<BlockKey, Arc<ExecutedBlock>>,
     /// Validated blocks that are committed or can no longer commit.
@@ -83,8 +67,7 @@ impl Chain {
                 .cloned(),
             windows: HeightWindows::default(),
             state,
-            pending: BTreeMap::new(),
-            required: BTreeSet::new(),
+            pending: PendingBlocks::default(),
             validated: BTreeMap::new(),
             recent,
             committed_ids,
@@ -149,11 +132,12 @@ impl Chain {
     }
 
     pub fn find_block(&self, key: BlockKey) -> Option<&Arc<Block>> {
-        self.find_valid_block(key).or_else(|| self.pending.get(&key).map(|pending| &pending.block))
+        self.find_valid_block(key)
+            .or_else(|| self.pending.get_blocks().get(&key).map(|pending| &pending.block))
     }
 
     pub fn find_pending(&self, key: BlockKey) -> Option<&PendingBlock> {
-        self.pending.get(&key)
+        self.pending.get_blocks().get(&key)
     }
 
     /// `key` and its ancestors as far as they are pending, highest first, and the block below them.
@@ -188,14 +172,14 @@ impl Chain {
 
     pub fn has_block_at(&self, view: View, height: Height) -> bool {
         let keys = (height, Digest::ZERO)..(height.next(), Digest::ZERO);
-        self.pending.range(keys.clone()).any(|(_, pending)| pending.id.view == view)
+        self.pending.get_blocks().range(keys.clone()).any(|(_, pending)| pending.id.view == view)
             || self.validated.range(keys).any(|(_, executed)| executed.full_block.id.view == view)
     }
 
     /// Whether a pending or validated block of any view has `height`.
     pub fn has_block_of_height(&self, height: Height) -> bool {
         let keys = (height, Digest::ZERO)..(height.next(), Digest::ZERO);
-        self.pending.range(keys.clone()).next().is_some()
+        self.pending.get_blocks().range(keys.clone()).next().is_some()
             || self.validated.range(keys).next().is_some()
     }
 
@@ -220,46 +204,35 @@ impl Chain {
     }
 
     pub fn iter_pending(&self) -> impl Iterator<Item = &PendingBlock> {
-        self.pending.values()
+        self.pending.get_blocks().values()
     }
 
     pub fn is_batch_awaited(&self, digest: &Digest) -> bool {
-        self.pending.values().any(|pending| pending.block.batch_digests.contains(digest))
+        self.pending.is_batch_awaited(digest)
     }
 
     /// V3, V5: exempts `key` and its ancestors from eviction, however far above the committed tip.
-    pub fn require_chain(&mut self, mut key: BlockKey) {
-        while !self.is_obsolete(key)
-            && !self.validated.contains_key(&key)
-            && self.required.insert(key)
-            && let Some(pending) = self.pending.get(&key)
-        {
-            key = get_parent_key(&pending.block.header);
-        }
+    pub fn require_chain(&mut self, key: BlockKey, requirement: Requirement) {
+        self.pending.require_chain(key, requirement);
     }
 
-    /// When full, evicts the oldest block of the source that has the most. Those within
-    /// `PIPELINE_WINDOW` of the validated ones are needed next, so they go last and highest first.
+    pub fn find_requirement(&self, key: BlockKey) -> Option<Requirement> {
+        self.pending.find_requirement(key)
+    }
+
+    /// Whether the highest certificate commits `key`, which is not pending, as the digests of
+    /// pending blocks show.
+    pub fn is_linked_to_certificate(&self, key: BlockKey) -> bool {
+        self.highest_certificate().is_some_and(|highest| {
+            self.list_pending_chain(get_ref_key(highest.committed_block())).1 == key
+        })
+    }
+
     pub fn insert_pending(&mut self, block: PendingBlock) {
-        if self.required.contains(&get_key(block.id)) {
-            self.require_chain(get_parent_key(&block.block.header));
-        }
-        self.pending.insert(get_key(block.id), block);
-        if self.pending.len() <= self.windows.max_pending_blocks + self.required.len() {
-            return;
-        }
-        let evictable = self.pending.values().filter(|it| !self.required.contains(&get_key(it.id)));
-        let mut counts = BTreeMap::<NodeId, usize>::new();
-        for pending in evictable.clone() {
-            *counts.entry(pending.source).or_default() += 1;
-        }
-        let source = counts.into_iter().max_by_key(|(_, count)| *count).map(|(source, _)| source);
-        let of_source = evictable.filter(|pending| Some(pending.source) == source);
-        let max_needed_height = self.get_top_height().0 + self.windows.max_unprepared_blocks;
-        let evicted = of_source.max_by_key(|pending| {
-            (pending.id.height.0.min(max_needed_height + 1), Reverse(pending.received_at))
-        });
-        self.pending.remove(&get_key(evicted.expect("the source has a block").id));
+        self.pending.insert_block(block);
+        let max_needed_height =
+            Height(self.get_top_height().0 + self.windows.max_unprepared_blocks);
+        self.pending.evict_blocks(self.windows.max_pending_blocks, max_needed_height);
     }
 
     /// The height of the highest validated block, or of the committed tip.
@@ -268,7 +241,7 @@ impl Chain {
     }
 
     pub fn remove_pending(&mut self, key: BlockKey) -> Option<PendingBlock> {
-        self.pending.remove(&key)
+        self.pending.remove_block(key)
     }
 
     pub fn record_refusal(&mut self, key: BlockKey, received_at: Timestamp) {
@@ -281,7 +254,7 @@ impl Chain {
 
     /// Keeps a pending block that was valid when it was logged, as one that can no longer commit.
     pub fn discard_pending(&mut self, key: BlockKey) {
-        self.recent.extend(self.pending.remove(&key).map(|pending| (key, pending.block)));
+        self.recent.extend(self.pending.remove_block(key).map(|pending| (key, pending.block)));
     }
 
     /// The first pending block after `after` whose parent can be extended.
@@ -289,6 +262,7 @@ impl Chain {
         let top_height = self.get_top_height();
         let candidates = self
             .pending
+            .get_blocks()
             .range((Bound::Excluded(after), Bound::Unbounded))
             .map(|(_, pending)| pending);
         candidates
@@ -335,8 +309,7 @@ impl Chain {
     }
 
     pub fn insert_validated(&mut self, block: Arc<ExecutedBlock>) {
-        self.pending.remove(&get_key(block.full_block.id));
-        self.required.remove(&get_key(block.full_block.id));
+        self.pending.remove_block(get_key(block.full_block.id));
         self.validated.insert(get_key(block.full_block.id), block);
     }
 
@@ -348,8 +321,7 @@ impl Chain {
         let commit = Commit { blocks, certificate };
         self.state.apply_commit(&commit);
         if commit.ends_epoch() {
-            self.pending.clear();
-            self.required.clear();
+            self.pending = PendingBlocks::default();
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
@@ -369,8 +341,7 @@ impl Chain {
             }
         }
         let lowest_height = Height(tip.0.0.saturating_sub(self.windows.recent_height_count));
-        remove_below(&mut self.pending, &(tip.0.next(), Digest::ZERO));
-        self.required.retain(|(height, _)| *height > tip.0);
+        self.pending.remove_up_to(tip.0);
         remove_below(&mut self.recent, &(lowest_height, Digest::ZERO));
         remove_below(&mut self.committed_ids, &lowest_height);
         commit

@@ -11,7 +11,8 @@ use nuvale_types::{
 
 use super::report::{ReportVerifier, VerifiedReport, compact_reports};
 use super::{
-    BlockKey, Chain, Core, Report, ReportedChain, Selection, SigningPermission, select_base,
+    BlockKey, Chain, Core, Report, ReportedChain, Requirement, Selection, SigningPermission,
+    select_base,
 };
 use crate::Message;
 
@@ -22,7 +23,7 @@ pub(super) struct LeaderChange {
     own_report: Option<Report>,
     own_view_start: Option<SignedStatement>,
     /// The result of V4 on the leader's reports.
-    base: Option<BlockKey>,
+    pub base: Option<BlockKey>,
     /// The number of log records when `base` was first found validated.
     base_record_count: Option<u64>,
 
@@ -141,7 +142,8 @@ impl Core {
             return Ok(());
         }
         let verified = self.view.change.verifier.verify_report(report, committee)?;
-        self.chain.require_chain(verified.chain.vote());
+        self.chain.require_chain(verified.chain.prepared(), Requirement::Certified);
+        self.chain.require_chain(verified.chain.vote(), Requirement::Reported);
         self.view.change.reports.push(verified);
         Ok(())
     }
@@ -196,7 +198,7 @@ impl Core {
     /// V5: recomputes V4 from the leader's reports. Returns the base of `view`, unless the message
     /// says nothing new.
     pub fn verify_new_view(
-        &self,
+        &mut self,
         sender: NodeId,
         view: View,
         reports: Vec<Report>,
@@ -222,6 +224,9 @@ impl Core {
                 ));
             }
         }
+        for reported in chains.values() {
+            self.chain.require_chain(reported.prepared(), Requirement::Certified);
+        }
         match select_committee_base(&chains.values().collect::<Vec<_>>(), committee) {
             Selection::Base(base) => Ok(Some(base)),
             Selection::ReplaceReport(_) => {
@@ -232,7 +237,7 @@ impl Core {
 
     /// `base` is the result of [`Core::verify_new_view`] for the current view.
     pub fn set_base(&mut self, base: BlockKey) {
-        self.chain.require_chain(base);
+        self.chain.require_chain(base, Requirement::Reported);
         self.view.change.base = Some(base);
     }
 

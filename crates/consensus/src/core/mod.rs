@@ -7,6 +7,7 @@ mod certificates;
 mod chain;
 mod leader_change;
 mod log;
+mod pending;
 mod report;
 mod select_base;
 #[cfg(test)]
@@ -22,11 +23,10 @@ use nuvale_enclave::Counter;
 use nuvale_execution::{Execution, LoggedVotes};
 use nuvale_types::{BlockId, NodeId, View};
 
-pub(crate) use self::chain::{
-    Chain, PendingBlock, get_key, get_parent_key, get_ref_key, remove_below,
-};
+pub(crate) use self::chain::{Chain, get_key, get_parent_key, get_ref_key, remove_below};
 use self::leader_change::LeaderChange;
 use self::log::Log;
+pub(crate) use self::pending::{PendingBlock, Requirement};
 pub use self::report::Report;
 pub use self::select_base::{BlockKey, ReportedChain, Selection, select_base};
 pub(crate) use self::validation::{LoggingRules, ValidatedBlock};
@@ -46,6 +46,9 @@ pub(crate) struct Core {
     early_reports: BTreeMap<NodeId, Report>,
     /// Of the block that this node proposed last, until it is validated.
     proposed_execution: Option<(BlockId, Execution)>,
+    /// B6: set until this process commits in a view whose base it has computed. That base may have
+    /// blocks of release 0.1.0, which had no rule on useless batches.
+    accepts_reported_useless_batches: bool,
     view: ViewState,
 }
 
@@ -93,6 +96,7 @@ impl Core {
             votes: VoteCollector::default(),
             early_reports: BTreeMap::new(),
             proposed_execution: None,
+            accepts_reported_useless_batches: true,
         }
     }
 

@@ -18,7 +18,7 @@ pub struct ReportedChain {
 }
 
 impl ReportedChain {
-    fn prepared(&self) -> BlockKey {
+    pub(super) fn prepared(&self) -> BlockKey {
         self.blocks[0]
     }
 

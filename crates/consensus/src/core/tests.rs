@@ -10,7 +10,7 @@ use nuvale_types::{
     Batch, CommitPath, ControlRecord, Digest, Epoch, Height, NodeId, Signature, Statement, View,
 };
 
-use super::{Chain, Core, PendingBlock, SigningPermission, ValidatedBlock};
+use super::{Chain, Core, PendingBlock, Requirement, SigningPermission, ValidatedBlock, get_key};
 use crate::core::LoggingRules;
 use crate::epoch_config::EpochConfig;
 use crate::fixtures::*;
@@ -53,7 +53,7 @@ fn validate_block(
     core.validate_next_block(
         &mut (Height(0), Digest::ZERO),
         find_batch,
-        |_| (!is_waste_tolerated).then_some(LoggingRules { clock_ms: 0 }),
+        |_| (!is_waste_tolerated).then_some(LoggingRules { clock_ms: 0, has_waiver: false }),
         outbox,
     )
 }
@@ -181,7 +181,7 @@ fn a_stale_block_gets_no_vote() {
 fn a_view_start_waits_until_its_base_is_durable_in_the_log() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     core.enter_view(View(2));
-    core.set_base(super::get_key(block.id));
+    core.set_base(get_key(block.id));
     validate_block(&mut core, &block, false, &mut outbox).unwrap();
     core.request_signatures(PERMISSION, &mut outbox);
     assert!(matches!([outbox.pop(), outbox.pop()], [Some(Output::Append(_)), None]));
@@ -189,4 +189,69 @@ fn a_view_start_waits_until_its_base_is_durable_in_the_log() {
     core.set_durable_record_count(1);
     core.request_signatures(PERMISSION, &mut outbox);
     assert!(matches!(outbox.pop(), Some(Output::CallEnclave(_, Request::StartView { .. }))));
+}
+
+fn build_repeated_batches() -> Vec<Arc<Batch>> {
+    vec![build_batch(NodeId(1), 0, &sign_stream::<1>(0, 1)); 2]
+}
+
+#[test]
+fn a_base_with_a_useless_batch_is_logged_after_a_start_or_if_a_quorum_has_certified_it() {
+    for (is_starting, is_certified) in [(true, false), (false, true), (false, false)] {
+        let (mut core, block) = receive_first_block(build_repeated_batches());
+        core.accepts_reported_useless_batches &= is_starting;
+        core.enter_view(View(2));
+        core.set_base(get_key(block.id));
+        if is_certified {
+            core.chain.require_chain(get_key(block.id), Requirement::Certified);
+        }
+        let validated = validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0)));
+        assert_eq!(validated.is_some(), is_starting || is_certified);
+        assert!(!core.chain.needs_waiver(0, 0));
+    }
+}
+
+#[test]
+fn only_a_commit_after_a_leader_change_ends_the_exemption_of_reported_blocks() {
+    for has_base in [false, true] {
+        let ((mut core, block), mut outbox) =
+            (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
+        if has_base {
+            core.set_base(super::get_parent_key(&block.block.header));
+        }
+        validate_block(&mut core, &block, false, &mut outbox).unwrap();
+        let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(Vec::new());
+        core.try_commit(commit.certificate, &mut outbox).unwrap();
+        assert_eq!(core.accepts_reported_useless_batches, !has_base);
+    }
+}
+
+#[test]
+fn a_certificate_exempts_only_its_own_chain_from_the_logging_rules() {
+    for (certified_batches, is_logged) in [(build_repeated_batches(), true), (Vec::new(), false)] {
+        let (mut core, block) = receive_first_block(build_repeated_batches());
+        let commit = ChainBuilder::new(build_committee(7, 1)).commit_batches(certified_batches);
+        core.set_highest_certificate(commit.certificate);
+        let validated = validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0)));
+        assert_eq!(validated.is_some(), is_logged);
+    }
+}
+
+#[test]
+fn distant_proposals_keep_few_batch_digests_pending_and_evict_no_other_source() {
+    let (mut core, honest) = receive_first_block(Vec::new());
+    let template = core.chain.find_pending(get_key(honest.id)).unwrap().clone();
+    let build_digest = |height: u64| Digest::hash_parts(&[&height.to_le_bytes()]);
+    for height in 5000..6000 {
+        let mut pending = PendingBlock { source: NodeId(6), ..template.clone() };
+        pending.id.height = Height(height);
+        Arc::make_mut(&mut pending.block).batch_digests = vec![build_digest(height); 1024];
+        core.insert_pending_block(pending);
+    }
+    assert!(core.chain.iter_pending().count() <= 64);
+    assert!(core.chain.find_pending(get_key(honest.id)).is_some());
+    for height in 5000..6000 {
+        let is_pending = core.chain.has_block_of_height(Height(height));
+        assert_eq!(core.chain.is_batch_awaited(&build_digest(height)), is_pending);
+    }
 }

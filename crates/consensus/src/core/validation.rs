@@ -7,7 +7,7 @@ use nuvale_types::{
     Batch, Block, BlockId, Certificate, Digest, Justification, VerifiedCertificate, VerifyError,
 };
 
-use super::{BlockKey, Core, PendingBlock, get_key, get_parent_key, get_ref_key};
+use super::{BlockKey, Core, PendingBlock, Requirement, get_key, get_parent_key, get_ref_key};
 use crate::output::Outbox;
 
 /// A block that has passed S2 and is in the log.
@@ -24,6 +24,8 @@ pub(crate) struct ValidatedBlock {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LoggingRules {
     pub clock_ms: u64,
+    /// B6: B3 does not apply.
+    pub has_waiver: bool,
 }
 
 impl Core {
@@ -105,15 +107,12 @@ impl Core {
         let own = self.proposed_execution.take_if(|(id, _)| *id == full_block.id);
         let executed =
             self.chain.validate_block(full_block.clone(), own.map(|(_, execution)| execution))?;
-        if let Some(LoggingRules { clock_ms }) = rules {
-            if let Some(index) = executed.execution.useless_batch_index {
-                return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
-            }
-            let header = &full_block.block.header;
-            let allowed = self.chain.get_allowed_times(get_parent_key(header), clock_ms);
-            if !allowed.contains(&header.timestamp_ms) {
-                return Err(VerifyError::WrongTime { actual: header.timestamp_ms, allowed });
-            }
+        // The certified height alone would also exempt a block of a losing fork.
+        if let Some(rules) = rules
+            && let Err(error) = self.check_logging_rules(&executed, rules)
+            && !self.chain.is_linked_to_certificate(get_key(full_block.id))
+        {
+            return Err(error);
         }
         let certificate = self.verify_justification(&full_block.block)?;
         match is_replayed {
@@ -121,6 +120,29 @@ impl Core {
             false => self.append_block(executed, outbox),
         }
         Ok(ValidatedBlock { full_block, is_replayed, certificate })
+    }
+
+    /// B6.
+    fn check_logging_rules(
+        &self,
+        block: &ExecutedBlock,
+        rules: LoggingRules,
+    ) -> Result<(), VerifyError> {
+        let ExecutedBlock { full_block, execution } = block;
+        let accepts_useless_batch = match self.chain.find_requirement(get_key(full_block.id)) {
+            Some(Requirement::Certified) => true,
+            Some(Requirement::Reported) => self.accepts_reported_useless_batches,
+            None => false,
+        };
+        if let Some(index) = execution.useless_batch_index.filter(|_| !accepts_useless_batch) {
+            return Err(VerifyError::UselessBatch(full_block.batches[index].digest()));
+        }
+        let header = &full_block.block.header;
+        let allowed = self.chain.get_allowed_times(get_parent_key(header), rules.clock_ms);
+        match rules.has_waiver || allowed.contains(&header.timestamp_ms) {
+            true => Ok(()),
+            false => Err(VerifyError::WrongTime { actual: header.timestamp_ms, allowed }),
+        }
     }
 
     /// S3: logs a block that a restart has found only in the attachments of release 0.3.0.

@@ -134,16 +134,17 @@ impl Replica {
         }
     }
 
-    /// The logging rules (S2, B3) yield to a commit certificate and to a waiver (B6).
+    /// The logging rules (S2, B3) do not bind the chain that the operators have rebuilt (C5).
     fn validate_next_block(&mut self, cursor: &mut BlockKey) -> Option<ValidatedBlock> {
-        let committed_height =
-            self.find_recovered_height().unwrap_or(self.core.chain().get_certified_height());
-        let rules = LoggingRules { clock_ms: self.environment.get_wall_time_ms() };
-        let has_waiver = self.environment.clock.has_waiver();
+        let recovered_height = self.find_recovered_height();
+        let rules = LoggingRules {
+            clock_ms: self.environment.get_wall_time_ms(),
+            has_waiver: self.environment.clock.has_waiver(),
+        };
         self.core.validate_next_block(
             cursor,
             |digest| self.availability.pool().find_batch(digest),
-            |block| (block.height > committed_height && !has_waiver).then_some(rules),
+            |block| (Some(block.height) > recovered_height).then_some(rules),
             &mut self.environment.outbox,
         )
     }
