@@ -53,6 +53,11 @@ impl Simulation {
             .all(|index| self.assess_health(index).is_some_and(|health| health.cause.is_none()))
     }
 
+    /// The host runs no step for `duration`.
+    pub fn pause_host(&mut self, index: HostIndex, duration: Duration) {
+        self.hosts[index].paused_until = self.environment.now + duration;
+    }
+
     /// Wipes `part` of the host as soon as all nodes are ready. Returns whether they were within `timeout`.
     pub fn wipe_host_when_ready(
         &mut self,

@@ -12,6 +12,7 @@ mod timeouts;
 mod watchdog;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use nuvale_enclave::Counter;
@@ -78,6 +79,8 @@ pub(crate) struct Pacemaker {
     is_view_end_expected: bool,
     failed_view_count: u32,
     failed_view_count_changed_at: Timestamp,
+    /// How many views have failed although the view timeout was at `max_view_timeout`.
+    timeout_extension_count: u32,
     baseline: Baseline,
     /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
     signing_blocked_at: Timestamp,
@@ -102,6 +105,7 @@ impl Pacemaker {
             is_view_end_expected: false,
             failed_view_count: 0,
             failed_view_count_changed_at: now,
+            timeout_extension_count: 0,
             baseline: Baseline::default(),
             signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
@@ -116,6 +120,11 @@ impl Pacemaker {
 
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         if !std::mem::take(&mut self.is_view_end_expected) {
+            if self.get_backoff_level() > 0
+                && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
+            {
+                self.timeout_extension_count += 1;
+            }
             self.failed_view_count =
                 (self.failed_view_count + 1).min(TOLERATED_VIEW_COUNT + MAX_BACKOFF_LEVEL);
             self.failed_view_count_changed_at = now;
@@ -125,7 +134,12 @@ impl Pacemaker {
         (self.view, self.watchdog) = (view, Watchdog::new(&self.config, now));
     }
 
-    /// Time in which this node was paused, or without its enclave, says nothing about the leader.
+    /// The timers skip the pause. If it restarted them, repeated pauses would keep a failed leader.
+    pub fn record_pause(&mut self, pause: Range<Timestamp>) {
+        self.watchdog.record_pause(pause);
+    }
+
+    /// Time in which this node was without its enclave says nothing about the leader.
     pub fn handle_interruption(&mut self, now: Timestamp) {
         self.watchdog.restart(now);
     }
@@ -154,6 +168,11 @@ impl Pacemaker {
     /// How long one round of messages and writes takes at present, under any leader.
     pub fn get_round_delay(&self, now: Timestamp) -> Duration {
         self.baseline.get_round_delay(now)
+    }
+
+    /// The lowest round trip to a quorum. Unlike the round delay, it outlasts idle periods.
+    pub fn get_quorum_round_trip(&self) -> Duration {
+        self.baseline.placement.get_quorum_round_trip()
     }
 
     pub fn record_saturated_link(&mut self, now: Timestamp) {
@@ -290,13 +309,16 @@ impl Pacemaker {
         {
             return self.end_view(environment);
         }
-        let mut timeout = match !participation.has_view_started && self.is_leader_silent(chain) {
-            true => self.get_base_view_timeout(now),
-            false => self.get_view_timeout(now),
-        };
+        let mut timeout = self.get_view_timeout(now);
+        if !participation.has_view_started && self.is_leader_silent(chain) {
+            timeout = self.get_base_view_timeout(now);
+        } else if !chain.has_certificate_in(view) {
+            // No constant bounds the time that the quorum's slowest disk or link needs for a view.
+            timeout += self.timeout_extension_count * self.config.settings.max_view_timeout;
+        }
         // After an outage no round delay is current.
         if !chain.has_certificate_in(view) {
-            let round_trip = self.baseline.placement.get_quorum_round_trip();
+            let round_trip = self.get_quorum_round_trip();
             let round_trip = round_trip.min(self.config.settings.min_view_timeout);
             timeout = timeout.max(ROUND_TRIPS_PER_LEADER_CHANGE * round_trip);
         }
@@ -317,6 +339,7 @@ impl Pacemaker {
             && now >= self.failed_view_count_changed_at + BACKOFF_DECAY_INTERVAL
         {
             self.failed_view_count = self.failed_view_count.saturating_sub(1);
+            self.timeout_extension_count /= 2;
             self.failed_view_count_changed_at = now;
         }
     }

@@ -1,5 +1,7 @@
 //! What this node has seen of the leader of one view (V1).
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Timestamp;
@@ -13,6 +15,8 @@ const SLOW_TIME_DECAY: u32 = 8;
 /// A commit stands for the time since the previous one, up to this. One stall is then no verdict, and
 /// at any rate five slow commits in a row can be.
 const MAX_COMMIT_WEIGHT: Duration = Duration::from_millis(100);
+/// Older pauses count as delays of the leader.
+const MAX_PAUSE_COUNT: usize = 1024;
 
 /// Why this node asks to leave a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +35,8 @@ pub(super) struct Watchdog {
     /// No delay counts from before this time.
     started_at: Timestamp,
     pub leader_heard_at: Timestamp,
+    /// When this node did not run, newest first.
+    pauses: VecDeque<Range<Timestamp>>,
     slow_time: Duration,
     slow_time_updated_at: Timestamp,
     pub overhead: OverheadMeter,
@@ -41,6 +47,7 @@ impl Watchdog {
         Self {
             started_at: now,
             leader_heard_at: now,
+            pauses: VecDeque::new(),
             slow_time: Duration::ZERO,
             slow_time_updated_at: now,
             overhead: OverheadMeter::new(config, now),
@@ -56,8 +63,21 @@ impl Watchdog {
         (self.started_at, self.leader_heard_at) = (now, now);
     }
 
+    pub fn record_pause(&mut self, pause: Range<Timestamp>) {
+        self.leader_heard_at += pause.end.saturating_sub(pause.start.max(self.leader_heard_at));
+        match self.pauses.front_mut().filter(|newest| newest.end == pause.start) {
+            Some(newest) => newest.end = pause.end,
+            None => self.pauses.push_front(pause),
+        }
+        self.pauses.truncate(MAX_PAUSE_COUNT);
+    }
+
+    /// How long this node has run from `since` until `now`.
     pub fn get_delay(&self, since: Timestamp, now: Timestamp) -> Duration {
-        now.saturating_sub(since.max(self.started_at))
+        let since = since.max(self.started_at);
+        let pauses = self.pauses.iter().take_while(|pause| pause.end > since);
+        now.saturating_sub(since)
+            .saturating_sub(pauses.map(|it| it.end - it.start.max(since)).sum())
     }
 
     pub fn record_commit_delay(&mut self, delay: Duration, limit: Duration, now: Timestamp) {

@@ -186,8 +186,9 @@ impl Replica {
     }
 
     fn set_time(&mut self, now: Timestamp) {
-        if now > self.get_deadline() + self.config.settings.retry_interval {
-            self.pacemaker.handle_interruption(now);
+        let due_at = self.get_deadline().max(self.environment.now());
+        if now > self.get_deadline() + self.config.settings.retry_interval && now > due_at {
+            self.pacemaker.record_pause(due_at..now);
         }
         self.environment.timers.set_time(now);
     }
@@ -244,7 +245,10 @@ impl Replica {
             leader_change_goals: self.core.list_leader_change_goals(),
             last_vote: self.core.get_last_vote(),
             commit_latency: self.pacemaker.get_commit_latency(),
-            round_delay: self.pacemaker.get_round_delay(now),
+            round_delay: self
+                .pacemaker
+                .get_round_delay(now)
+                .max(self.pacemaker.get_quorum_round_trip()),
         };
         self.availability.request_missing_data(&demand, chain, &mut self.environment);
     }

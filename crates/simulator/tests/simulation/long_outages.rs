@@ -123,3 +123,28 @@ fn a_node_reports_after_a_power_loss_during_catch_up() -> Result<(), Violation> 
     }
     Ok(())
 }
+
+#[test]
+fn a_quorum_commits_although_a_view_needs_longer_than_the_maximum_backoff() -> Result<(), Violation>
+{
+    let (mut simulation, hosts) = start_cluster()?;
+    simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(5));
+    hosts[..2].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.submit_entries(0, hosts[3], 1);
+    let has_committed = |it: &Simulation| it.get_status(hosts[3]).committed_size == 1;
+    assert!(simulation.run_until(Duration::from_secs(1), 5 * COMMIT_TIMEOUT, has_committed)?);
+    Ok(())
+}
+
+#[test]
+fn followers_that_pause_repeatedly_replace_a_silent_leader() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster()?;
+    simulation.set_packet_filter(move |sender, _, _| sender != hosts[0]);
+    simulation.submit_entries(0, hosts[1], 1);
+    for _ in 0..20 {
+        hosts[2..].iter().for_each(|host| simulation.pause_host(*host, Duration::from_millis(80)));
+        simulation.run_for(Duration::from_millis(140))?;
+    }
+    assert_eq!(simulation.get_status(hosts[1]).committed_size, 1);
+    Ok(())
+}
