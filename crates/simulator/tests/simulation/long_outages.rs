@@ -9,8 +9,8 @@ use nuvale_simulator::{HostIndex, Scenario, Simulation, Violation};
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns a cluster of seven, and its hosts from the leader on.
-fn start_cluster() -> Result<(Simulation, [HostIndex; 7]), Violation> {
-    let mut simulation = Simulation::new(Scenario::new(7, 0));
+fn start_cluster(height_windows: HeightWindows) -> Result<(Simulation, [HostIndex; 7]), Violation> {
+    let mut simulation = Simulation::new(Scenario { height_windows, ..Scenario::new(7, 0) });
     simulation.wait_for_convergence()?;
     let leader = usize::from(simulation.get_status(0).leader_id.0);
     Ok((simulation, std::array::from_fn(|offset| (leader + offset) % 7)))
@@ -50,14 +50,15 @@ fn assert_new_commit(simulation: &mut Simulation, origin: HostIndex) -> Result<(
 
 /// The last two hosts are down. Every view starts, and its blocks get four votes.
 fn build_long_uncommitted_chain() -> Result<(Simulation, [HostIndex; 7]), Violation> {
-    let (mut simulation, hosts) = start_cluster()?;
+    let windows = HeightWindows::scale_to(4);
+    let (mut simulation, hosts) = start_cluster(windows)?;
     hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
     simulation.set_packet_filter(move |sender, recipient, packet| {
         !matches!(packet.find_message(), Some(Message::Votes(_)))
             || ![sender, recipient].contains(&hosts[4])
     });
     let mut client_indexes = 2..;
-    while get_logged_height(&simulation, hosts[0]) < HeightWindows::default().max_vote_lead + 100 {
+    while get_logged_height(&simulation, hosts[0]) < windows.max_vote_lead + 8 {
         let status = simulation.get_status(hosts[0]);
         if u64::from(client_indexes.start) < status.uncommitted_entry_count + 3 {
             let client_index = client_indexes.next().unwrap();
@@ -91,7 +92,7 @@ fn restarted_nodes_fetch_a_long_uncommitted_chain() -> Result<(), Violation> {
 /// The enclave answers one vote late, after the view has ended.
 #[test]
 fn a_node_reports_a_vote_that_its_enclave_answered_late() -> Result<(), Violation> {
-    let (mut simulation, hosts) = start_cluster()?;
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[2], Duration::from_secs(10));
     simulation.set_packet_filter(|sender, _, packet| {
         if let Some(Message::Clock(announcement)) = packet.find_message() {
@@ -109,7 +110,7 @@ fn a_node_reports_a_vote_that_its_enclave_answered_late() -> Result<(), Violatio
 #[test]
 fn a_node_reports_after_a_power_loss_during_catch_up() -> Result<(), Violation> {
     for catch_up_ms in (20..200).step_by(15) {
-        let (mut simulation, hosts) = start_cluster()?;
+        let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
         simulation.set_packet_filter(move |_, recipient, _| recipient != hosts[2]);
         append_blocks(&mut simulation, hosts[0], 400)?;
         simulation.set_counter_channel_delay(hosts[2], Duration::from_millis(60));
@@ -127,7 +128,7 @@ fn a_node_reports_after_a_power_loss_during_catch_up() -> Result<(), Violation> 
 #[test]
 fn a_quorum_commits_although_a_view_needs_longer_than_the_maximum_backoff() -> Result<(), Violation>
 {
-    let (mut simulation, hosts) = start_cluster()?;
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(5));
     hosts[..2].iter().for_each(|host| simulation.stop_host(*host));
     simulation.submit_entries(0, hosts[3], 1);
@@ -138,7 +139,7 @@ fn a_quorum_commits_although_a_view_needs_longer_than_the_maximum_backoff() -> R
 
 #[test]
 fn followers_that_pause_repeatedly_replace_a_silent_leader() -> Result<(), Violation> {
-    let (mut simulation, hosts) = start_cluster()?;
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_packet_filter(move |sender, _, _| sender != hosts[0]);
     simulation.submit_entries(0, hosts[1], 1);
     for _ in 0..20 {
