@@ -1,8 +1,10 @@
 //! What a driver tells a replica.
 
+use std::sync::Arc;
+
 use nuvale_enclave::{Counter, Response};
 use nuvale_flow::peer::Backlog;
-use nuvale_types::{NodeId, VerifiedBatch, VerifiedEvidence};
+use nuvale_types::{Block, NodeId, VerifiedBatch, VerifiedEvidence};
 
 #[cfg(doc)]
 use crate::Output;
@@ -48,6 +50,8 @@ pub enum Input {
     },
     /// B7: a client waits for a block with the present time.
     RequestBlock,
+    /// R5: a committed block that the log has again. The start may have replayed the log without it.
+    BlockRepaired(Arc<Block>),
     /// J3: while the node expects a snapshot, the replica requests no blocks and no batches.
     SuspendFetching {
         is_suspended: bool,

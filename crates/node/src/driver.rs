@@ -10,10 +10,10 @@ use std::sync::mpsc::SyncSender;
 
 use crossbeam_channel::Sender;
 use nuvale_api::event_loop::{EventLoop, LoopEvent, Readiness};
-use nuvale_api::files::replace_json_file;
+use nuvale_api::files::{FileError, FileErrorCause, replace_json_file};
 use nuvale_consensus::{Input, Output, Recipients, StateMachine, StoreRequest, Timestamp};
 use nuvale_stages::{ConsensusHost, ConsensusStage};
-use nuvale_storage::{EvidenceStore, LogWriter};
+use nuvale_storage::{EvidenceStore, LogWriter, StorageError};
 use nuvale_types::VerifiedBatch;
 
 use crate::clock::Clock;
@@ -199,7 +199,15 @@ impl ConsensusHost for Host {
                 self.evidence.publish_evidence(self.evidence_store.list());
             }
             Output::StoreEpochs(epochs) => {
-                replace_json_file(&self.received_epoch_file, &epochs.proofs())?;
+                let space = self.stored_blocks.ledger.space();
+                space.retry_write(|| {
+                    match replace_json_file(&self.received_epoch_file, &epochs.proofs()) {
+                        Err(FileError { path, cause: FileErrorCause::Io(cause) }) => {
+                            Err(StorageError::Io { operation: "write", path, cause })
+                        }
+                        result => Ok(result),
+                    }
+                })??;
             }
             Output::ServePage { recipient, epoch, request } => {
                 self.stored_blocks.serve_page(recipient, epoch, request);

@@ -26,6 +26,7 @@ mod driver;
 mod enclave;
 mod epoch_discovery;
 mod events;
+mod full_disk;
 mod health;
 mod identity;
 mod ingress;

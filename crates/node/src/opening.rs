@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::api::serve_start_status;
 use crate::clock::Clock;
 use crate::events::EventSender;
+use crate::full_disk::{RETRY_INTERVAL, report_full_disk};
 use crate::health::SharedHealth;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
@@ -53,7 +54,13 @@ pub async fn open_resources(
     let reporting = futures::future::join(serve_progress(&options, health), log_progress(health));
     let (events, health) = (events.clone(), health.clone());
     let opening = tokio::task::spawn_blocking(move || {
-        Resources::open(&mut options, &events, &health).map(|resources| (options, resources))
+        loop {
+            let result = Resources::open(&mut options, &events, &health);
+            if !report_full_disk(&health, &result) {
+                return result.map(|resources| (options, resources));
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
     });
     tokio::select! {
         opened = opening => opened?,

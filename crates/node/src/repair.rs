@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use nuvale_consensus::{JoinReply, JoinRequest, PageBlock, Transfer, TransferGoal};
+use nuvale_consensus::{Input, JoinReply, JoinRequest, PageBlock, Transfer, TransferGoal};
+use nuvale_execution::FullBlock;
 use nuvale_storage::{Ledger, StorageError};
 use nuvale_types::{Epoch, Height, VerifyError};
 
+use crate::events::EventSender;
 use crate::join::{JoinClient, ReceivedReply};
 use crate::membership::Membership;
 
@@ -21,6 +23,7 @@ pub struct Repairer {
     pub client: JoinClient,
     pub ledger: Arc<Ledger>,
     pub membership: Membership,
+    pub events: EventSender,
 }
 
 impl Repairer {
@@ -82,6 +85,17 @@ impl Repairer {
         Ok(())
     }
 
+    /// The replica validates each new block against its committed ancestors (S2), so it gets them too.
+    fn repair_block(&self, full_block: &FullBlock) -> Result<bool, StorageError> {
+        let (is_accepted, header) =
+            (self.ledger.repair_block(full_block)?, full_block.block.header);
+        // Storage may have taken the block only to rebuild its row.
+        if is_accepted && self.ledger.read_header(header.epoch, header.height)? == Some(header) {
+            self.events.send_input(Input::BlockRepaired(full_block.block.clone()));
+        }
+        Ok(is_accepted)
+    }
+
     /// Storage accepts only the exact committed block.
     fn store_blocks(
         &self,
@@ -94,7 +108,7 @@ impl Repairer {
             let block = block.into_full_block().ok();
             let block =
                 block.filter(|it| (it.block.header.epoch, it.id.height.0) == (epoch, index));
-            match block.map_or(Ok(false), |block| self.ledger.repair_block(&block)) {
+            match block.map_or(Ok(false), |block| self.repair_block(&block)) {
                 Ok(true) => {}
                 Ok(false) => {
                     transfer.ban_peer(peer, &VerifyError::InvalidBlock("it is not committed"));

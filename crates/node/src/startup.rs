@@ -39,6 +39,7 @@ use crate::driver::{BatchSender, Driver, DriverMessage, Host};
 use crate::enclave::EnclaveClient;
 use crate::epoch_discovery::EpochDiscovery;
 use crate::events::EventSender;
+use crate::full_disk::retry_while_disk_is_full;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
 use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, build_joiner};
@@ -133,8 +134,12 @@ pub async fn run_node(
         ledger,
         ingress,
     };
-    let (store_requests, commits) =
-        (wiring.start_statement_writer()?, wiring.start_committer(ledger_writer, committee));
+    let health = wiring.health.clone();
+    let store_requests = tokio::select! {
+        started = retry_while_disk_is_full(&health, || wiring.start_statement_writer()) => started?,
+        () = &mut shutdown => return Ok(NodeExit::Stop),
+    };
+    let commits = wiring.start_committer(ledger_writer, committee);
     wiring.start_health(&monitor, &enclave)?;
     let (driver, intake) = (driver_loop.get_mailbox(), intake_loop.get_mailbox());
     let driver_thread = Driver {
@@ -148,13 +153,20 @@ pub async fn run_node(
     let joins = wiring.start_join(joiner, history);
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
     wiring.start_api(listeners.clients, listeners.limits, intake)?;
-    let shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
+    let mut shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
     let outcome = select_all(wiring.outcomes).await.0;
+    let install = || wiring.adopted.install(&wiring.options.data_directory, &wiring.status);
+    let has_adopted = match outcome {
+        Ok(()) => tokio::select! {
+            biased;
+            installed = retry_while_disk_is_full(&health, install) => installed,
+            _ = &mut shutdown => Ok(false),
+        },
+        Err(error) => Err(error),
+    };
     // The connections to the peers close next, which the monitor would report as their failure.
     drop(monitor);
-    outcome?;
-    let has_adopted = wiring.adopted.install(&wiring.options.data_directory, &wiring.status)?;
-    let needs_restart = has_adopted || wiring.needs_restart.load(Ordering::SeqCst);
+    let needs_restart = has_adopted? || wiring.needs_restart.load(Ordering::SeqCst);
     Ok(if needs_restart && !shutdown.is_finished() { NodeExit::Restart } else { NodeExit::Stop })
 }
 
@@ -321,6 +333,7 @@ impl Wiring {
             JoinService::start(self.clock, self.ledger.clone(), self.peers.clone(), recorder);
         let repairer = Repairer {
             client: repair_client,
+            events: self.events.clone(),
             ledger: self.ledger.clone(),
             membership: self.membership.clone(),
         };
@@ -414,7 +427,7 @@ impl Wiring {
 
     fn start_health(&mut self, monitor: &Monitor, enclave: &EnclaveClient) -> anyhow::Result<()> {
         let (call_enclave, status) = (enclave.build_caller(), self.status.clone());
-        let mut disk = DiskCheck::new(self.options.data_directory.clone(), self.ledger.clone())?;
+        let mut disk = DiskCheck::new(self.options.data_directory.clone(), self.ledger.clone());
         let sampler = monitor.attach_node(HealthSources {
             clock: self.clock,
             settings: self.settings.clone(),

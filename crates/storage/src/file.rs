@@ -241,6 +241,7 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
     let temporary = path.with_extension("tmp");
     File::create(&temporary)
         .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_data()))
+        .inspect_err(|_| drop(fs::remove_file(&temporary)))
         .context("write", &temporary)?;
     fs::rename(&temporary, path).context("rename", &temporary)?;
     sync_parent(path)

@@ -12,7 +12,11 @@ use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_en
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
+use crate::space::ignore_full_disk;
 use crate::{Damage, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions};
+
+/// On a full disk, a replay keeps the index pages of this many snapshot intervals in memory.
+const MAX_UNWRITTEN_INTERVALS: u64 = 3;
 
 pub(crate) struct Recovery {
     pub recovered: Recovered,
@@ -179,7 +183,18 @@ fn replay_log(
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
     let mut replayer = Replayer::new(snapshot, initial_tip);
     let (mut damage, mut last_write) = (Vec::new(), Vec::<RawRecord>::new());
+    let mut is_disk_full = false;
     for item in &mut scanner {
+        // The index of a short replay fits in memory, so the node can serve reads and evict files.
+        let is_short =
+            replayer.replay_cost / MAX_UNWRITTEN_INTERVALS <= options.snapshot_interval_bytes;
+        let mut write_index = |write: &mut dyn FnMut() -> Result<(), StorageError>| {
+            if is_short && is_disk_full {
+                return Ok(());
+            }
+            let result = write().inspect_err(|_| is_disk_full = true);
+            if is_short { ignore_full_disk(result) } else { result }
+        };
         match item? {
             LogItem::Record(record) => {
                 // A start that is killed continues from here. A later segment shows that the earlier
@@ -189,7 +204,13 @@ fn replay_log(
                     && replayer.catalog.log_end >= expected_end
                     && damage.is_empty()
                 {
-                    snapshot_bounds = replayer.write_snapshot(files, &mut snapshot_writer)?;
+                    write_index(&mut || replayer.flush_pages(|run| files.write_run(run)))?;
+                    // A failed sync may have dropped pages from the cache, so it fails this replay.
+                    files.sync()?;
+                    write_index(&mut || {
+                        snapshot_bounds = replayer.write_snapshot(&mut snapshot_writer)?;
+                        Ok(())
+                    })?;
                 }
                 progress.add_bytes(record.extent.length.into());
                 if let Err(error) = replayer.push_record(&record) {
@@ -218,7 +239,7 @@ fn replay_log(
             LogItem::TornTail(offset) => tracing::info!(%offset, "discarding a torn last write"),
         }
         if replayer.index.is_flush_due() {
-            replayer.flush_pages(|run| files.write_run(run))?;
+            write_index(&mut || replayer.flush_pages(|run| files.write_run(run)))?;
         }
     }
     let log_end = scanner.offset();

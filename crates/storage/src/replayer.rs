@@ -3,7 +3,7 @@ use std::sync::Arc;
 use nuvale_execution::{FullBlock, LogRecord, Replay};
 use nuvale_types::{BlockRef, VerifyError};
 
-use crate::index::{Index, IndexFiles, PageRun};
+use crate::index::{Index, PageRun};
 use crate::log::Catalog;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter, estimate_replay_cost};
 use crate::{RawRecord, RecordKind, StorageError, StoredBlock};
@@ -61,18 +61,16 @@ impl Replayer {
         Ok(Some(LogRecord::Block(Arc::new(block))))
     }
 
-    /// The records so far must be durable.
+    /// The records so far and their index pages must be durable.
     pub fn write_snapshot(
         &mut self,
-        files: &IndexFiles,
         writer: &mut SnapshotWriter,
     ) -> Result<SnapshotBounds, StorageError> {
-        self.flush_pages(|run| files.write_run(run))?;
-        files.sync()?;
         let state = self.replay.state().clone();
         let snapshot = Snapshot::new(self.index.capture_state(), &self.catalog, state);
+        writer.write_snapshot(&snapshot)?;
         self.replay_cost = 0;
-        writer.write_snapshot(&snapshot).map(|()| snapshot.get_bounds())
+        Ok(snapshot.get_bounds())
     }
 
     /// Passes the new full pages of the index to `write`, and lets them leave memory.

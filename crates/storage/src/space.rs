@@ -23,6 +23,14 @@ pub struct DiskUsage {
     pub total_bytes: u64,
 }
 
+/// For a write that can be left out, or that a thread repeats later.
+pub(crate) fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), StorageError> {
+    match result {
+        Err(error) if error.is_out_of_space() => Ok(()),
+        result => result,
+    }
+}
+
 /// The free space of a data directory's file system.
 #[derive(Debug)]
 pub struct DiskSpace {
@@ -30,6 +38,8 @@ pub struct DiskSpace {
     io: Arc<dyn PageIo>,
     next_check_time: Mutex<Instant>,
     waiting_count: AtomicUsize,
+    /// At the last call of [`DiskSpace::check_reserve`].
+    lacks_reserve: AtomicBool,
     is_closed: AtomicBool,
 }
 
@@ -40,13 +50,19 @@ impl DiskSpace {
             io: options.page_io.clone(),
             next_check_time: Mutex::new(Instant::now()),
             waiting_count: AtomicUsize::new(0),
+            lacks_reserve: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
         }
     }
 
-    /// Whether a write is waiting for space.
+    /// Whether a write is waiting for space, or the next one would.
     pub fn is_exhausted(&self) -> bool {
-        self.waiting_count.load(Ordering::Relaxed) > 0
+        self.waiting_count.load(Ordering::Relaxed) > 0 || self.lacks_reserve.load(Ordering::Relaxed)
+    }
+
+    /// Call it periodically, so that a full disk shows while nothing is written.
+    pub fn check_reserve(&self) {
+        self.lacks_reserve.store(self.measure_shortfall_bytes(1) > 0, Ordering::Relaxed);
     }
 
     /// Repeats `write`, which must be idempotent, for as long as it fails for lack of space.

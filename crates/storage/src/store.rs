@@ -11,6 +11,7 @@ use crate::layout::LogPart;
 use crate::ledger::History;
 use crate::log::{Log, SegmentDirectory};
 use crate::recovery::{self, Recovery};
+use crate::space::ignore_full_disk;
 use crate::{DiskSpace, Ledger, LedgerWriter, LogWriter, StorageError, StorageOptions};
 
 /// The fields are those of [`crate::Storage`].
@@ -72,9 +73,9 @@ impl ReplayedStore {
         ledger.resume_pending_repairs()?;
         for damage in &recovery.damage {
             match ledger.contain_damage(damage) {
-                // The repairer finds the damage again once the index is readable.
+                // The repairer finds the damage again once the index is readable, or the disk has space.
                 Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => {}
-                result => result?,
+                result => ignore_full_disk(result)?,
             }
         }
         let state = recovery.recovered.state.clone();

@@ -5,8 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
+use nuvale_execution::LogRecord;
+use nuvale_storage::{LogOffset, LogReader, StorageOptions};
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::NodeId;
+use nuvale_types::{Committee, NodeId};
 use rustix::fs::OFlags;
 use serde_json::Value;
 use tokio::process::Command;
@@ -107,6 +109,49 @@ async fn the_scrubber_repairs_a_damaged_entry_and_a_deleted_segment_that_nobody_
             .await;
     }
     cluster.assert_ledger_equals(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_node_votes_again_after_the_repair_of_the_tip_of_its_snapshot() {
+    let settings = format!("{NO_SCRUBBER}\n[join]\nenabled = false");
+    let (mut cluster, mut receipts) = start_filled_cluster(&settings).await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    let path = cluster.get_state_path(NODE, StatePart::Data);
+    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+    let options = StorageOptions { snapshot_interval_bytes: 0, ..StorageOptions::default() };
+    let mut storage = nuvale_storage::open(&path, genesis, options, drop).unwrap();
+    // With a later write, the damage does not look like a torn one.
+    let certificate = storage.ledger.get_certificate().unwrap();
+    storage.log.append(vec![LogRecord::Certificate(certificate.as_shared().clone())]);
+    drop(storage);
+    let headers = LogReader::open(&path).unwrap().scan(LogOffset::START).into_headers();
+    let tip_digest = certificate.committed_block().digest;
+    for (offset, _) in headers.map(Result::unwrap).filter(|it| it.1.compute_digest() == tip_digest)
+    {
+        let segment =
+            File::options().write(true).open(&list_segments(&cluster)[offset.segment as usize]);
+        segment.unwrap().write_all_at(&[0; 100], offset.byte.into()).unwrap();
+    }
+
+    // Every commit now needs the vote of the damaged node.
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.start_node(NODE).unwrap();
+    cluster.wait_for_log(NODE, "repaired a block").await;
+    receipts.extend(cluster.append_lines(0, "after the repair").await);
+    cluster.start_and_wait().await;
+    cluster.assert_ledger_equals(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_start_is_repeated_if_a_write_lacks_space() {
+    let mut cluster = TestCluster::create(4).await;
+    let log_directory = cluster.get_state_path(NODE, StatePart::Data).join("log");
+    fs::create_dir_all(&log_directory).unwrap();
+    // The first segment's creation gets ENOSPC, and then removes this link as its temporary file.
+    std::os::unix::fs::symlink("/dev/full", log_directory.join("0000000000.tmp")).unwrap();
+    (0..3).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    cluster.wait_for_log(NODE, "No space left on device").await;
+    assert_eq!(cluster.append_lines(0, "needs all three votes").await[0]["position"], 0);
 }
 
 #[tokio::test]

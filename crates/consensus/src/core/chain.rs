@@ -308,6 +308,18 @@ impl Chain {
         })
     }
 
+    /// R5: adds a committed block that was damaged in the log, if it is recent.
+    pub fn restore_committed_block(&mut self, block: Arc<Block>) {
+        let id = block.header.compute_id();
+        let depth = self.committed_height().0.checked_sub(id.height.0);
+        if block.header.epoch == self.state.committee().epoch()
+            && depth.is_some_and(|depth| depth <= self.windows.recent_height_count)
+        {
+            self.committed_ids.insert(id.height, id);
+            self.recent.insert(get_key(id), block);
+        }
+    }
+
     pub fn insert_validated(&mut self, block: Arc<ExecutedBlock>) {
         self.pending.remove_block(get_key(block.full_block.id));
         self.validated.insert(get_key(block.full_block.id), block);

@@ -72,11 +72,16 @@ impl Core {
             };
             let Some(batches) = batches else { continue };
             let pending = self.chain.remove_pending(*cursor).expect("the block is pending");
-            let full_block = Arc::new(FullBlock { id: pending.id, block: pending.block, batches });
+            let full_block =
+                Arc::new(FullBlock { id: pending.id, block: pending.block.clone(), batches });
             let is_replayed = pending.logged.is_some();
             let rules = get_rules(pending.id).filter(|_| !is_replayed);
             match self.accept_block(full_block, is_replayed, rules, outbox) {
                 Ok(validated) => return Some(validated),
+                // R5: the node may have voted for a logged block, which waits for its ancestor's repair.
+                Err(VerifyError::UnknownAncestor(_)) if is_replayed => {
+                    self.chain.insert_pending(pending)
+                }
                 Err(error) => {
                     tracing::warn!(source = %pending.source, block = ?pending.id, %error, "refused a block");
                     self.chain.record_refusal(*cursor, pending.received_at);
@@ -148,6 +153,10 @@ impl Core {
     /// S3: logs a block that a restart has found only in the attachments of release 0.3.0.
     pub fn log_attached_block(&mut self, block: Arc<FullBlock>, outbox: &mut Outbox) {
         self.log.append_record(LogRecord::Block(block), outbox);
+    }
+
+    pub fn restore_committed_block(&mut self, block: Arc<Block>) {
+        self.chain.restore_committed_block(block);
     }
 
     /// Adds a valid block to the chain and the log.

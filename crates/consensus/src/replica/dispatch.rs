@@ -45,6 +45,10 @@ impl Replica {
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
             Input::StatementsStored(response) => self.witness.handle_store_response(now, response),
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
+            Input::BlockRepaired(block) => {
+                self.core.restore_committed_block(block);
+                self.validate_blocks();
+            }
             Input::SuspendFetching { is_suspended } => self.is_fetching_suspended = is_suspended,
             Input::WallClockOffset { offset_ms } => {
                 self.environment.clock.set_own_offset(offset_ms, &self.config, now)

@@ -95,22 +95,28 @@ pub struct DiskState {
 pub struct DiskCheck {
     data_directory: PathBuf,
     ledger: Arc<Ledger>,
-    /// It has no name, so it outlasts no process and enters no backup.
-    file: File,
+    /// It has no name, so it outlasts no process and enters no backup. A full disk may have no inode for it.
+    file: Option<File>,
     log_end: Option<LogOffset>,
 }
 
 impl DiskCheck {
-    pub fn new(data_directory: PathBuf, ledger: Arc<Ledger>) -> io::Result<Self> {
-        let file = tempfile::tempfile_in(&data_directory)?;
-        Ok(Self { data_directory, ledger, file, log_end: None })
+    pub fn new(data_directory: PathBuf, ledger: Arc<Ledger>) -> Self {
+        Self { data_directory, ledger, file: None, log_end: None }
     }
 
     /// Writes only if the log has not grown since the previous call, so that it delays no steady load.
     pub fn check_disk(&mut self) -> DiskState {
         let log_end = self.ledger.get_log_end();
         let is_idle = self.log_end.replace(log_end) == Some(log_end);
-        let write = || self.file.write_all_at(&[0], 0).and_then(|()| self.file.sync_data());
+        self.ledger.space().check_reserve();
+        let write = || {
+            let file = match &mut self.file {
+                Some(file) => file,
+                missing => missing.insert(tempfile::tempfile_in(&self.data_directory)?),
+            };
+            file.write_all_at(&[0], 0).and_then(|()| file.sync_data())
+        };
         let write_error = is_idle.then(write).and_then(Result::err).map(|error| error.to_string());
         let space = rustix::fs::statvfs(&self.data_directory).ok().map(|file_system| DiskSpace {
             free_bytes: file_system.f_bavail * file_system.f_frsize,

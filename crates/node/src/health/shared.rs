@@ -1,6 +1,7 @@
 //! The newest health, from the first moment of a start.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nuvale_health::{CauseKind, Health};
@@ -24,11 +25,17 @@ pub struct SharedHealth {
     /// The health is `None` until the first sample.
     state: Arc<Mutex<(StartStep, Option<Arc<Health>>)>>,
     enclave_trigger: Arc<Mutex<Option<ProbeTrigger>>>,
+    /// Whether a start or a join waits for disk space.
+    is_waiting_for_space: Arc<AtomicBool>,
     pub replay_progress: Arc<ReplayProgress>,
 }
 
 impl SharedHealth {
     pub fn get_health(&self) -> Arc<Health> {
+        if self.is_waiting_for_space.load(Ordering::Relaxed) {
+            let cause = CauseKind::DiskFull.with_message("writes wait for disk space");
+            return Arc::new(Health { cause: Some(cause), cluster: None });
+        }
         let (step, health) = self.state.lock().clone();
         health.unwrap_or_else(|| {
             let message = format!("the node is starting: {}", self.describe_step(step));
@@ -63,6 +70,11 @@ impl SharedHealth {
             ),
             StartStep::LoadState => "it loads its uncommitted blocks and statements".to_owned(),
         }
+    }
+
+    /// Returns the previous value.
+    pub fn set_waiting_for_space(&self, is_waiting: bool) -> bool {
+        self.is_waiting_for_space.swap(is_waiting, Ordering::Relaxed)
     }
 
     pub fn publish_start_step(&self, step: StartStep) {

@@ -35,10 +35,16 @@ fn write_join_snapshot(
 ) -> Result<(), StorageError> {
     file::create_directory(&data_directory.join(LOG_DIRECTORY))?;
     let bytes = file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode());
-    let paths = list_snapshot_paths(data_directory, part).into_iter();
-    paths
-        .filter(|path| file::read_envelope_file(path).ok().as_ref() != Some(&bytes))
-        .try_for_each(|path| file::write_atomically(&path, &bytes))
+    let is_intact = |path: &PathBuf| file::read_envelope_file(path).is_ok_and(|it| it == bytes);
+    let paths = list_snapshot_paths(data_directory, part);
+    for path in paths.iter().filter(|path| !is_intact(path)) {
+        match file::write_atomically(path, &bytes) {
+            // One copy decides the join, and a later start writes the other.
+            Err(error) if error.is_out_of_space() && paths.iter().any(is_intact) => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// Returns each joined part with its snapshot, oldest first. Replaces damaged and missing copies.

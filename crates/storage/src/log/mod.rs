@@ -31,6 +31,7 @@ pub use writer::LogWriter;
 
 use crate::file::{DirectoryLock, PAGE_BYTES};
 use crate::file_id::FileId;
+use crate::space::ignore_full_disk;
 use crate::{DiskSpace, StorageError};
 
 /// How long a read waits for committed bytes to reach this node's disk.
@@ -60,7 +61,7 @@ impl Log {
         directory_lock: Arc<DirectoryLock>,
     ) -> Result<Self, StorageError> {
         segments.truncate(end)?;
-        write_end_file(&segments, end)?;
+        ignore_full_disk(write_end_file(&segments, end))?;
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         Ok(Self {
             segments,
@@ -150,10 +151,7 @@ impl Log {
     /// Records the end of a log that gets no more appends.
     fn record_clean_stop(&self) -> Result<(), StorageError> {
         self.appender.lock().relink_segment()?;
-        match write_end_file(&self.segments, self.get_durable_end()) {
-            // The next start then knows as much as after a crash.
-            Err(error) if error.is_out_of_space() => Ok(()),
-            result => result,
-        }
+        // Without the file, the next start knows as much as after a crash.
+        ignore_full_disk(write_end_file(&self.segments, self.get_durable_end()))
     }
 }

@@ -79,3 +79,41 @@ fn a_node_stops_while_it_waits_for_space_and_has_lost_nothing() {
         assert!(!TestNode::open(directory.path(), build_options()).storage.has_lost_records);
     }
 }
+
+/// Fails each write that needs a new block of the disk.
+#[derive(Debug)]
+struct NoFreeBlocks;
+
+impl PageIo for NoFreeBlocks {
+    fn write_all_at(&self, file: &File, _: &Path, pages: &[u8], offset: u64) -> io::Result<()> {
+        if offset + pages.len() as u64 > file.metadata()?.len().next_multiple_of(4096) {
+            return Err(rustix::io::Errno::NOSPC.into());
+        }
+        file.write_all_at(pages, offset)
+    }
+}
+
+#[test]
+fn a_start_without_space_for_index_pages_serves_reads() {
+    let (mut history, directory) = (History::with_blocks(1), tempdir().unwrap());
+    (0..40).for_each(|_| history.add_entries(build_stream(0, 0), &["entry"; 500]));
+    history.write_to(directory.path(), 1);
+    let options = StorageOptions { page_io: Arc::new(NoFreeBlocks), ..build_options() };
+    history.assert_matches(&TestNode::open(directory.path(), options).storage.ledger);
+}
+
+#[test]
+fn an_idle_node_reports_a_disk_without_the_reserve() {
+    let directory = tempdir().unwrap();
+    let filler = directory.path().join("filler");
+    let page_io = SmallDisk::new(filler.clone(), false);
+    let node = TestNode::open(directory.path(), StorageOptions { page_io, ..build_options() });
+    let is_disk_full = || {
+        node.storage.ledger.space().check_reserve();
+        node.storage.ledger.get_status().is_disk_full
+    };
+    fs::write(&filler, "").unwrap();
+    assert!(is_disk_full());
+    fs::remove_file(&filler).unwrap();
+    assert!(!is_disk_full());
+}
