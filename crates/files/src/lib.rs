@@ -172,8 +172,10 @@ pub fn create_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
 
 fn write_new_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-    file.write_all(content)?;
-    file.sync_all()
+    // A partial file would make every repetition fail.
+    file.write_all(content)
+        .and_then(|()| file.sync_all())
+        .inspect_err(|_| drop(fs::remove_file(path)))
 }
 
 fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {

@@ -10,7 +10,7 @@ use nuvale_execution::Recovered;
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
 };
-use nuvale_types::{Configuration, Epoch, EpochChain, NodeId};
+use nuvale_types::{Committee, Configuration, Epoch, EpochChain, NodeId};
 
 use super::history::find_lost_positions;
 use super::report::SurvivorReport;
@@ -71,8 +71,12 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
              survivors, so one of those must start too"
         ));
     }
-    let snapshot_id =
-        chain.compute_snapshot_id(&plan.validate(committee).context("the change is refused")?);
+    let next_committee = plan.validate(committee).context("the change is refused")?;
+    if chain.find_pending_record().is_some() {
+        survivors.check_pending_change(&next_committee)?;
+    }
+    survivors.check_chain_holders(&next, &lagging_survivors)?;
+    let snapshot_id = chain.compute_snapshot_id(&next_committee);
     let size = plan.header.prepared.checkpoint.size;
     if let Some(loss) = survivors.describe_lost_history(&next, &lagging_survivors, size) {
         ensure!(
@@ -129,6 +133,35 @@ impl<'path> Survivors<'path> {
             RebuildError::TooFewSurvivors { actual: 0, required }
         );
         Ok(survivors)
+    }
+
+    /// C6: the epoch that a pending change starts may have acknowledged entries, so it needs survivors too.
+    fn check_pending_change(&self, next: &Committee) -> anyhow::Result<()> {
+        let actual = self.kinds.keys().filter(|node_id| next.get_voter(**node_id).is_ok()).count();
+        let required = get_min_survivor_count(next);
+        ensure!(
+            actual >= required,
+            "among the voters of that change, {}; add the reports of all of them that exist",
+            RebuildError::TooFewSurvivors { actual, required }
+        );
+        Ok(())
+    }
+
+    /// A node that the plan removes cannot start, so it gives no other node its blocks or a snapshot.
+    fn check_chain_holders(
+        &self,
+        next: &Configuration,
+        lagging_ids: &[NodeId],
+    ) -> anyhow::Result<()> {
+        let holder_ids = Vec::from_iter(
+            self.reports.keys().filter(|id| !lagging_ids.contains(id)).map(|id| id.0),
+        );
+        ensure!(
+            next.iter_all_nodes().any(|node| holder_ids.contains(&node.id.0)),
+            "the new epoch could not start, because it removes nodes {holder_ids:?}, which alone can \
+             end the old one; keep one of them, with --rekey if its keys must be retired"
+        );
+        Ok(())
     }
 
     /// Names the positions below `size` that no node of `next` has, or gets from the plan.

@@ -5,7 +5,7 @@ use std::fs;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{EXECUTABLE, Invocation, TIMEOUT, TestCluster};
 use crate::system_faults::prepare_fault;
 
 const ACTIVATE_COMMAND: &str = "keygen activate --cluster-dir . --node 0";
@@ -49,4 +49,18 @@ async fn a_node_whose_enclave_answers_and_cannot_write_is_not_promoted() {
     submit.expect_error(1, "the change was not submitted").await;
     fs::remove_file(&hung_counter_file).unwrap();
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+}
+
+#[tokio::test]
+async fn a_rotation_can_be_repeated_after_a_failed_write() {
+    let (cluster, rotate) =
+        (TestCluster::create(4).await, "keygen rotate --cluster-dir . --node 0");
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {rotate}");
+    let limited =
+        Invocation::from_executable("sh".as_ref(), "-c").with_arguments([&script, EXECUTABLE]);
+    limited
+        .with_working_directory(cluster.get_directory().path())
+        .expect_error(2, "too large")
+        .await;
+    cluster.run_as_operator(rotate).await;
 }

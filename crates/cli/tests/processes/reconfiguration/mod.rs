@@ -10,6 +10,7 @@ mod join;
 mod lost_state;
 mod nodes;
 mod operators;
+mod plans;
 mod proposals;
 mod replacement;
 mod retirement;

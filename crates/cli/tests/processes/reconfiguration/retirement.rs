@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::support::{TIMEOUT, TestCluster, get_numbers};
 
-fn read_record(cluster: &TestCluster) -> ConfigurationRecord {
+pub fn read_record(cluster: &TestCluster) -> ConfigurationRecord {
     let text = fs::read_to_string(cluster.resolve_path("change.json")).unwrap();
     let proposal: Value = serde_json::from_str(&text).unwrap();
     let record =

@@ -1,0 +1,56 @@
+//! Recovery plans whose epoch could never commit are refused before anyone signs.
+
+use super::disaster::{format_export, format_removals};
+use super::retirement::read_record;
+use crate::support::{TestCluster, wait_until};
+
+/// Returns the command that plans from the reports of the running nodes.
+async fn stop_and_export(cluster: &mut TestCluster) -> String {
+    let (node_ids, mut command) =
+        (cluster.list_running_nodes(), "recovery plan --output plan.json".to_owned());
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    for node_id in node_ids {
+        cluster.run_as_operator(&format_export(node_id)).await;
+        command += &format!(" {node_id}.report");
+    }
+    command
+}
+
+#[tokio::test]
+async fn a_plan_keeps_a_survivor_that_can_end_the_epoch() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "entry").await;
+    let plan = stop_and_export(&mut cluster).await + &cluster.generate_nodes(&[4, 5, 6, 7]).await;
+    let plan = format!("{plan} --accept-lost-history --replace 0=4 --replace 1=5 --replace 2=6");
+    let refused = cluster.invoke_as_operator(&format!("{plan} --replace 3=7"));
+    refused.expect_error(1, "the new epoch could not start").await;
+    cluster.run_as_operator(&plan).await;
+}
+
+#[tokio::test]
+async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
+    let mut cluster = TestCluster::create(7).await;
+    // A leader change on a loaded machine could not complete once the quorum is lost.
+    for node_id in cluster.list_nodes() {
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        std::fs::write(settings_file, "[tuning]\nmin_view_timeout_ms = 4000").unwrap();
+    }
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, "entry").await;
+    let followers = cluster.find_followers().await;
+    let (lost_ids, removed_ids) = followers.split_at(3);
+    cluster.prepare_change(&format_removals(removed_ids.try_into().unwrap())).await;
+    cluster.kill_nodes(lost_ids).unwrap();
+    let (operator, record) = (cluster.get_operator_client().clone(), read_record(&cluster));
+    let submission = tokio::spawn(async move {
+        while operator.change_configuration_unchecked(&record).await.is_err() {}
+    });
+    wait_until("a survivor has the record", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        reports.iter().flat_map(|it| &it.status).any(|status| status.uncommitted_entry_count > 0)
+    })
+    .await;
+    submission.abort();
+    let plan = stop_and_export(&mut cluster).await;
+    cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
+}
