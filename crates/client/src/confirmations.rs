@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
+use nuvale_flow::get_max_transfer_duration;
 use nuvale_types::NodeId;
 use tokio::sync::mpsc;
 
@@ -19,6 +20,13 @@ mod tests;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Client {
+    /// How many further nodes make an honest one certain.
+    pub(crate) fn count_required_confirmations(&self, origin: NodeId) -> usize {
+        let committee = self.cluster().get_committee();
+        // `max_faulty` bounds the faults of the voting nodes alone.
+        committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err())
+    }
+
     /// Asks voting nodes other than `origin` until `required_count` of them agree. `record_answer`
     /// returns all nodes that agree with the new answer.
     pub(crate) async fn collect_confirmations<T, Attempt: Future<Output = Result<T, NodeError>>>(
@@ -40,6 +48,7 @@ impl Client {
         // A node that has failed is retried, and no longer counted on.
         let (mut awaited_nodes, mut agreeing_nodes) = (BTreeSet::new(), Vec::new());
         let mut timeout = Box::pin(tokio::time::sleep(CONFIRMATION_TIMEOUT));
+        let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
         while let missing_count @ 1.. = required_count - agreeing_nodes.len() {
             if requests.len() + candidates.len() < missing_count {
                 return Err(last_error);
@@ -65,8 +74,10 @@ impl Client {
                     continue;
                 }
                 () = &mut timeout => {
+                    let is_sending = |id: &&NodeId| read_time() < transfer_deadline && self.is_receiving_from(**id);
+                    let probe_count = missing_count.saturating_sub(awaited_nodes.iter().filter(is_sending).count());
                     let has_budget = |id: &NodeId| self.cluster().health().try_take_retry(*id, read_time());
-                    for node_id in std::iter::from_fn(|| candidates.next_if(has_budget)).take(missing_count) {
+                    for node_id in std::iter::from_fn(|| candidates.next_if(has_budget)).take(probe_count) {
                         awaited_nodes.insert(node_id);
                         requests.push(ask_node(node_id));
                     }
@@ -82,16 +93,20 @@ impl Client {
         Ok(())
     }
 
-    /// The voting nodes other than `origin`: the responsive ones, then those that follow `origin`. Those
-    /// in which any client of the process has found a fault come last.
+    /// The voting nodes other than `origin`: the responsive ones, then those from `origin` or the client's
+    /// default node on. Slow ones, and those in which any client of the process has found a fault, come last.
     fn list_confirming_nodes(&self, origin: Option<NodeId>) -> Vec<NodeId> {
         let (committee, health, now) =
             (self.cluster().get_committee(), self.cluster().health(), read_time());
-        let voters = committee.configuration().nodes.iter().map(|node| node.id);
-        let mut node_ids: Vec<_> = voters.filter(|&node_id| Some(node_id) != origin).collect();
+        let voters = &committee.configuration().nodes;
+        let first_id = origin.unwrap_or(voters[self.get_client_id() as usize % voters.len()].id);
+        let mut node_ids = Vec::from_iter(voters.iter().map(|node| node.id));
+        node_ids.retain(|&node_id| Some(node_id) != origin);
+        let slow_nodes = self.0.router.list_slow_nodes(now);
         let responsive_nodes = &self.0.confirmation.lock().responsive_nodes;
         node_ids.sort_by_cached_key(|id| {
-            (health.has_fault(*id, now), !responsive_nodes.contains(id), Some(*id) < origin)
+            let is_avoided = (health.has_fault(*id, now), slow_nodes.contains(id));
+            (is_avoided, !responsive_nodes.contains(id), *id < first_id)
         });
         node_ids
     }

@@ -24,6 +24,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::client::Node;
 use crate::read_channel::ReadChannel;
+use crate::receive_meter::ReceiveMeter;
 use crate::{Client, NodeError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,6 +52,7 @@ pub(crate) struct ConnectionPool {
     cleanup_permit: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
     read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
+    meters: Mutex<HashMap<NodeId, ReceiveMeter>>,
 }
 
 struct PooledChannel {
@@ -73,18 +75,23 @@ impl Default for ConnectionPool {
             cleanup_permit: Arc::new(Semaphore::new(1)),
             connections: Mutex::default(),
             read_channels: Mutex::default(),
+            meters: Mutex::default(),
         }
     }
 }
 
 impl ConnectionPool {
+    pub fn get_meter(&self, node_id: NodeId) -> ReceiveMeter {
+        self.meters.lock().entry(node_id).or_default().clone()
+    }
+
     /// Replaces the connection if an epoch has changed the node's address or key.
     pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> Rpc {
         let mut connections = self.connections.lock();
         match connections.get(&node.id) {
             Some((identity, rpc)) if identity == node => rpc.clone(),
             _ => {
-                let rpc = build_connection(node, key);
+                let rpc = build_connection(node, key, self.get_meter(node.id));
                 connections.insert(node.id, (node.clone(), rpc.clone()));
                 rpc
             }
@@ -110,8 +117,10 @@ impl ConnectionPool {
             _ => {
                 let connect = connect_framed(node, key, FRAMED_READ_PROTOCOL);
                 let connect = tokio::time::timeout(CONNECT_TIMEOUT, connect);
+                let meter = self.get_meter(node.id);
                 let channel = Arc::new(ReadChannel::open(async {
-                    connect.await.unwrap_or(Err(NodeError::Timeout))
+                    let connection = connect.await.unwrap_or(Err(NodeError::Timeout))?;
+                    Ok(connection.map(|connection| meter.wrap_stream(connection)))
                 }));
                 channels.insert(
                     node.id,
@@ -211,14 +220,15 @@ fn connect_framed(
     }
 }
 
-fn build_connection(node: &NodeIdentity, key: &SigningKey) -> Rpc {
+fn build_connection(node: &NodeIdentity, key: &SigningKey, meter: ReceiveMeter) -> Rpc {
     let config = tls::build_client_config(key, node.host_key, &[GRPC_PROTOCOL]);
     let address: Arc<str> = node.client_address.as_str().into();
     let connector = tower::service_fn(move |_| {
-        let (address, config) = (address.clone(), config.clone());
+        let (address, config, meter) = (address.clone(), config.clone(), meter.clone());
         async move {
             let stream = connect_tls(&address, config.into()).await;
-            stream.map(TokioIo::new).map_err(|error| describe_connect_error(&address, &error))
+            let stream = stream.map_err(|error| describe_connect_error(&address, &error));
+            stream.map(|stream| TokioIo::new(meter.wrap_stream(stream)))
         }
     });
     // The connector ignores the URI, which only sets the `:authority` of requests.

@@ -15,6 +15,8 @@ use nuvale_types::{
 use tokio::task::JoinSet;
 
 use crate::client::Node;
+use crate::clock::read_time;
+use crate::short_pages::is_short_page;
 use crate::{Client, Error, NodeError, TimeRange, TrustedCheckpoint};
 
 /// How often a follower searches again while the ledger has no entry in its time range.
@@ -62,11 +64,16 @@ impl Client {
         Ok(())
     }
 
+    /// Leaves time for further nodes, because one that is cut off looks like an idle ledger.
+    fn get_long_poll_wait(&self) -> Duration {
+        LONG_POLL_WAIT.min(self.0.options.timeout / 4)
+    }
+
     /// Like [`Client::read`], from the prefix of any one node.
     async fn read_page(&self, from: Position, count: u64, min_size: u64) -> Result<Page, Error> {
         self.limit_unlinked_checkpoints().await?;
         let is_long_poll = min_size > self.get_highest_checkpoint().size;
-        let wait = if is_long_poll { LONG_POLL_WAIT } else { Duration::ZERO };
+        let wait = if is_long_poll { self.get_long_poll_wait() } else { Duration::ZERO };
         let read =
             |node: Node| async move { Ok((node.id, node.read(from, count, min_size).await?)) };
         let (origin, page) = self.retry_with_wait(wait, read).await?;
@@ -246,7 +253,7 @@ impl Node {
             // On a busy ledger, a retry would have to wait for later blocks.
             self.client.0.options.timeout.min(MAX_BARRIER_WAIT)
         } else if min_size > known_size {
-            LONG_POLL_WAIT
+            self.client.get_long_poll_wait()
         } else {
             CATCH_UP_WAIT
         };
@@ -326,6 +333,12 @@ impl Node {
             range_proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
         }
         self.client.check_acknowledged(&leaves)?;
+        let entries = leaves.iter().filter_map(|leaf| leaf.entry.as_ref());
+        if leaf_count < available_count
+            && is_short_page(leaves.len(), entries.map(|entry| entry.payload.len()).sum())
+        {
+            self.client.0.router.record_slow_node(self.id, read_time());
+        }
         Ok(Page { leaves, certificate, range_proof })
     }
 }

@@ -57,10 +57,7 @@ impl Client {
         }
         let (from, count) = (page.leaves[0].position, page.leaves.len() as u64);
         let min_size = page.certificate.checkpoint().size;
-        let committee = self.cluster().get_committee();
-        // `max_faulty` bounds the faults of the voting nodes alone.
-        let required_count =
-            committee.quorums().max_faulty + usize::from(committee.get_voter(origin).is_err());
+        let required_count = self.count_required_confirmations(origin);
         let read = |node: Node| node.read(from, count, min_size);
         let mut node_ids = Vec::new();
         let record_page = |node_id, other| {

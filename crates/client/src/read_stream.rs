@@ -8,7 +8,7 @@ use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    Digest, Entry, Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey,
+    Digest, Entry, Epoch, MemberId, NodeId, Position, Receipt, StreamHead, StreamId, StreamKey,
     VerifiedCertificate,
 };
 
@@ -55,14 +55,30 @@ impl Client {
         max_count: u64,
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, Error> {
+        Ok(self.find_entries_with_origin(stream, from_sequence, max_count, choice).await?.1)
+    }
+
+    /// With the node that sent them.
+    pub(crate) async fn find_entries_with_origin(
+        &self,
+        stream: StreamKey,
+        from_sequence: u64,
+        max_count: u64,
+        choice: CertificateChoice,
+    ) -> Result<(NodeId, Vec<CommittedEntry>), Error> {
         self.check_member(stream.member_id).await?;
         self.limit_unlinked_checkpoints().await?;
         let query = StreamQuery::Range { from_sequence, max_count };
-        let pages = self.read_from_quorum(
-            |node| node.read_stream(stream, query, choice),
-            |page| !page.is_empty(),
-        );
-        Ok(pages.await?.pop().unwrap_or_default())
+        let read = |node: Node| async move {
+            Ok((node.id, node.read_stream(stream, query, choice).await?))
+        };
+        let mut pages = self.read_from_quorum(read, |(_, page)| !page.is_empty()).await?;
+        let (origin, mut entries) = pages.pop().expect("a quorum has answered");
+        if choice == CertificateChoice::Earliest {
+            self.confirm_receipt_times(origin, &mut entries).await;
+            self.check_fork()?;
+        }
+        Ok((origin, entries))
     }
 
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs

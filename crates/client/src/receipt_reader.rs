@@ -74,8 +74,11 @@ impl ReceiptReader {
         while let Some(range) = self.sequences.front_mut().filter(|_| max_count > 0) {
             if range.start < range.end {
                 let count = max_count.min(range.end - range.start);
-                let entries =
-                    self.client.find_entries(self.stream, range.start, count, choice).await?;
+                let (origin, entries) = self
+                    .client
+                    .find_entries_with_origin(self.stream, range.start, count, choice)
+                    .await?;
+                self.client.inspect_stream_page(origin, &entries, count);
                 range.start += entries.len() as u64;
                 if !entries.is_empty() {
                     return Ok(entries);

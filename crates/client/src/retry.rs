@@ -72,13 +72,22 @@ impl Client {
         self.run_attempts(Target::Unpinned, Duration::ZERO, Node::fetch_epochs).await
     }
 
-    fn start_request(&self, target: Target, wait: Duration) -> Request {
-        let client_id = match self.find_role() {
+    pub(crate) fn is_receiving_from(&self, node_id: NodeId) -> bool {
+        self.0.connections.get_meter(node_id).is_receiving()
+    }
+
+    /// Spreads the clients over the nodes.
+    pub(crate) fn get_client_id(&self) -> u32 {
+        match self.find_role() {
             Some(ClientRole::Member(member_id)) => member_id.0,
             Some(ClientRole::Auditor(auditor_id)) => auditor_id.0,
             Some(ClientRole::Operator(operator_id)) => operator_id.0,
             None => 0,
-        };
+        }
+    }
+
+    fn start_request(&self, target: Target, wait: Duration) -> Request {
+        let client_id = self.get_client_id();
         let timeout = self.0.options.timeout;
         let options = RequestOptions { client_id, timeout, wait, random_seed: rand::random() };
         Request::new(&self.0.router, target, options, read_time())
@@ -95,6 +104,10 @@ impl Client {
         let (mut attempts, mut failures) = (Vec::new(), BTreeMap::new());
         loop {
             self.check_fork()?;
+            if let Some(&(node_id, _)) = attempts.iter().find(|(id, _)| self.is_receiving_from(*id))
+            {
+                request.handle_transfer(node_id, read_time());
+            }
             while let Some(action) = request.poll_action(read_time()) {
                 match action {
                     RequestAction::Start(id) => match self.get_node(id) {

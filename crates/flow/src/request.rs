@@ -11,7 +11,9 @@ use rand::SeedableRng;
 
 use crate::health::Fault;
 use crate::router::Rotation;
-use crate::timeouts::{MAX_PROBES, SLOW_LATENCY, draw_probe_timeout};
+use crate::timeouts::{
+    MAX_PROBES, MIN_PROBE_TIMEOUT, SLOW_LATENCY, draw_probe_timeout, get_max_transfer_duration,
+};
 use crate::{Failure, Random, Router, Timestamp};
 
 /// Which nodes a request tries.
@@ -63,6 +65,8 @@ pub struct Request {
     random: Random,
     wait: Duration,
     deadline: Timestamp,
+    /// Until then, a response that is arriving postpones probes.
+    transfer_deadline: Timestamp,
     /// The attempts in progress, oldest first, each with its start.
     attempts: Vec<(NodeId, Timestamp)>,
     first_node: Option<NodeId>,
@@ -85,11 +89,15 @@ impl Request {
             Target::Node(node_id) => router.pinned_node = Some(node_id),
             Target::Unpinned => router.pinned_node = None,
         }
+        let slow_nodes = router.list_slow_nodes(now);
+        let mut rotation = Rotation::new(router, seed);
+        slow_nodes.into_iter().for_each(|node_id| rotation.record_attempt(node_id));
         Self {
-            rotation: Rotation::new(router, seed),
+            rotation,
             random: Random::seed_from_u64(options.random_seed),
             wait: options.wait,
             deadline: now + options.timeout,
+            transfer_deadline: now + get_max_transfer_duration(options.timeout),
             attempts: Vec::new(),
             first_node: None,
             probe_count: 0,
@@ -108,7 +116,7 @@ impl Request {
     pub fn poll_action(&mut self, now: Timestamp) -> Option<RequestAction> {
         if self.actions.is_empty() {
             if now >= self.deadline && self.first_node.is_some() {
-                self.handle_deadline();
+                self.handle_deadline(now);
             } else if now >= self.next_attempt_time {
                 self.start_attempt(now);
             }
@@ -116,7 +124,21 @@ impl Request {
         self.actions.pop_front()
     }
 
-    fn handle_deadline(&mut self) {
+    /// Call it before [`Request::poll_action`] while a long response of `node_id` is arriving.
+    pub fn handle_transfer(&mut self, node_id: NodeId, now: Timestamp) {
+        if (self.next_attempt_time..self.transfer_deadline).contains(&now) {
+            self.next_attempt_time = self.transfer_deadline.min(now + MIN_PROBE_TIMEOUT);
+            self.rotation.router.record_slow_node(node_id, now);
+        }
+    }
+
+    fn handle_deadline(&mut self, now: Timestamp) {
+        // The timeout was too short for a probe, so the next request must start at another node.
+        if let ([(node_id, _)], 0) = (&self.attempts[..], self.probe_count)
+            && self.last_failed_node.is_none()
+        {
+            self.rotation.router.record_slow_node(*node_id, now);
+        }
         let drop_connection = |(node_id, _)| RequestAction::DropConnection(node_id);
         self.actions.extend(self.attempts.drain(..).map(drop_connection));
         let node_id = self.last_failed_node.or(self.first_node).expect("an attempt has started");

@@ -1,5 +1,6 @@
 //! The order in which a client tries the nodes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::{ClusterHealth, Random, Timestamp};
 
 /// How long requests start at the node that last stood in for the preferred one.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+/// How long requests avoid a node whose response was valid and slow.
+const SLOW_NODE_DURATION: Duration = Duration::from_secs(60);
 
 /// What the writers and requests of one client share.
 #[derive(Clone)]
@@ -25,6 +28,8 @@ pub struct Router {
     /// Requests prefer the node of this stream's writer. The client is connected to that node,
     /// which has every acknowledged entry already.
     newest_stream_id: Arc<AtomicU32>,
+    /// At most `max_faulty`, oldest first, each with the time of its slow response.
+    slow_nodes: Arc<Mutex<VecDeque<(NodeId, Timestamp)>>>,
 }
 
 impl Router {
@@ -34,8 +39,25 @@ impl Router {
         pinned_node: Option<NodeId>,
         preferred_node: Option<NodeId>,
     ) -> Self {
-        let (fallback_node, newest_stream_id) = Default::default();
-        Self { health, pinned_node, preferred_node, fallback_node, newest_stream_id }
+        let (fallback_node, newest_stream_id, slow_nodes) = Default::default();
+        Self { health, pinned_node, preferred_node, fallback_node, newest_stream_id, slow_nodes }
+    }
+
+    /// Makes requests try the node last. The cause may be the client's own link, so this is no fault:
+    /// the node's mark ends when `max_faulty` others have been slow too.
+    pub fn record_slow_node(&self, node_id: NodeId, now: Timestamp) {
+        let max_count = self.health.get_committee().quorums().max_faulty;
+        let mut slow_nodes = self.slow_nodes.lock();
+        slow_nodes.retain(|(id, _)| *id != node_id);
+        slow_nodes.push_back((node_id, now));
+        let excess_count = slow_nodes.len().saturating_sub(max_count);
+        slow_nodes.drain(..excess_count);
+    }
+
+    pub fn list_slow_nodes(&self, now: Timestamp) -> Vec<NodeId> {
+        let slow_nodes = self.slow_nodes.lock();
+        let recent = slow_nodes.iter().filter(|(_, time)| now < *time + SLOW_NODE_DURATION);
+        recent.map(|(node_id, _)| *node_id).collect()
     }
 
     pub(crate) fn get_newest_stream(&self) -> StreamId {

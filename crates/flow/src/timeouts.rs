@@ -41,3 +41,9 @@ pub fn draw_retry_delay(failure_count: u32, is_pinned: bool, random: &mut Random
     let level = failure_count.checked_sub(immediate_count + 1);
     level.map_or(Duration::ZERO, |level| RETRY_BACKOFF.draw_delay(level, random))
 }
+
+/// For how long a response that is still arriving postpones probes, which would share the client's link
+/// with it. A faulty node can keep sending, so the rest of `timeout` is left for another.
+pub fn get_max_transfer_duration(timeout: Duration) -> Duration {
+    timeout * 3 / 4
+}

@@ -137,9 +137,13 @@ impl Calls {
         query: StreamQuery,
         choice: CertificateChoice,
     ) {
-        let request = self.get_call(call_id).node.clone().read_stream(stream, query, choice);
+        let node = self.get_call(call_id).node.clone();
         self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
-            Ok(CallEvent::Page(query, request.await?.into_iter().map(Into::into).collect()))
+            let mut entries = node.clone().read_stream(stream, query, choice).await?;
+            if choice == CertificateChoice::Earliest {
+                node.client.confirm_receipt_times(node.id, &mut entries).await;
+            }
+            Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect()))
         }));
     }
 

@@ -22,10 +22,13 @@ use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
 use crate::read_stream::CertificateChoice;
+use crate::short_pages::is_short_page;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
 /// How often a busy writer looks for a fork that another task has found.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+/// After more consecutive short pages than this, a writer that repeats entries leaves its node.
+const MAX_SHORT_PAGES: u32 = 8;
 
 pub(super) struct Driver {
     task: TaskHandle,
@@ -40,6 +43,7 @@ pub(super) struct Driver {
     calls: Calls,
     duplicate_call: Option<DuplicateCall>,
     refresh_time: Timestamp,
+    short_page_count: u32,
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
     background: JoinSet<()>,
@@ -125,6 +129,7 @@ impl Driver {
             runtime: Handle::current(),
             duplicate_call: None,
             refresh_time: Timestamp::ZERO,
+            short_page_count: 0,
             last_failure: None,
             background: JoinSet::new(),
             epoch_refresh: None,
@@ -194,9 +199,18 @@ impl Driver {
         match event {
             CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
             CallEvent::Page(query, page) => {
-                self.writer.handle_page(call_id, query, page, read_time())
+                let payload_bytes = page.iter().map(|entry| entry.payload.len()).sum();
+                let is_short = !page.is_empty() && is_short_page(page.len(), payload_bytes);
+                self.writer.handle_page(call_id, query, page, read_time());
+                self.short_page_count = if is_short { self.short_page_count + 1 } else { 0 };
+                if self.short_page_count > MAX_SHORT_PAGES && !self.client.is_pinned() {
+                    self.short_page_count = 0;
+                    let error = NodeError::Unavailable("its pages are short".into());
+                    self.handle_failure(call_id, node_id, error);
+                }
             }
             CallEvent::Response(response) => {
+                self.short_page_count = 0;
                 let refusals = response.refused.iter().map(|(_, refusal)| refusal);
                 if let Some(refusal) = refusals.max_by_key(|refusal| refusal.reason.is_permanent())
                 {

@@ -6,3 +6,4 @@ mod backpressure;
 mod freshness;
 mod mock;
 mod read;
+mod slow_transfers;

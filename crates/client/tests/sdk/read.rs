@@ -304,3 +304,18 @@ async fn a_members_entries_are_merged_without_reading_the_other_leaves() {
     }
     assert_eq!((positions, mock.count_served_leaves()), (expected, 0));
 }
+
+#[tokio::test]
+async fn one_node_cannot_postdate_a_receipt() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &["early".into()]);
+    mock.lock_ledger().chain.timestamp_ms = 8000;
+    mock.lock_ledger().commit_entries(STREAM, &["late".into()]);
+    mock.set_behavior(0, Behavior::PostdateReceipts);
+    let receipt = mock.build_client().get_receipt(STREAM.stream_id, 0).await.unwrap().unwrap();
+    assert_eq!(receipt.certificate.header.timestamp_ms, 0);
+
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = mock.build_client().open_stream(STREAM.stream_id, options).await.unwrap();
+    assert_eq!(writer.append("early".into()).await.unwrap().certificate().header.timestamp_ms, 0);
+}

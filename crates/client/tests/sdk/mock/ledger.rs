@@ -18,7 +18,10 @@ const PAGE_LENGTH: usize = 7;
 pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
+    pub page_length: usize,
     leaves: Vec<Content>,
+    /// Of each submission, with the size that it commits.
+    certificates: Vec<(u64, Bytes)>,
     /// Those of epoch 0, from height 1.
     blocks: Vec<proto::FullBlock>,
 }
@@ -26,7 +29,14 @@ pub struct MockLedger {
 impl MockLedger {
     pub fn new(genesis: &Committee) -> Self {
         let (chain, tree) = (ChainBuilder::new(genesis.clone()), PartialTree::default());
-        let mut ledger = Self { chain, tree, leaves: Vec::new(), blocks: Vec::new() };
+        let mut ledger = Self {
+            chain,
+            tree,
+            page_length: PAGE_LENGTH,
+            leaves: Vec::new(),
+            certificates: Vec::new(),
+            blocks: Vec::new(),
+        };
         ledger.commit_block(Vec::new());
         ledger
     }
@@ -79,6 +89,7 @@ impl MockLedger {
         self.commit_block(vec![self.chain.build_batch(vec![submission.clone()], Vec::new())]);
         self.tree.push_leaves(submission.leaf_hashes());
         self.leaves.extend(submission.iter_entries().map(Entry::into).map(Content::Entry));
+        self.certificates.push((self.get_size(), self.encode_certificate()));
         Ok(first_position)
     }
 
@@ -117,7 +128,7 @@ impl MockLedger {
 
     pub fn read(&self, request: proto::ReadRequest) -> proto::ReadResponse {
         let leaves: Vec<_> = (self.leaves.iter().skip(request.from_position as usize))
-            .take(PAGE_LENGTH.min(request.max_count as usize))
+            .take(self.page_length.min(request.max_count as usize))
             .map(|content| proto::Leaf { content: Some(content.clone()) })
             .collect();
         let run = (!leaves.is_empty()).then_some((request.from_position, leaves.len() as u64));
@@ -145,14 +156,25 @@ impl MockLedger {
         let from =
             request.from_sequence.map_or(entries.len().saturating_sub(1), |from| from as usize);
         let runs: Vec<_> = (entries.into_iter().skip(from))
-            .take(PAGE_LENGTH.min(request.max_count as usize))
+            .take(self.page_length.min(request.max_count as usize))
             .map(|(first_position, entry)| proto::EntryRun {
                 first_position,
                 entries: vec![entry.clone()],
             })
             .collect();
         let range_proof = self.prove_runs(0, runs.iter().map(|run| (run.first_position, 1)));
+        let certify_run = |run: &proto::EntryRun| {
+            let position = run.first_position;
+            let (size, certificate) =
+                self.certificates.iter().find(|it| it.0 > position).unwrap().clone();
+            let proof =
+                RangeProof::prove(&self.tree, 0..size, std::iter::once(position..position + 1));
+            let range_proof = encode_hashes(&proof.unwrap().hashes);
+            proto::CertifiedGroup { entry_count: 1, certificate, range_proof }
+        };
+        let groups = runs.iter().filter(|_| request.with_earliest_certificates).map(certify_run);
         proto::ReadStreamResponse {
+            groups: groups.collect(),
             prefix: self.certify_prefix(request.freshness),
             runs,
             range_proof,

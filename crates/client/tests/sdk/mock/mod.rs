@@ -1,6 +1,7 @@
 //! Four nodes that serve one in-memory ledger, without consensus.
 
 mod ledger;
+mod link;
 mod service;
 
 use std::sync::Arc;
@@ -40,6 +41,10 @@ pub enum Behavior {
     OmitConsistencyProofs,
     /// Sends each leaf of a read as its hash.
     HideContent,
+    /// Ignores `with_earliest_certificates`.
+    PostdateReceipts,
+    /// Sends one leaf or entry per page.
+    ShortenPages,
     /// Leaves out the second block of the ledger.
     OmitBlock,
     /// Claims that every stream is empty.
@@ -57,6 +62,8 @@ pub struct MockNode {
     submission_count: AtomicUsize,
     /// The leaves that reads by position have returned.
     leaf_count: AtomicUsize,
+    short_page_count: AtomicUsize,
+    link: Arc<link::SharedLink>,
 }
 
 pub struct MockCluster {
@@ -77,6 +84,7 @@ impl MockCluster {
         }
         let cluster = Cluster::new(genesis.clone()).unwrap();
         let ledger = Arc::new(Mutex::new(MockLedger::new(&cluster.get_committee())));
+        let link = Arc::<link::SharedLink>::default();
         let start_node = |(id, listener)| {
             let (behavior, submission_count) = (Mutex::new(Behavior::Honest), AtomicUsize::new(0));
             let node = Arc::new(MockNode {
@@ -85,6 +93,8 @@ impl MockCluster {
                 behavior,
                 submission_count,
                 leaf_count: 0.into(),
+                short_page_count: 0.into(),
+                link: link.clone(),
             });
             tokio::spawn(serve_node(node.clone(), listener));
             node
@@ -116,6 +126,14 @@ impl MockCluster {
         self.nodes.iter().map(|node| node.leaf_count.load(Ordering::Relaxed)).sum()
     }
 
+    pub fn count_short_pages(&self) -> usize {
+        self.nodes.iter().map(|node| node.short_page_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn get_link(&self) -> &link::SharedLink {
+        &self.nodes[0].link
+    }
+
     pub fn get_submission_count(&self, node_index: usize) -> usize {
         self.nodes[node_index].submission_count.load(Ordering::Relaxed)
     }
@@ -138,7 +156,7 @@ async fn bind_free_port() -> (TcpListener, String) {
 
 /// Terminates TLS, and hands the plain bytes to the gRPC server.
 async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
-    let ledger = node.ledger.clone();
+    let (ledger, link) = (node.ledger.clone(), node.link.clone());
     let is_allowed = move |key: &PublicKey| ledger.lock().get_committee().find_role(key).is_some();
     let config = build_server_config(&derive_host_key(node.id), Arc::new(is_allowed), &[b"h2"]);
     let (connections, incoming) = mpsc::unbounded_channel::<std::io::Result<_>>();
@@ -149,12 +167,13 @@ async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
     tokio::spawn(server);
     while let Ok((stream, _)) = listener.accept().await {
         let (acceptor, connections) = (TlsAcceptor::from(config.clone()), connections.clone());
+        let link = link.clone();
         tokio::spawn(async move {
             stream.set_nodelay(true)?;
-            let mut stream = acceptor.accept(stream).await?;
-            let (mut near_end, far_end) = tokio::io::duplex(1 << 20);
+            let stream = acceptor.accept(stream).await?;
+            let (near_end, far_end) = tokio::io::duplex(1 << 20);
             connections.send(Ok(far_end)).ok();
-            tokio::io::copy_bidirectional(&mut stream, &mut near_end).await
+            link.relay_bytes(stream, near_end).await
         });
     }
 }

@@ -37,6 +37,13 @@ impl MockService {
         }
     }
 
+    fn limit_page_length(&self, max_count: &mut u64) {
+        if matches!(self.get_behavior(), Behavior::ShortenPages) && *max_count > 1 {
+            *max_count = 1;
+            self.0.short_page_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
     fn pass_read_barrier(&self, is_requested: bool) -> Result<(), Status> {
         match self.get_behavior() {
             Behavior::AwaitCommit(_) if is_requested => {
@@ -49,7 +56,11 @@ impl MockService {
     async fn wait_for_size(&self, freshness: Option<Freshness>) -> Result<(), Status> {
         let Freshness { known_size, min_size, wait_ms } = freshness.unwrap();
         let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
-        while self.0.ledger.lock().get_size() < known_size.max(min_size) {
+        let ledger = match self.get_behavior() {
+            Behavior::AwaitCommit(prefix) => prefix,
+            _ => self.0.ledger.clone(),
+        };
+        while ledger.lock().get_size() < known_size.max(min_size) {
             if Instant::now() > deadline {
                 return Err(Status::unavailable("the node is behind min_size"));
             }
@@ -131,7 +142,8 @@ impl Ledger for MockService {
         Ok(Response::new(tokio_stream::once(Ok(first_response)).chain(responses).boxed()))
     }
 
-    async fn read(&self, request: Request<ReadRequest>) -> Answer<ReadResponse> {
+    async fn read(&self, mut request: Request<ReadRequest>) -> Answer<ReadResponse> {
+        self.limit_page_length(&mut request.get_mut().max_count);
         self.wait_for_size(request.get_ref().freshness).await?;
         self.pass_read_barrier(request.get_ref().awaits_validated_blocks)?;
         let from_position = request.get_ref().from_position;
@@ -159,6 +171,9 @@ impl Ledger for MockService {
     async fn read_stream(&self, request: Request<ReadStreamRequest>) -> Answer<ReadStreamResponse> {
         let mut request = request.into_inner();
         self.pass_read_barrier(request.awaits_validated_blocks)?;
+        self.limit_page_length(&mut request.max_count);
+        request.with_earliest_certificates &=
+            !matches!(self.get_behavior(), Behavior::PostdateReceipts);
         if let Behavior::HideStreams = self.get_behavior() {
             request.max_count = 0;
         }

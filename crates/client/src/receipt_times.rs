@@ -1,0 +1,83 @@
+//! Keeps a node from postdating a receipt. Every later certificate proves an entry too.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use nuvale_flow::StreamQuery;
+use nuvale_types::NodeId;
+use tokio::time::timeout;
+
+use crate::client::Node;
+use crate::clock::read_time;
+use crate::read_stream::CertificateChoice;
+use crate::{Client, CommittedEntry, NodeError};
+
+/// A certificate is this close to its entry's block time, unless an outage interrupted the append.
+const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
+const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
+
+impl Client {
+    /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
+    /// as an honest node's. It may keep only a part of them. In an outage that leaves at most
+    /// `max_faulty` nodes, they stay as they are.
+    pub(crate) async fn confirm_receipt_times(
+        &self,
+        origin: NodeId,
+        entries: &mut Vec<CommittedEntry>,
+    ) {
+        if entries.is_empty() || self.is_pinned() {
+            return;
+        }
+        let confirm = Box::pin(async {
+            if timeout(BLOCK_TIME_TIMEOUT, self.are_certificates_timely(entries)).await != Ok(true)
+            {
+                self.adopt_earlier_certificates(origin, entries).await;
+            }
+        });
+        timeout(MAX_CONFIRMATION_DURATION.min(self.0.options.timeout / 2), confirm).await.ok();
+    }
+
+    async fn are_certificates_timely(&self, entries: &[CommittedEntry]) -> bool {
+        let groups = entries.chunk_by(|left, right| Arc::ptr_eq(&left.proof, &right.proof));
+        let (positions, times): (Vec<_>, Vec<_>) =
+            groups.map(|group| (group[0].position, get_recorded_time(&group[0]))).unzip();
+        let Ok(block_times) = self.get_block_times(&positions).await else { return false };
+        times.into_iter().zip(block_times).all(|(time, block_time)| {
+            time.is_some_and(|time| time <= SystemTime::from(block_time) + MAX_CERTIFICATE_DELAY)
+        })
+    }
+
+    async fn adopt_earlier_certificates(&self, origin: NodeId, entries: &mut Vec<CommittedEntry>) {
+        let (stream, from_sequence) = (entries[0].stream(), entries[0].sequence);
+        let max_count = entries.len() as u64;
+        let read = |node: Node| async move {
+            let query = StreamQuery::Range { from_sequence, max_count };
+            let page = node.read_stream(stream, query, CertificateChoice::Earliest).await?;
+            match page.is_empty() {
+                true => Err(NodeError::from_violation("it omits a committed entry")),
+                false => Ok(page),
+            }
+        };
+        let mut node_ids = Vec::new();
+        let record_page = |node_id, page: Vec<CommittedEntry>| {
+            self.inspect_stream_page(node_id, &page, max_count);
+            entries.truncate(page.len());
+            for (entry, other) in entries.iter_mut().zip(page) {
+                let (time, other_time) = (get_recorded_time(entry), get_recorded_time(&other));
+                if other_time.is_some() && (time.is_none() || other_time < time) {
+                    *entry = other;
+                }
+            }
+            node_ids.push(node_id);
+            node_ids.clone()
+        };
+        let required_count = self.count_required_confirmations(origin);
+        self.collect_confirmations(Some(origin), required_count, read, record_page).await.ok();
+        self.0.router.record_slow_node(origin, read_time());
+    }
+}
+
+fn get_recorded_time(entry: &CommittedEntry) -> Option<SystemTime> {
+    entry.certificate().get_time().map(SystemTime::from)
+}

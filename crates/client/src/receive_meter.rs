@@ -1,0 +1,42 @@
+//! Tells a node whose response is still arriving from a silent one.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::io::InspectReader;
+
+/// A node is sending while it delivers this many bytes in each [`SAMPLE_DURATION`]: 0.5 Mbit/s.
+const SAMPLE_BYTES: usize = 16 << 10;
+const SAMPLE_DURATION: Duration = Duration::from_millis(250);
+
+/// Counts the bytes from one node. Clones share the count.
+#[derive(Clone, Default)]
+pub(crate) struct ReceiveMeter(Arc<Mutex<Samples>>);
+
+#[derive(Default)]
+struct Samples {
+    partial_bytes: usize,
+    completed_at: Option<Instant>,
+}
+
+impl ReceiveMeter {
+    pub fn wrap_stream(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> impl AsyncRead + AsyncWrite + Unpin {
+        InspectReader::new(stream, move |bytes| {
+            let mut samples = self.0.lock();
+            samples.partial_bytes += bytes.len();
+            if samples.partial_bytes >= SAMPLE_BYTES {
+                samples.partial_bytes %= SAMPLE_BYTES;
+                samples.completed_at = Some(Instant::now());
+            }
+        })
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.0.lock().completed_at.is_some_and(|time| time.elapsed() < SAMPLE_DURATION)
+    }
+}

@@ -1,0 +1,38 @@
+//! Keeps a faulty node from slowing a read with pages that are valid and short.
+//!
+//! An honest node also ends a page early at times, as at the edge of its archive. A short page is
+//! therefore accepted, and only makes the next request start at another node.
+
+use nuvale_types::NodeId;
+use nuvale_types::limits::MAX_READ_LEAVES;
+
+use crate::clock::read_time;
+use crate::{Client, CommittedEntry};
+
+/// A quarter of a node's limit, which also counts the other fields of an entry.
+const MIN_PAYLOAD_BYTES: usize = 512 << 10;
+/// A node ends a page of receipts after 32 certificates, which are at least 250 ms apart.
+const MIN_CERTIFICATE_SPAN_MS: u64 = 4000;
+
+pub(crate) fn is_short_page(entry_count: usize, payload_bytes: usize) -> bool {
+    (entry_count as u64) < MAX_READ_LEAVES && payload_bytes < MIN_PAYLOAD_BYTES
+}
+
+impl Client {
+    /// The ledger has `expected_count` of the requested entries.
+    pub(crate) fn inspect_stream_page(
+        &self,
+        node_id: NodeId,
+        entries: &[CommittedEntry],
+        expected_count: u64,
+    ) {
+        let [first_ms, last_ms] = [entries.first(), entries.last()]
+            .map(|entry| entry.map_or(0, |entry| entry.certificate().header.timestamp_ms));
+        if (entries.len() as u64) < expected_count
+            && last_ms.saturating_sub(first_ms) < MIN_CERTIFICATE_SPAN_MS
+            && is_short_page(entries.len(), entries.iter().map(|entry| entry.payload.len()).sum())
+        {
+            self.0.router.record_slow_node(node_id, read_time());
+        }
+    }
+}

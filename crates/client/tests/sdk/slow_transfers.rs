@@ -1,0 +1,79 @@
+//! Nodes and links that deliver valid responses slowly.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use nuvale_client::{ClientOptions, StreamOptions, TimeRange};
+use nuvale_types::Position;
+use parking_lot::Mutex;
+
+use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
+
+#[tokio::test]
+async fn a_follower_with_a_short_timeout_leaves_a_node_that_is_cut_off() {
+    let mock = MockCluster::start().await;
+    let prefix = Arc::new(Mutex::new(mock.lock_ledger().clone()));
+    mock.set_behavior(0, Behavior::AwaitCommit(prefix));
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    let options = ClientOptions { timeout: Duration::from_millis(900), ..Default::default() };
+    let mut follower = mock.build_client_with(options).follow(Position(0), 1, 0);
+    let read_page = async { while follower.next_page().await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(60), read_page).await.unwrap();
+    assert_eq!(follower.count_remaining_leaves(), 0);
+}
+
+#[tokio::test]
+async fn readers_leave_a_node_that_shortens_its_pages() {
+    let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 200));
+    mock.lock_ledger().commit_entries(STREAM, &payloads);
+    mock.lock_ledger().page_length = payloads.len();
+    mock.set_behavior(0, Behavior::ShortenPages);
+    let mut leaves = mock.build_client().read_range(Position(0), u64::MAX, 0);
+    while leaves.next_page().await.unwrap().is_some() {}
+    assert!(mock.count_short_pages() < 20, "by position: {}", mock.count_short_pages());
+
+    let mut receipts = mock.build_client().list_receipts(STREAM, 0, TimeRange::default());
+    while !receipts.next_page(u64::MAX).await.unwrap().is_empty() {}
+    assert!(mock.count_short_pages() < 40, "by stream: {}", mock.count_short_pages());
+
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = mock.build_client().open_stream(STREAM.stream_id, options).await.unwrap();
+    try_join_all(writer.append_many(payloads)).await.unwrap();
+    assert!(mock.count_short_pages() < 60, "for a repeat: {}", mock.count_short_pages());
+}
+
+#[tokio::test]
+async fn a_page_that_is_still_arriving_is_not_requested_from_further_nodes() {
+    let mock = MockCluster::start().await;
+    for _ in 0..2 {
+        mock.lock_ledger().commit_entries(STREAM, &vec![Bytes::from(vec![0; 60_000]); 10]);
+    }
+    mock.lock_ledger().page_length = 20;
+    mock.get_link().limit_rate();
+    // On a loaded machine, a response can pause for long enough to justify a probe.
+    for _ in 0..5 {
+        let initial_count = mock.count_served_leaves();
+        mock.build_client().read(Position(0), 20, 0).await.unwrap();
+        if mock.count_served_leaves() == initial_count + 20 {
+            return;
+        }
+    }
+    panic!("every read requested its page more than once");
+}
+
+#[tokio::test]
+async fn waiting_for_space_admits_only_what_the_link_carries_within_the_timeout() {
+    let mock = MockCluster::start().await;
+    let options = ClientOptions { timeout: Duration::from_secs(6), ..Default::default() };
+    let client = mock.build_client_with(options);
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    mock.get_link().limit_rate();
+    let mut pending = Vec::new();
+    // The transfer takes 7 s.
+    for _ in 0..350 {
+        pending.push(writer.append_when_ready(vec![0; 10_000].into()).await);
+    }
+    try_join_all(pending).await.unwrap();
+}
