@@ -6,7 +6,7 @@ from datetime import date, datetime
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
 from ._event_loop import wait_for_result
-from ._native import Leaf, Receipt
+from ._native import AsyncioIterator, Leaf, Receipt
 
 
 class AsyncStreamWriter(BaseStreamWriter):
@@ -24,14 +24,8 @@ class AsyncStreamWriter(BaseStreamWriter):
         return await wait_for_result(self._writer.append_many(payloads))
 
 
-class AsyncReader(BaseReader, AsyncIterator[Leaf]):
+class AsyncReader(BaseReader, AsyncioIterator[Leaf]):
     """Yields verified leaves in order. After an exception it continues at the same position."""
-
-    async def __anext__(self) -> Leaf:
-        while (leaf := self._reader.take_leaf()) is None:
-            if not await wait_for_result(self._reader.fetch_page()):
-                raise StopAsyncIteration
-        return leaf
 
 
 class AsyncClient(BaseClient):
@@ -85,7 +79,7 @@ class AsyncClient(BaseClient):
         """See `Client.list_streams`."""
         return await wait_for_result(self._client.list_streams(member_id))
 
-    async def list_receipts(
+    def list_receipts(
         self,
         stream_id: int,
         from_sequence: int = 0,
@@ -95,14 +89,10 @@ class AsyncClient(BaseClient):
         until: date | None = None,
     ) -> AsyncIterator[Receipt]:
         """See `Client.list_receipts`."""
-        reader = await wait_for_result(
-            self._client.list_receipts(
-                stream_id, from_sequence, member_id, convert_time(since), convert_until(until)
-            )
+        reader = self._client.list_receipts(
+            stream_id, from_sequence, member_id, convert_time(since), convert_until(until)
         )
-        while page := await wait_for_result(reader.fetch_page()):
-            for receipt in page:
-                yield receipt
+        return AsyncioIterator(reader)
 
     async def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
         """See `Client.get_block_times`."""

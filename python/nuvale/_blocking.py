@@ -5,7 +5,7 @@ from datetime import date, datetime
 
 from ._base import BaseClient, BaseReader, BaseStreamWriter, convert_time, convert_until
 from ._checkpoint import Checkpoint
-from ._native import Leaf, Receipt
+from ._native import BlockingIterator, Leaf, Receipt
 
 
 class StreamWriter(BaseStreamWriter):
@@ -32,14 +32,8 @@ class StreamWriter(BaseStreamWriter):
         return self._writer.append_many(payloads).wait()
 
 
-class Reader(BaseReader, Iterator[Leaf]):
+class Reader(BaseReader, BlockingIterator[Leaf]):
     """Yields verified leaves in order. After an exception it continues at the same position."""
-
-    def __next__(self) -> Leaf:
-        while (leaf := self._reader.take_leaf()) is None:
-            if not self._reader.fetch_page().wait():
-                raise StopIteration
-        return leaf
 
 
 class Client(BaseClient):
@@ -112,12 +106,14 @@ class Client(BaseClient):
         since: date | None = None,
         until: date | None = None,
     ) -> Iterator[Receipt]:
-        """Yields the receipts of a stream up to its head, one page in memory at a time."""
+        """Yields the receipts of a stream up to its head, one page in memory at a time.
+
+        After an exception, the iterator continues at the same receipt.
+        """
         reader = self._client.list_receipts(
             stream_id, from_sequence, member_id, convert_time(since), convert_until(until)
-        ).wait()
-        while page := reader.fetch_page().wait():
-            yield from page
+        )
+        return BlockingIterator(reader)
 
     def get_block_times(self, positions: Iterable[int]) -> list[datetime]:
         """Returns each position's block time, by which `since` and `until` select."""

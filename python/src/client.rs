@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::errors::{ConfigurationError, convert_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
-use crate::reader::{Reader, ReceiptReader};
+use crate::reader::{Reader, ReceiptQuery, ReceiptReader};
 use crate::receipt::{Receipt, format_line};
 use crate::writer::OpenedWriter;
 
@@ -137,14 +137,10 @@ impl Client {
         member_id: Option<u32>,
         since: Option<SystemTime>,
         until: Option<SystemTime>,
-    ) -> PyResult<Operation> {
-        let client = self.client.get()?.clone();
-        Operation::new(async move {
-            let stream =
-                resolve_stream(&client, member_id, stream_id).await.map_err(convert_error)?;
-            let pages = client.list_receipts(stream, from_sequence, TimeRange { since, until });
-            ReceiptReader::new(pages, client.cluster().clone())
-        })
+    ) -> PyResult<ReceiptReader> {
+        let times = TimeRange { since, until };
+        let query = ReceiptQuery { member_id, stream_id, from_sequence, times };
+        ReceiptReader::new(self.client.get()?.clone(), query)
     }
 }
 
@@ -175,7 +171,7 @@ fn convert_timeout(seconds: f64) -> PyResult<Duration> {
     })
 }
 
-async fn resolve_stream(
+pub async fn resolve_stream(
     client: &nuvale_client::Client,
     member_id: Option<u32>,
     stream_id: u32,

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod errors;
 mod executor;
+mod iteration;
 mod operation;
 mod pickling;
 mod reader;
@@ -23,6 +24,8 @@ mod native {
     use crate::client::{Client, has_range_ended};
     #[pymodule_export]
     use crate::cluster::Cluster;
+    #[pymodule_export]
+    use crate::iteration::{AsyncioIterator, BlockingIterator};
     #[pymodule_export]
     use crate::operation::{Operation, WakeQueue};
     #[pymodule_export]

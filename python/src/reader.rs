@@ -1,13 +1,15 @@
-//! Verified reads by position.
+//! Verified reads by position and by stream.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use nuvale_client::TimeRange;
 use nuvale_types::VerifiedCertificate;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 use crate::checkpoint::CheckpointTuple;
+use crate::client::resolve_stream;
 use crate::errors::convert_error;
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
@@ -75,7 +77,7 @@ impl Reader {
 
 #[pymethods]
 impl Reader {
-    fn take_leaf(&self) -> Option<Leaf> {
+    fn take_item(&self) -> Option<Leaf> {
         self.buffer.lock().leaves.pop_front().map(Leaf)
     }
 
@@ -107,29 +109,59 @@ impl Reader {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct ReceiptQuery {
+    pub member_id: Option<u32>,
+    pub stream_id: u32,
+    pub from_sequence: u64,
+    pub times: TimeRange,
+}
+
+/// Like [`Reader`], for the receipts of a stream.
 #[pyclass(frozen, module = "nuvale._native")]
-pub struct ReceiptReader(
-    ProcessLocal<(Arc<tokio::sync::Mutex<nuvale_client::ReceiptReader>>, nuvale_client::Cluster)>,
-);
+pub struct ReceiptReader(ProcessLocal<Arc<ReceiptPages>>);
+
+struct ReceiptPages {
+    client: nuvale_client::Client,
+    query: ReceiptQuery,
+    /// Absent until the member is known.
+    reader: tokio::sync::Mutex<Option<nuvale_client::ReceiptReader>>,
+    buffer: Mutex<VecDeque<Receipt>>,
+}
 
 impl ReceiptReader {
-    pub fn new(
-        pages: nuvale_client::ReceiptReader,
-        cluster: nuvale_client::Cluster,
-    ) -> PyResult<Self> {
-        ProcessLocal::new((Arc::new(pages.into()), cluster)).map(Self)
+    pub fn new(client: nuvale_client::Client, query: ReceiptQuery) -> PyResult<Self> {
+        let (reader, buffer) = Default::default();
+        ProcessLocal::new(Arc::new(ReceiptPages { client, query, reader, buffer })).map(Self)
     }
 }
 
 #[pymethods]
 impl ReceiptReader {
-    /// Resolves to an empty list after the last page.
+    fn take_item(&self) -> PyResult<Option<Receipt>> {
+        Ok(self.0.get()?.buffer.lock().pop_front())
+    }
+
+    /// Resolves to false after the last page.
     fn fetch_page(&self) -> PyResult<Operation> {
-        let (pages, cluster) = self.0.get()?.clone();
-        Operation::new(async move {
-            let page = pages.lock().await.next_page(u64::MAX).await.map_err(convert_error)?;
-            let convert_receipt = |receipt| Receipt::from_verified(receipt, cluster.get_epochs());
-            Ok(Vec::from_iter(page.into_iter().map(convert_receipt)))
-        })
+        let pages = self.0.get()?.clone();
+        Operation::new(async move { pages.fill_buffer().await.map_err(convert_error) })
+    }
+}
+
+impl ReceiptPages {
+    async fn fill_buffer(&self) -> Result<bool, nuvale_client::Error> {
+        let ReceiptQuery { member_id, stream_id, from_sequence, times } = self.query;
+        let stream = resolve_stream(&self.client, member_id, stream_id).await?;
+        let mut reader = self.reader.lock().await;
+        if !self.buffer.lock().is_empty() {
+            return Ok(true);
+        }
+        let start_reader = || self.client.list_receipts(stream, from_sequence, times);
+        let page = reader.get_or_insert_with(start_reader).next_page(u64::MAX).await?;
+        let (has_receipts, epochs) = (!page.is_empty(), self.client.cluster().get_epochs());
+        let convert_receipt = |receipt| Receipt::from_verified(receipt, epochs.clone());
+        self.buffer.lock().extend(page.into_iter().map(convert_receipt));
+        Ok(has_receipts)
     }
 }

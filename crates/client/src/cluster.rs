@@ -101,10 +101,14 @@ impl Cluster {
         self.0.certificates.read().epochs.current().configuration().limits.max_entry_bytes as usize
     }
 
-    /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known.
+    /// Verifies `proof` and adds the epoch that it starts, unless that epoch is known. Blocks on the
+    /// disk to save it in the epoch file.
     pub fn add_epoch_proof(&self, proof: Arc<EpochProof>) -> Result<(), VerifyError> {
         let mut epochs = EpochChain::clone(&self.get_epochs());
         epochs.extend(proof)?;
+        if epochs.current().epoch() > self.get_committee().epoch() {
+            self.save_epochs(&epochs);
+        }
         self.adopt_epochs(epochs);
         Ok(())
     }

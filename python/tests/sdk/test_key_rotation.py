@@ -1,11 +1,12 @@
 """Long-lived clients follow the epoch file."""
 
+import shutil
 import signal
 
 import nuvale
 
 from gateway_support import Gateway
-from support import BINARY, LocalCluster, run_command
+from support import BINARY, TIMEOUT_S, LocalCluster, run_command
 
 
 def rotate_node_keys(cluster: LocalCluster, node_id: int) -> None:
@@ -34,3 +35,14 @@ def test_idle_clients_survive_the_rotation_of_all_node_keys(cluster: LocalCluste
     assert gateway.put_entry(0, 1, b"after").status == 200
     assert reader.get_receipt(0, 0).payload == b"before"
     assert verifier.verify_receipt(writer.append(b"after").to_json()).sequence == 1
+
+
+def test_an_epoch_from_a_verified_receipt_is_saved(cluster: LocalCluster, tmp_path) -> None:
+    verifier = nuvale.Cluster(shutil.copy(cluster.cluster_file, tmp_path))
+    cluster.change_configuration("--revoke", "member:3")
+    cluster.create_client().open_stream().append(b"of the counterparty")
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
+    verifier.verify_receipt(run_command(BINARY, "receipt", *identity, "--stream=0", "--sequence=0"))
+    client = nuvale.Client(verifier, cluster.get_key_file(1), timeout=TIMEOUT_S)
+    line = client.open_stream().append(b"own").to_json()
+    assert nuvale.Cluster(tmp_path / "cluster.toml").verify_receipt(line).payload == b"own"

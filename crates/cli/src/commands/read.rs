@@ -78,8 +78,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
     let mut session = Session::open(&client).await?;
     let range = if follow {
+        let shutdown = listen_for_shutdown()?;
+        // Its checkpoint is the output if no entry arrives.
+        let empty_page = session.client.read(from, 0, min_size).await?;
+        session.save_checkpoint().await?;
         let mut reader = session.client.follow(from, count, min_size).restrict_to_times(times);
-        print_pages(&mut session, &mut reader, listen_for_shutdown()?).await?
+        let range = print_pages(&mut session, &mut reader, shutdown).await?;
+        range.or_else(|| Some(PrintedRange::extend(None, empty_page)))
     } else {
         let mut reader = session.client.read_range(from, count, min_size).restrict_to_times(times);
         let range = print_pages(&mut session, &mut reader, std::future::pending()).await?;
