@@ -1,7 +1,9 @@
 //! What every process with many connections needs.
 
+use std::io;
 use std::time::Duration;
 
+use rustix::net::{SendFlags, send, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -12,6 +14,19 @@ pub fn raise_descriptor_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize
+}
+
+/// Fails the connection once its peer has acknowledged nothing for about `timeout`, also while it is idle.
+pub fn set_peer_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, timeout / 2)?;
+    sockopt::set_tcp_keepintvl(socket, timeout / 6)?;
+    sockopt::set_tcp_user_timeout(socket, timeout.as_millis() as u32)?;
+    Ok(sockopt::set_socket_keepalive(socket, true)?)
+}
+
+/// A non-blocking send. If it takes all of `bytes`, the next send starts a new TCP segment.
+pub fn send_and_end_segment(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    Ok(send(socket, bytes, SendFlags::EOR | SendFlags::NOSIGNAL)?)
 }
 
 /// Retries after an error, such as a lack of descriptors. Cancel safe.

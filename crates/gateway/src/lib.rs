@@ -8,6 +8,7 @@ mod metrics;
 mod readiness;
 mod reads;
 mod request_log;
+mod response_socket;
 mod responses;
 mod routes;
 mod server;

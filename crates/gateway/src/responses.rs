@@ -49,16 +49,13 @@ pub async fn require_chunked_coding(request: Request) -> Result<Request, ApiErro
 pub fn delay_line_suffix<E>(
     parts: impl Stream<Item = Result<Vec<u8>, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>, E>> {
-    let pairs =
-        stream::try_unfold((parts.boxed().fuse(), Vec::new()), |(mut parts, held)| async move {
-            let (held, mut part) = match parts.try_next().await? {
-                Some(part) if part.len() >= LINE_SUFFIX.len() => (held, part),
-                Some(part) => (Vec::new(), [held, part].concat()),
-                None if held.is_empty() => return Ok(None),
-                None => (held, Vec::new()),
-            };
-            let suffix = part.split_off(part.len().saturating_sub(LINE_SUFFIX.len()));
-            Ok(Some((stream::iter([held, part].map(Ok)), (parts, suffix))))
-        });
-    pairs.try_flatten()
+    stream::try_unfold((parts.boxed().fuse(), Vec::new()), |(mut parts, mut text)| async move {
+        let Some(part) = parts.try_next().await? else {
+            return Ok((!text.is_empty()).then_some((text, (parts, Vec::new()))));
+        };
+        // In one chunk, so that the suffix and the start of the next line share a write.
+        text.extend_from_slice(&part);
+        let suffix = text.split_off(text.len().saturating_sub(LINE_SUFFIX.len()));
+        Ok(Some((text, (parts, suffix))))
+    })
 }

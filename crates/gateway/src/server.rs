@@ -14,7 +14,7 @@ use futures::future::join_all;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use nuvale_api::sockets::{accept_socket, raise_descriptor_limit};
+use nuvale_api::sockets::{accept_socket, raise_descriptor_limit, set_peer_timeout};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -29,12 +29,15 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use crate::body::BODY_TIMEOUT;
+use crate::response_socket::{DocumentSplitter, ResponseSocket};
 
 const MAX_CONNECTIONS: usize = 4096;
 const MIN_DESCRIPTOR_LIMIT: usize = 128;
 /// For a TLS handshake, and for the headers of each request. It also closes idle connections, later
 /// than the pools of common HTTP clients do.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+/// Ends the connection of a host that has vanished, and with it the permit of an idle follower.
+const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -121,10 +124,12 @@ async fn serve_connection(
     stopping: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
-    let stream = match tls {
-        Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(&mut socket)).await??),
-        None => Either::Right(&mut socket),
-    };
+    set_peer_timeout(&socket, PEER_TIMEOUT)?;
+    let stream = ResponseSocket::new(&mut socket);
+    let stream = DocumentSplitter(match tls {
+        Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(stream)).await??),
+        None => Either::Right(stream),
+    });
     let service = TowerToHyperService::new(Extension(state).layer(router));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -5,6 +5,7 @@ import http.client
 import json
 import socket
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -114,3 +115,12 @@ def test_a_truncated_response_is_invalid_as_http_and_as_json(
         json.loads(failure.value.partial.splitlines()[-1])
     wait_until(lambda: "truncation_cause" in gateway.read_log_text(), "the cause is logged")
     assert gateway.get_metric("truncated_responses_total") == 1
+
+
+def test_an_idle_connection_has_a_keepalive_timer(gateway: Gateway) -> None:
+    def has_keepalive_timer() -> bool:
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        return any(row[1].endswith(f":{gateway.port:04X}") and row[5][:2] == "02" for row in rows)
+
+    with gateway.open_response("GET", "/entries?from=1000000000&follow=true"):
+        wait_until(has_keepalive_timer, "the gateway's socket has a keepalive timer")
