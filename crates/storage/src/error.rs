@@ -32,6 +32,11 @@ pub enum StorageError {
     #[error("the node has not yet fetched this part of the history: read from another node")]
     MissingHistory,
     #[error(
+        "the archive lacks the history before {0}, so that part cannot be checked: \
+         wait until its node has fetched and archived the history, or audit another node's prefix"
+    )]
+    MissingArchivedHistory(String),
+    #[error(
         "{0} lacks an intact join*.snapshot of this ledger: \
          restore one, or empty the data directory, so that the node joins again"
     )]

@@ -4,6 +4,7 @@
 //! last part. The others are the *history*: the first starts at genesis, and each grows up to the next
 //! part's snapshot.
 
+mod archived_copies;
 mod copies;
 mod snapshot_file;
 

@@ -128,10 +128,11 @@ impl DirectorySource {
     fn read_from(&self, start: LogOffset) -> Result<Items, AuditError> {
         let log = self.log.clone();
         let segment_end = log.get_segment_range()?.end;
+        let absent_segments = [log.list_missing_segments()?, vec![segment_end]].concat();
         let lacks_continuation = move |record: &RawRecord| {
             let end = record.extent.get_end();
             end.is_history_end()
-                || (record.kind == RecordKind::Seal && end.segment + 1 == segment_end)
+                || (record.kind == RecordKind::Seal && absent_segments.contains(&(end.segment + 1)))
         };
         let segment_count = f64::from(segment_end.max(1));
         let segment_bytes = log.get_total_bytes()?.max(1) as f64 / segment_count;

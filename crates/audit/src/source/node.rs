@@ -48,21 +48,21 @@ impl NodeSource {
         epochs: EpochChain,
         auditor_key: &SigningKey,
         options: ClientOptions,
-        mut min_size: u64,
+        min_size: u64,
     ) -> Result<Self, ClientError> {
         let clients = build_clients(&Cluster::from_epochs(epochs), auditor_key, &options);
         let client = &clients[0];
         client.get_role().await?;
-        if options.pinned_node.is_none() {
-            min_size = min_size.max(fetch_reported_size(client).await);
-        }
-        let page = match client.read(Position(0), 0, min_size).await {
-            Err(ClientError::Timeout { .. }) if min_size > 0 => {
-                client.read(Position(0), 0, 0).await
+        // Unless the client is pinned, this takes the highest certificate of a quorum.
+        let page = client.read_range(Position(0), 0, 0).next_page().await?;
+        let mut target = page.expect("a range has a first page").certificate;
+        if target.checkpoint().size < min_size {
+            match client.read(Position(0), 0, min_size).await {
+                Err(ClientError::Timeout { .. }) => {}
+                page => target = page?.certificate,
             }
-            result => result,
-        };
-        let (target, auditor_key) = (page?.certificate, auditor_key.clone());
+        }
+        let auditor_key = auditor_key.clone();
         Ok(Self { target, clients, auditor_key, options, runtime: Handle::current() })
     }
 
@@ -159,15 +159,6 @@ fn build_clients(
     options: &ClientOptions,
 ) -> [Client; MAX_PENDING_PAGES] {
     array::from_fn(|_| Client::new(cluster.clone(), key.clone(), options.clone()))
-}
-
-/// The highest size that an honest node is sure to have, so that a faulty one cannot hide the end.
-async fn fetch_reported_size(client: &Client) -> u64 {
-    let statuses = client.get_status().await.into_iter().filter_map(|report| report.status.ok());
-    let mut sizes: Vec<_> = statuses.map(|status| status.committed_size).collect();
-    sizes.sort_unstable();
-    let max_faulty = client.cluster().get_committee().quorums().max_faulty;
-    sizes.into_iter().nth_back(max_faulty).unwrap_or(0)
 }
 
 struct PendingPage {

@@ -84,3 +84,20 @@ fn copies_of_different_lengths_agree() {
     expect_checkpoint(&report, long.get_checkpoint());
     assert_eq!(report.copies[0].entry_count, short.get_checkpoint().size);
 }
+
+#[test]
+fn a_missing_segment_before_a_preallocated_one_does_not_pass_as_complete() {
+    // Every block is certified, so that no uncertified entry marks the copy as incomplete.
+    let chain = Chain::with_blocks(build_genesis(), 1);
+    let mut records = chain.build_records();
+    records.extend(vec![records[1].clone(); 200]);
+    let directory = DataDirectory::write(&chain.genesis, records);
+    let preallocated = std::fs::File::options().write(true).open(directory.get_segment_path(2));
+    preallocated.unwrap().set_len(nuvale_storage::LogOffset::START.byte.into()).unwrap();
+    let later_paths = (3..).map(|index| directory.get_segment_path(index));
+    for path in later_paths.take_while(|it| it.exists()).chain([directory.get_segment_path(1)]) {
+        std::fs::remove_file(path).unwrap();
+    }
+    let report = directory.run_audit();
+    assert!(report.may_be_incomplete() || report.outcome.is_err(), "{report:?}");
+}

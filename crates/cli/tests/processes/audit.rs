@@ -101,3 +101,14 @@ async fn a_receipt_without_epoch_proofs_is_checked_with_the_epochs_of_the_ledger
         assert_eq!((&result["entry_count"], &result["epoch"]), (&2.into(), &1.into()));
     }
 }
+
+#[tokio::test]
+async fn a_minority_of_outdated_nodes_does_not_pass_as_the_cluster() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "first").await;
+    cluster.invoke_as_auditor("read --node 0 --min-size 1").read_json().await;
+    cluster.kill_nodes(&[NodeId(1), NodeId(2), NodeId(3)]).unwrap();
+    cluster.invoke_as_auditor("audit --timeout 5s").expect_error(3, "no verified result").await;
+    let pinned = cluster.invoke_as_auditor("audit --json --node 0").read_json().await;
+    assert_eq!(pinned[0]["entry_count"], 1);
+}

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use futures::{FutureExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use url::Url;
 
-use super::s3::build_s3_store;
+use super::s3::{build_s3_store, normalize_endpoint};
 use super::{ArchiveError, ArchiveFault};
 
 const RUNTIME_THREAD_COUNT: usize = 4;
@@ -75,8 +75,7 @@ impl Bucket {
 
     /// The endpoint and the bucket, without the prefix.
     pub fn describe_s3_bucket(&self) -> String {
-        let endpoint = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::Endpoint);
-        format!("{}/{}", endpoint.unwrap_or_default(), self.url.authority())
+        format!("{}/{}", normalize_endpoint(&AmazonS3Builder::from_env()), self.url.authority())
     }
 
     pub fn get_path(&self, name: &str) -> Path {
@@ -256,7 +255,8 @@ impl Bucket {
                 || self.run_request(name, store.list_paginated(prefix.as_deref(), options.clone()));
             let page = retry_request(retry_duration, list_page, |_| {}).await?;
             names.extend(list_names(page.result));
-            page_token = page.page_token;
+            // Some stores send an empty token with the last page.
+            page_token = page.page_token.filter(|token| !token.is_empty());
             if page_token.is_none() {
                 return Ok(names);
             }
@@ -344,8 +344,11 @@ fn classify_error(error: &object_store::Error, detail: &str) -> ArchiveFault {
     use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
     // The library exposes an HTTP status only as text.
     let is_throttled = ["429 Too Many", "503 Service"].iter().any(|text| detail.contains(text));
+    // A proxy without a backend answers 404 too. A store says what it lacks, as in `NoSuchKey`.
+    let is_unexplained_404 = detail.contains("404 Not Found") && !detail.contains("NoSuch");
     match error {
         _ if detail.contains("NoSuchBucket") => ArchiveFault::Misconfigured,
+        _ if is_unexplained_404 => ArchiveFault::Unavailable,
         NotFound { .. } => ArchiveFault::Missing,
         PermissionDenied { .. } | Unauthenticated { .. } => ArchiveFault::Denied,
         _ if detail.contains("403 Forbidden") => ArchiveFault::Denied,
@@ -353,6 +356,9 @@ fn classify_error(error: &object_store::Error, detail: &str) -> ArchiveFault {
         _ => ArchiveFault::Unavailable,
     }
 }
+
+#[cfg(test)]
+mod response_tests;
 
 #[cfg(test)]
 mod tests {

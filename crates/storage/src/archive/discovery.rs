@@ -10,6 +10,7 @@ use super::{
     Archive, ArchiveError, ArchiveFault, Branch, COMMAND_RETRY_DURATION, COMMAND_TIMEOUT, FileSet,
 };
 use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::layout::LogPart;
 
 impl Archive {
     /// Each branch of the log whose prefix is `url`, or else of each log directly below `url`. Reads
@@ -30,7 +31,15 @@ impl Archive {
         copy_names.sort();
         let mut copies = Vec::new();
         for copy_name in copy_names {
-            for files in list_branch_segments(&bucket, &copy_name)? {
+            let branches = match list_branch_segments(&bucket, &copy_name) {
+                // Such as `lost+found`.
+                Err(error) if !copy_name.is_empty() && parse_node_name(&copy_name).is_none() => {
+                    tracing::debug!(%error, "skipping a prefix that no node has written");
+                    continue;
+                }
+                branches => branches?,
+            };
+            for files in branches {
                 copies.push(Arc::new(Self::new(bucket.clone(), copy_name.clone(), files, None)));
             }
         }
@@ -39,6 +48,42 @@ impl Archive {
         }
         Ok(copies)
     }
+
+    /// The same copy without its segments from `segment_end` on.
+    pub fn truncate_segments(&self, segment_end: u32) -> Arc<Self> {
+        let files = self.get_files().filter_files(|file| *file < FileId::Segment(segment_end));
+        Arc::new(Self::new(self.bucket.clone(), self.copy_name.clone(), files, None))
+    }
+
+    /// If `url` is the prefix of one part of a node's log, the prefixes of all its parts. Otherwise `url`.
+    pub fn list_part_urls(url: &str) -> Result<Vec<String>, ArchiveError> {
+        let split = url.trim_end_matches('/').rsplit_once('/');
+        let Some((parent_url, name)) = split.filter(|(_, name)| parse_node_name(name).is_some())
+        else {
+            return Ok(vec![url.into()]);
+        };
+        // A bucket's name has no parent.
+        let Ok(parent) = Bucket::new(parent_url, COMMAND_TIMEOUT, None) else {
+            return Ok(vec![url.into()]);
+        };
+        let mut names = match list_children(&parent, String::new()) {
+            Err(error) if error.fault == ArchiveFault::Denied => {
+                tracing::warn!(%error, "cannot list the other parts of the log");
+                BTreeSet::new()
+            }
+            names => BTreeSet::from_iter(names?),
+        };
+        names.retain(|other| parse_node_name(other) == parse_node_name(name));
+        names.insert(name.into());
+        Ok(names.iter().map(|name| format!("{parent_url}/{name}")).collect())
+    }
+}
+
+/// The name of the node that has written the prefix `copy_name`, which ends with a random `u64`.
+fn parse_node_name(copy_name: &str) -> Option<&str> {
+    let (_, copy_id) = copy_name.rsplit_once('-')?;
+    let is_copy_id = copy_id.len() == 16 && u64::from_str_radix(copy_id, 16).is_ok();
+    is_copy_id.then(|| LogPart::split_copy_name(copy_name).0)
 }
 
 /// For each branch with a segment, its own segments and those that it has from its ancestors.

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Manifest};
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Branch, Manifest};
 use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
@@ -29,6 +30,38 @@ impl Archive {
         let name = self.get_marker_name();
         let build_error = || self.build_foreign_error(format!("it has no {name}: is it mounted?"));
         self.bucket.find_object(&name, 1).await?.map(drop).ok_or_else(build_error)
+    }
+
+    /// An object can be missing only from a prefix that exists. Unlike the marker, every version wrote one.
+    pub(super) async fn check_prefix_exists(&self) -> Result<(), ArchiveError> {
+        if self.bucket.list_children(&self.copy_name, Duration::ZERO).await?.is_empty() {
+            let detail = "it has no object: is the archive mounted, and still at this URL?";
+            return Err(self.bucket.build_error(
+                ArchiveFault::Unavailable,
+                &self.copy_name,
+                detail,
+            ));
+        }
+        Ok(())
+    }
+
+    /// An outdated copy has the marker too. It lacks both objects of each of the two newest segments,
+    /// where a single loss is damage.
+    async fn check_newest_segments(&self, segment_end: u32) -> Result<(), ArchiveError> {
+        let Some(start) = segment_end.checked_sub(2) else { return Ok(()) };
+        let detail = format!("it lacks the segments from {start} on, which this node has archived");
+        let mut last_error = self.build_foreign_error(detail);
+        for file in (start..segment_end).map(FileId::Segment) {
+            let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
+            for name in self.get_object_names(file, branch).iter().rev() {
+                match self.bucket.find_object(name, 1).await {
+                    Ok(Some(_)) => return Ok(()),
+                    Ok(None) => {}
+                    Err(error) => last_error = error,
+                }
+            }
+        }
+        Err(last_error)
     }
 
     fn get_marker_name(&self) -> String {
@@ -56,6 +89,8 @@ impl ArchiveWriter {
         if !self.run_request(read_marker)? || self.manifest().url != self.url {
             self.claim_url(is_empty)?;
         }
+        let segment_end = self.manifest().files.get_segment_end();
+        self.run_request(self.archive.check_newest_segments(segment_end))?;
         self.is_confirmed = true;
         Ok(())
     }

@@ -99,7 +99,16 @@ impl Archive {
     ) -> PendingChunks {
         let (archive, max_duration) = (self.clone(), *self.read_retry_duration.lock());
         self.bucket.spawn_request(async move {
-            let fetch_chunks = || archive.fetch_chunks(file, chunks.clone());
+            let fetch_chunks = || async {
+                let result = archive.fetch_chunks(file, chunks.clone()).await;
+                // A running node does not wait, and its archiver checks the marker before a restoration.
+                if !max_duration.is_zero()
+                    && result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Missing)
+                {
+                    archive.check_prefix_exists().await?;
+                }
+                result
+            };
             retry_request(max_duration, fetch_chunks, |error| archive.report_retry(error)).await
         })
     }

@@ -2,6 +2,7 @@
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::{ClientOptions, RetryConfig};
+use url::Url;
 
 /// The library's quick retries, after a refused connection or a server error.
 const MAX_RETRIES: usize = 3;
@@ -46,6 +47,21 @@ pub(super) fn build_s3_store(
     builder.with_url(url).build().map_err(|error| error.to_string())
 }
 
+/// The host and port of the endpoint that the library uses, however they are spelled. It is empty for
+/// Amazon's endpoints, which share one namespace of buckets.
+pub(super) fn normalize_endpoint(builder: &AmazonS3Builder) -> String {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let Some(url) = keys.iter().find_map(|key| Url::parse(&builder.get_config_value(key)?).ok())
+    else {
+        return String::new();
+    };
+    match (url.host_str().unwrap_or_default().trim_end_matches('.'), url.port()) {
+        (host, _) if host.ends_with(".amazonaws.com") => String::new(),
+        (host, Some(port)) => format!("{host}:{port}"),
+        (host, None) => host.into(),
+    }
+}
+
 fn check_credentials(builder: &AmazonS3Builder) -> Result<(), String> {
     let is_set = |key: &AmazonS3ConfigKey| builder.get_config_value(key).is_some();
     let source = CREDENTIAL_SOURCES.into_iter().find(|keys| keys.iter().any(is_set)).ok_or(
@@ -67,6 +83,19 @@ mod tests {
         let variables = names.iter().map(|name| (name.to_string(), value.into()));
         let endpoint = ("AWS_ENDPOINT_URL".into(), LOOPBACK_URL.into());
         build_s3_store("s3://b", variables.chain([endpoint])).err()
+    }
+
+    #[test]
+    fn spellings_of_one_endpoint_are_equal() {
+        let normalize = |url| normalize_endpoint(&AmazonS3Builder::new().with_endpoint(url));
+        for url in ["https://s3.example/", "https://S3.Example:443", "http://s3.example."] {
+            assert_eq!(normalize(url), normalize("https://s3.example"), "{url}");
+        }
+        assert_ne!(normalize("https://s3.example:9000"), normalize("https://s3.example"));
+        assert_eq!(normalize("https://s3.eu-central-1.amazonaws.com"), normalize(""));
+        let overridden = (AmazonS3Builder::new().with_endpoint("https://other.example"))
+            .with_config(AmazonS3ConfigKey::S3Endpoint, "https://s3.example");
+        assert_eq!(normalize_endpoint(&overridden), normalize("https://s3.example"));
     }
 
     #[test]

@@ -38,53 +38,39 @@ impl LogReader {
         Ok(logs)
     }
 
-    /// Like [`LogReader::open_all`] for each copy in the archive at `url`. A copy ends at a gap.
-    pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
-        let mut logs = Self::open_archive(url)?;
-        logs.sort_by_key(|(url, _)| LogPart::split_copy_name(url).1);
-        // Each chain lists indexes of `logs`, from a first part on.
-        let mut chains = Vec::<Vec<usize>>::new();
-        for (index, (url, log)) in logs.iter().enumerate() {
-            let (node_name, part) = LogPart::split_copy_name(url);
-            let mut prefix = (part == LogPart::First).then(Vec::new);
-            for chain in &chains {
-                let (last_url, last_log) = &logs[chain[chain.len() - 1]];
-                let (last_node_name, last_part) = LogPart::split_copy_name(last_url);
-                if last_node_name == node_name
-                    && last_part < part
-                    && last_log.is_continued_by(log)?
-                {
-                    prefix = Some(chain.clone());
-                    break;
-                }
-            }
-            chains.extend(prefix.map(|prefix| [prefix, vec![index]].concat()));
-        }
-        if chains.is_empty() {
-            return Err(StorageError::MissingHistory);
-        }
-        let is_maximal =
-            |chain: &&Vec<usize>| chains.iter().filter(|it| it.starts_with(chain)).count() == 1;
-        let build_copy = |chain: &Vec<usize>| {
-            let (urls, parts): (Vec<_>, _) = chain.iter().map(|index| logs[*index].clone()).unzip();
-            (urls.join(" and "), parts)
-        };
-        Ok(chains.iter().filter(is_maximal).map(build_copy).collect())
-    }
-
     pub(super) fn find_first_header(&self) -> Result<Option<Header>, StorageError> {
         Ok(self.scan(LogOffset::START).into_headers().next().transpose()?.unzip().1)
     }
 
-    /// Whether this log reaches the height of the parent of the first block of `joined`.
     fn is_continued_by(&self, joined: &Self) -> Result<bool, StorageError> {
-        let first = joined.find_first_header()?;
-        let find_last = |index| self.scan_segment(index).into_headers().last();
-        let last = self.get_segment_range()?.rev().find_map(find_last).transpose()?;
-        Ok(first.zip(last).is_some_and(|(first, (_, last))| {
-            let ends_epoch =
-                first.height == Height(1) && last.checkpoint == first.prepared.checkpoint;
-            ends_epoch || (last.epoch, last.height.next()) >= (first.epoch, first.height)
-        }))
+        Ok(self.find_continuation(joined)?.is_some())
     }
+
+    /// The first block of `joined`, if this log reaches the height of its parent.
+    pub(super) fn find_continuation(&self, joined: &Self) -> Result<Option<Header>, StorageError> {
+        let Some(last) = self.find_last_header(self.get_segment_range()?.end)? else {
+            return Ok(None);
+        };
+        // A start that has lost the first blocks logs them again, after a few of their descendants.
+        let start = joined.scan(LogOffset::START).stop_at(LogOffset::from_segment(2));
+        let mut headers = start.into_headers().map(|item| item.map(|(_, header)| header));
+        headers
+            .find(|first| first.as_ref().map_or(true, |it| reaches_parent(&last, it)))
+            .transpose()
+    }
+
+    /// Of the segments below `segment_end`.
+    pub(super) fn find_last_header(
+        &self,
+        segment_end: u32,
+    ) -> Result<Option<Header>, StorageError> {
+        let find_last = |index| self.scan_segment(index).into_headers().last();
+        Ok((0..segment_end).rev().find_map(find_last).transpose()?.unzip().1)
+    }
+}
+
+/// Whether a log that ends with `last` reaches the height of the parent of `first`.
+pub(super) fn reaches_parent(last: &Header, first: &Header) -> bool {
+    let ends_epoch = first.height == Height(1) && last.checkpoint == first.prepared.checkpoint;
+    ends_epoch || (last.epoch, last.height.next()) >= (first.epoch, first.height)
 }

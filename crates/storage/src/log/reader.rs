@@ -54,6 +54,15 @@ impl LogReader {
         Archive::discover_copies(url)?.into_iter().map(open_copy).collect()
     }
 
+    /// Of a log from [`LogReader::open_archive`], the segments below `segment_end`.
+    pub(crate) fn truncate_archived(&self, segment_end: u32) -> Self {
+        let Tiers { disk, archive, .. } = &*self.segments.tiers;
+        let archive = archive.as_ref().map(|archive| archive.truncate_segments(segment_end));
+        let mut truncated = self.clone();
+        truncated.segments.tiers = Tiers::new(None, disk.clone(), archive).into();
+        truncated
+    }
+
     pub fn ledger_id(&self) -> LedgerId {
         self.segments.ledger_id
     }
@@ -67,6 +76,16 @@ impl LogReader {
     pub fn get_segment_range(&self) -> Result<Range<u32>, StorageError> {
         let end = self.segments.list_segments()?.last().map_or(0, |last| last.saturating_add(1));
         Ok(0..end.max(self.segments.tiers.get_archived_files().get_segment_end()))
+    }
+
+    /// The segments below the end of [`LogReader::get_segment_range`] that are in neither tier.
+    pub fn list_missing_segments(&self) -> Result<Vec<u32>, StorageError> {
+        let (range, local) = (self.get_segment_range()?, self.segments.list_segments()?);
+        let is_missing = |index: &u32| {
+            local.binary_search(index).is_err()
+                && self.segments.tiers.find_archive(FileId::Segment(*index)).is_none()
+        };
+        Ok(range.filter(is_missing).collect())
     }
 
     /// The total length of the local segment files, with preallocated space.

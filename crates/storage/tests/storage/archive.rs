@@ -1,5 +1,6 @@
 //! History in two tiers: eviction, crashes, a faulty archive, and restoration.
 
+mod discovery;
 mod identity;
 mod outage;
 mod transfers;

@@ -354,13 +354,13 @@ fn the_history_is_archived_while_it_is_fetched() {
         wait_until("the first segment is evicted", || !directory.path().join(name).exists());
     }
     assert!(matches!(LogReader::open_all(directory.path()), Err(StorageError::MissingHistory)));
-    let count_archived_logs = || LogReader::open_archived_copies(&url).unwrap()[0].1.len();
-    assert_eq!(count_archived_logs(), 1);
+    let count_archived_logs = || LogReader::open_archived_copies(&url).map(|it| it[0].1.len());
+    assert!(matches!(count_archived_logs(), Err(StorageError::MissingArchivedHistory(_))));
 
     fill_history(&mut node, &history, 290);
     for _ in 0..2 {
         node.storage.history[0].seal().unwrap();
-        wait_until("the archive has the whole history", || count_archived_logs() == 2);
+        wait_until("the archive has the whole history", || matches!(count_archived_logs(), Ok(2)));
         drop(node);
         node = TestNode::open(directory.path(), options.clone());
         history.assert_matches(&node.storage.ledger);

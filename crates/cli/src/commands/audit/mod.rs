@@ -196,9 +196,13 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
         AuditError::Client(error) => error.into(),
         AuditError::MissingBlock { .. }
         | AuditError::MissingAttachments { .. }
-        | AuditError::Storage(StorageError::MissingHistory | StorageError::MissingJoinedLog(_)) => {
-            UnavailableError(error.into()).into()
-        }
+        | AuditError::Thread(_)
+        | AuditError::Storage(
+            StorageError::MissingHistory
+            | StorageError::MissingArchivedHistory(_)
+            | StorageError::MissingJoinedLog(_)
+            | StorageError::Io { .. },
+        ) => UnavailableError(error.into()).into(),
         _ => error.into(),
     }
 }

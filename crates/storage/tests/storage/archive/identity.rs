@@ -92,3 +92,41 @@ fn empty_local_files_give_way_to_their_objects() {
     tiers.wait_until_evicted(&names);
     HISTORY.assert_matches(&node.storage.ledger);
 }
+
+#[test]
+fn a_node_moves_nothing_to_an_outdated_copy_at_its_own_url() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    let outdated = copy_directory(&tiers.get_archive_path());
+    let mut node = tiers.open(tiers.build_options());
+    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+    append_blocks(&mut node, &mut history);
+    tiers.wait_until_evicted(&[&name]);
+    drop(node);
+
+    fs::rename(tiers.get_archive_path(), tiers.root.path().join("unmounted")).unwrap();
+    fs::rename(outdated.path(), tiers.get_archive_path()).unwrap();
+    let mut node = tiers.open(tiers.build_options());
+    append_blocks(&mut node, &mut history);
+    wait_for_foreign_rounds(&node);
+    let status = get_status(&node);
+    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+}
+
+#[test]
+fn a_rebuild_of_the_index_waits_for_an_unmounted_archive() {
+    let tiers = Tiers::with_history();
+    let (mount_point, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    fs::rename(&mount_point, &unmounted).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    let mut paths = Vec::new();
+    tiers.store.set_hook(move |_, path| {
+        paths.push(path.to_owned());
+        let is_repeated = paths.iter().filter(|earlier| *earlier == path).count() > 2;
+        if is_repeated && unmounted.exists() {
+            fs::rename(&unmounted, &mount_point).unwrap();
+        }
+        Response::Normal
+    });
+    HISTORY.assert_matches(&tiers.open(tiers.build_options()).storage.ledger);
+}

@@ -1,0 +1,105 @@
+//! Chains the prefixes of an archive into copies of the ledger.
+//!
+//! A prefix names its node and its part, but not its data directory. A node that has lost its disk
+//! therefore has several prefixes that reach one joined part, and some of them reach far beyond its start.
+
+use nuvale_types::Header;
+
+use super::copies::reaches_parent;
+use crate::archive::Archive;
+use crate::layout::LogPart;
+use crate::{ArchiveFault, LogReader, StorageError};
+
+/// Parts of a log from a first part on, each with its URL.
+type Chain = Vec<(String, LogReader)>;
+
+impl LogReader {
+    /// Like [`LogReader::open_all`] for each copy in the archive at `url`, or for each copy of which
+    /// `url` is a part. Every archived part is in a copy, so a gap before a joined part is an error.
+    pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
+        let (mut logs, mut selected_urls) = (Vec::new(), Vec::new());
+        for part_url in Archive::list_part_urls(url)? {
+            let is_selected = part_url.trim_end_matches('/') == url.trim_end_matches('/');
+            let parts = match Self::open_archive(&part_url) {
+                // That part has archived no segment yet.
+                Err(StorageError::Archive(error))
+                    if !is_selected && error.fault == ArchiveFault::Misconfigured =>
+                {
+                    continue;
+                }
+                parts => parts?,
+            };
+            selected_urls.extend(parts.iter().filter(|_| is_selected).map(|(url, _)| url.clone()));
+            logs.extend(parts);
+        }
+        let chains = build_chains(logs)?.into_iter();
+        let selected = chains.filter(|chain| chain.iter().any(|it| selected_urls.contains(&it.0)));
+        let build_copy = |chain: Chain| {
+            let (urls, parts): (Vec<_>, _) = chain.into_iter().unzip();
+            (urls.join(" and "), parts)
+        };
+        Ok(selected.map(build_copy).collect())
+    }
+
+    /// How many segments a reader needs before it continues with the block `first`, which this log reaches.
+    fn count_needed_segments(&self, first: &Header) -> Result<u32, StorageError> {
+        let segment_count = self.get_segment_range()?.end;
+        let (mut lowest, mut highest) = (1, segment_count);
+        while lowest < highest {
+            let middle = lowest.midpoint(highest);
+            match self.find_last_header(middle)?.is_some_and(|last| reaches_parent(&last, first)) {
+                true => highest = middle,
+                false => lowest = middle + 1,
+            }
+        }
+        // A leader change may have discarded the first block at that height.
+        let needed_count = segment_count.min(lowest + 1);
+        let has_later_blocks =
+            self.find_last_header(needed_count)? != self.find_last_header(segment_count)?;
+        Ok(if has_later_blocks { needed_count } else { segment_count })
+    }
+}
+
+fn build_chains(mut logs: Vec<(String, LogReader)>) -> Result<Vec<Chain>, StorageError> {
+    logs.sort_by_key(|(url, _)| LogPart::split_copy_name(url).1);
+    // Each with whether a longer chain has all of it.
+    let mut chains = Vec::<(Chain, bool)>::new();
+    for (url, log) in logs {
+        let mut chain = Vec::new();
+        if LogPart::split_copy_name(&url).1 != LogPart::First {
+            let predecessor = find_predecessor(chains.iter().map(|it| &it.0), &url, &log)?;
+            let (excess_segment_count, index) =
+                predecessor.ok_or_else(|| StorageError::MissingArchivedHistory(url.clone()))?;
+            chains[index].1 |= excess_segment_count == 0;
+            chain.clone_from(&chains[index].0);
+            // A reader skips repeated blocks, so it would not compare those of `log` with any copy.
+            let (_, last) = chain.last_mut().expect("a chain has a first part");
+            *last = last.truncate_archived(last.get_segment_range()?.end - excess_segment_count);
+        }
+        chain.push((url, log));
+        chains.push((chain, false));
+    }
+    Ok(chains.into_iter().filter(|(_, is_included)| !is_included).map(|it| it.0).collect())
+}
+
+/// Of the chains that reach `joined`, the one with the fewest segments beyond its start. Returns the
+/// number of those, and the chain's index.
+fn find_predecessor<'chains>(
+    chains: impl Iterator<Item = &'chains Chain>,
+    url: &str,
+    joined: &LogReader,
+) -> Result<Option<(u32, usize)>, StorageError> {
+    let (node_name, part) = LogPart::split_copy_name(url);
+    let mut candidates = Vec::new();
+    for (index, (last_url, last)) in chains.filter_map(|chain| chain.last()).enumerate() {
+        let (last_node_name, last_part) = LogPart::split_copy_name(last_url);
+        if last_node_name == node_name
+            && last_part < part
+            && let Some(first) = last.find_continuation(joined)?
+        {
+            let needed_count = last.count_needed_segments(&first)?;
+            candidates.push((last.get_segment_range()?.end - needed_count, index));
+        }
+    }
+    Ok(candidates.into_iter().min())
+}
