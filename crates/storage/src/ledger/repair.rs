@@ -119,7 +119,11 @@ impl Ledger {
     }
 
     /// Restores the last segment if it was deleted or replaced, and counts its blocks as repaired.
+    /// Lists it as damaged if it was truncated.
     pub(super) fn restore_last_segment(&self) -> Result<(), StorageError> {
+        while let Some(index) = self.log.take_truncated_segment() {
+            self.store_damaged_segment(index)?;
+        }
         for index in self.log.relink_last_segment()? {
             self.status.lock().found_damage_total += 1;
             // The open file may have been damaged too.

@@ -148,6 +148,11 @@ impl Log {
         Ok(std::mem::take(&mut self.open_segments.restored_indexes.lock()))
     }
 
+    /// Removes and returns a segment that was truncated while it got appends.
+    pub fn take_truncated_segment(&self) -> Option<u32> {
+        self.open_segments.truncated_indexes.lock().pop_first()
+    }
+
     /// Records the end of a log that gets no more appends.
     fn record_clean_stop(&self) -> Result<(), StorageError> {
         self.appender.lock().relink_segment()?;

@@ -1,6 +1,6 @@
 //! The descriptors of the segments that get appends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::sync::Arc;
@@ -21,11 +21,18 @@ pub(super) struct OpenSegments {
     segments: Mutex<BTreeMap<u32, Arc<PagedFile>>>,
     /// The segments that were restored, until the ledger has counted them.
     pub restored_indexes: Mutex<Vec<u32>>,
+    /// The segments that an append found too short, until the ledger has listed them as damaged.
+    pub truncated_indexes: Mutex<BTreeSet<u32>>,
 }
 
 impl OpenSegments {
     pub fn new(directory: SegmentDirectory) -> Self {
-        Self { directory, segments: Mutex::default(), restored_indexes: Mutex::default() }
+        Self {
+            directory,
+            segments: Mutex::default(),
+            restored_indexes: Mutex::default(),
+            truncated_indexes: Mutex::default(),
+        }
     }
 
     pub fn get_or_open(&self, index: u32) -> Result<Arc<PagedFile>, StorageError> {

@@ -177,3 +177,18 @@ fn repair_fails_while_the_log_directory_is_missing() {
     ledger.repair_block(history.get_block(Epoch(0), Height(10))).unwrap_err();
     assert!(ledger.get_status().has_local_damage());
 }
+
+#[test]
+fn truncation_of_the_last_segment_is_found_although_an_append_extends_it_again() {
+    let (history, directory) = (History::with_blocks(12), tempdir().unwrap());
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits[..10]);
+    // The preallocator would extend the file too.
+    let next_path = get_segment_path(directory.path(), 1);
+    wait_until("segment 0 is preallocated", || next_path.exists());
+    let path = get_segment_path(directory.path(), 0);
+    fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
+    node.commit(&history.commits[10..]);
+    wait_until("the damage is found", || node.storage.ledger.get_status().has_local_damage());
+    repair_known_damage(directory.path(), &node, &history);
+}
