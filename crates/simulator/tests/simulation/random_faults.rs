@@ -1,6 +1,6 @@
 //! Random faults break no invariant.
 
-use nuvale_simulator::{Coverage, Scenario, run_scenario, run_scenarios};
+use nuvale_simulator::{Coverage, Fault, Scenario, run_scenario, run_scenarios};
 
 /// Runs the first seeds: `seeds_per_32_cores` on 32 cores, and proportionally fewer on fewer.
 fn check_seeds(node_count: u16, seeds_per_32_cores: u64) -> Coverage {
@@ -59,6 +59,24 @@ fn nodes_that_join_from_snapshots_keep_every_invariant() {
         assert_eq!(summary.failures, [], "run_seeds --joins --nodes {node_count} repeats one");
         for event in ["join: from an attested snapshot", "join: from a plan's snapshot"] {
             assert!(summary.coverage.get_count(event) > 0, "no run reached {event:?}");
+        }
+    }
+}
+
+#[test]
+fn long_faults_break_no_invariant_and_exactly_a_quorum_resumes() {
+    for (node_count, seeds_per_core) in [(4, 20), (7, 13)] {
+        let seeds = 0..seeds_per_core * rayon::current_num_threads() as u64;
+        let summary =
+            run_scenarios(seeds, |seed| Scenario::generate(node_count, seed).with_long_faults());
+        assert_eq!(
+            summary.failures,
+            [],
+            "run_seeds --long-faults --nodes {node_count} repeats one"
+        );
+        let fault_events = Fault::LONG.map(|fault| format!("fault: {fault:?}"));
+        for event in fault_events.into_iter().chain(["exact quorum: committed".into()]) {
+            assert!(summary.coverage.get_count(&event) > 0, "no run reached {event:?}");
         }
     }
 }
