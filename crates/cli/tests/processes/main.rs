@@ -18,6 +18,7 @@ mod faults;
 mod health;
 mod identity;
 mod init;
+mod known_issues;
 mod read;
 mod reconfiguration;
 mod rejoin;
