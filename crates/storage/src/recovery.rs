@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_types::{BlockRef, Epoch};
 
+use crate::archive::ArchiveWriter;
 use crate::file::remove_file;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
@@ -45,6 +46,7 @@ struct CompleteReplay {
 /// The log continues `initial_state`.
 pub(crate) fn recover(
     segments: &SegmentDirectory,
+    mut archive_writer: Option<&mut ArchiveWriter>,
     initial_state: &CommittedState,
     options: &StorageOptions,
 ) -> Result<Recovery, StorageError> {
@@ -66,11 +68,21 @@ pub(crate) fn recover(
         let total_bytes = segments.estimate_bytes_from(snapshot.replay_offset)?;
         let (mut share, tip) =
             (options.replay_progress.start_replay(total_bytes), initial_state.tip());
-        if let Some(replay) =
-            replay_log(snapshot, tip, segments, &index_files, options, &mut share)?
-        {
-            share.finish_replay();
-            break replay;
+        let result = replay_log(snapshot, tip, segments, &index_files, options, &mut share);
+        match (result, &mut archive_writer) {
+            (Ok(Some(replay)), _) => {
+                share.finish_replay();
+                break replay;
+            }
+            (Ok(None), _) => {}
+            (Err(error), Some(writer)) if error.is_archive_damage() => {
+                let Some(index) = writer.archive.confirm_damaged_segment()? else {
+                    return Err(error);
+                };
+                record_loss(segments, options, &format!("cannot replay segment {index}: {error}"))?;
+                truncate_archived_log(index, writer, segments, &index_files, initial_state)?;
+            }
+            (Err(error), _) => return Err(error),
         }
         share.cancel_replay();
         has_lost_records = true;
@@ -267,6 +279,24 @@ fn evict_damaged_segment(
     archive.open_file(file).visit_parts(|_| Ok::<_, StorageError>(()))?;
     tracing::warn!(%damage, "using the archived copy of the segment");
     remove_file(&tiers.get_path(file)).map(|()| true)
+}
+
+/// Ends the log before the archived segment `index`. The objects stay.
+fn truncate_archived_log(
+    index: u32,
+    writer: &mut ArchiveWriter,
+    segments: &SegmentDirectory,
+    files: &IndexFiles,
+    initial_state: &CommittedState,
+) -> Result<(), StorageError> {
+    let offset = LogOffset::from_segment(index);
+    tracing::error!(%offset, "ending the log before a damaged object, and moving the rest to damaged/");
+    let genesis = initial_state.epochs().get_committee(Epoch(0)).expect("epoch 0 is known");
+    let snapshot = Snapshot::find_archived(segments, genesis, |it| it.log_end.segment < index)?;
+    Snapshot::remove(files)?;
+    files.remove_local_tables()?;
+    writer.truncate_manifest(index, snapshot.as_ref())?;
+    segments.set_aside_from(offset)
 }
 
 /// Removes the uncommitted blocks whose ancestors were lost.

@@ -41,11 +41,13 @@ impl ReplayedStore {
         options: StorageOptions,
     ) -> Result<Self, StorageError> {
         let ledger_id = initial_state.epochs().ledger_id();
-        let (segments, archive_writer) =
+        let (segments, mut archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
-        let recovery = recovery::recover(&segments, initial_state, &options)?;
+        let recovery =
+            recovery::recover(&segments, archive_writer.as_mut(), initial_state, &options)?;
         if let Some(writer) = &archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
+            writer.load_damage_list()?;
         }
         let space = DiskSpace::new(data_directory, &options);
         Ok(Self { recovery, segments, archive_writer, space, options })

@@ -146,6 +146,30 @@ async fn a_nested_joined_directory_opens_whole_also_after_an_interrupted_move() 
 }
 
 #[tokio::test]
+async fn the_manual_brings_back_every_part_of_a_joined_log() {
+    let root = copy_fixture();
+    let [data_directory, archive_directory] = ["data", "archive"].map(|it| root.path().join(it));
+    let archive =
+        ArchiveOptions::new(format!("file://{}", archive_directory.display()), "node-3".into());
+    assert_fixture_is_complete(root.path(), Some(archive)).await;
+    assert!(!data_directory.join("log/joined-0000000000.segment").exists());
+
+    let mut blocks = include_str!("../../../../docs/archive.md").split("```");
+    let script =
+        blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("$DATA")));
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", script.unwrap()])
+        .env("DATA", data_directory)
+        .env("ARCHIVE", &archive_directory);
+    for _ in 0..2 {
+        assert!(shell.status().unwrap().success());
+    }
+    fs::remove_dir_all(archive_directory).unwrap();
+    assert_fixture_is_complete(root.path(), None).await;
+}
+
+#[tokio::test]
 async fn a_backup_with_only_the_segments_of_a_nested_joined_directory_is_audited_and_restored() {
     let (fixture, root) = (Path::new(FIXTURE_DIRECTORY), copy_fixture());
     fs::remove_dir_all(root.path().join("data")).unwrap();

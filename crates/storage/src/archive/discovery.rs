@@ -80,7 +80,7 @@ impl Archive {
 }
 
 /// The name of the node that has written the prefix `copy_name`, which ends with a random `u64`.
-fn parse_node_name(copy_name: &str) -> Option<&str> {
+pub(super) fn parse_node_name(copy_name: &str) -> Option<&str> {
     let (_, copy_id) = copy_name.rsplit_once('-')?;
     let is_copy_id = copy_id.len() == 16 && u64::from_str_radix(copy_id, 16).is_ok();
     is_copy_id.then(|| LogPart::split_copy_name(copy_name).0)

@@ -5,9 +5,11 @@
 //! it after each transfer, before it records, deletes or restores anything.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Branch, Manifest};
 use crate::file_id::FileId;
 use crate::layout::LogPart;
@@ -24,6 +26,14 @@ impl Archive {
         let archive = self.clone();
         let request = self.bucket.spawn_request(async move { archive.read_marker().await });
         request.wait_for_result().inspect_err(|error| self.count_error(error))
+    }
+
+    /// Fails unless the URL now serves the oldest and the newest segment. It uses no cache and no marker.
+    pub fn check_readable(self: &Arc<Self>) -> Result<(), ArchiveError> {
+        let Some(last) = self.get_files().get_segment_end().checked_sub(1) else { return Ok(()) };
+        [0, last]
+            .into_iter()
+            .try_for_each(|index| self.read_chunks(FileId::Segment(index), 0..1).map(drop))
     }
 
     async fn read_marker(&self) -> Result<(), ArchiveError> {
@@ -47,7 +57,7 @@ impl Archive {
 
     /// An outdated copy has the marker too. It lacks both objects of each of the two newest segments,
     /// where a single loss is damage.
-    async fn check_newest_segments(&self, segment_end: u32) -> Result<(), ArchiveError> {
+    pub(super) async fn check_newest_segments(&self, segment_end: u32) -> Result<(), ArchiveError> {
         let Some(start) = segment_end.checked_sub(2) else { return Ok(()) };
         let detail = format!("it lacks the segments from {start} on, which this node has archived");
         let mut last_error = self.build_foreign_error(detail);
@@ -99,7 +109,7 @@ impl ArchiveWriter {
         if is_empty {
             self.check_other_parts()?;
             if let Some(directory) = self.archive.bucket.find_directory() {
-                file::create_directory(&directory)?;
+                self.prepare_directory(&directory)?;
             }
         }
         let has_ledger_id = self.run_request(self.check_ledger_id())?;
@@ -110,6 +120,23 @@ impl ArchiveWriter {
         }
         let url = self.url.clone();
         self.update_manifest(|manifest| manifest.url = url)
+    }
+
+    fn prepare_directory(&self, directory: &Path) -> Result<(), StorageError> {
+        if let Some(detail) =
+            find_unmounted_ancestor(directory, &self.data_directory, FSTAB_PATH.as_ref())?
+        {
+            let error = self.archive.build_foreign_error(detail);
+            self.archive.count_error(&error);
+            return Err(error.into());
+        }
+        let is_new = !file::is_present(directory)?;
+        file::create_directory(directory)?;
+        if is_new {
+            // After a failed write, an empty directory would be taken for a mount point.
+            file::create_directory(&directory.join(&self.archive.copy_name))?;
+        }
+        Ok(())
     }
 
     /// A part of the log that has archived nothing uses only a URL that the other parts have confirmed.

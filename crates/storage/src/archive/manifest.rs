@@ -9,7 +9,7 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
 use super::Branch;
-use crate::file_id::{FileId, get_file_pages, split_by_file};
+use crate::file_id::{FileId, LOG_DIRECTORY, get_file_pages, split_by_file};
 use crate::index::TableId;
 use crate::layout::LogPart;
 use crate::log::LogId;
@@ -18,6 +18,8 @@ use crate::{StorageError, file};
 const MANIFEST_MAGIC: [u8; 8] = *b"NUVALARC";
 /// Two copies, because no archived byte can be authenticated without the secret.
 const MANIFEST_PATHS: [&str; 2] = ["archive.manifest", "log/archive.manifest"];
+/// A third copy. A backup copies names in descending order, so it copies this one after the segments.
+const TRAILING_MANIFEST_PATH: &str = "log/0.manifest";
 
 /// Files whose numbers are consecutive. The numbers of a table's file are those of its pages.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -187,12 +189,41 @@ impl Manifest {
         let mut result = Ok(None);
         for path in MANIFEST_PATHS.map(|name| part.get_path(data_directory, name)) {
             let Some(bytes) = file::find_envelope_file(&path)? else { continue };
-            match file::decode_envelope(MANIFEST_MAGIC, &bytes, &path)? {
+            match file::decode_envelope::<Self>(MANIFEST_MAGIC, &bytes, &path)? {
                 None => result = Err(StorageError::DamagedManifest(path)),
-                manifest => return Ok(manifest),
+                Some(manifest) => {
+                    return manifest.add_evicted_segments(data_directory, part).map(Some);
+                }
             }
         }
         result
+    }
+
+    /// Adds the segments that were evicted while a backup was copied. It adds no later one, because the
+    /// archive may have more of the backup's last segment than the backup has.
+    fn add_evicted_segments(
+        mut self,
+        data_directory: &Path,
+        part: LogPart,
+    ) -> Result<Self, StorageError> {
+        let path = part.get_path(data_directory, TRAILING_MANIFEST_PATH);
+        let Some(bytes) = file::find_envelope_file(&path)? else { return Ok(self) };
+        let start = self.files.get_segment_end();
+        let Some(newer) = file::decode_envelope::<Self>(MANIFEST_MAGIC, &bytes, &path)?
+            .filter(|it| it.copy_name == self.copy_name && it.files.get_segment_end() > start)
+        else {
+            return Ok(self);
+        };
+        let local = FileId::list_local(data_directory, part, LOG_DIRECTORY)?;
+        let last_local = local.last().and_then(|file| file.as_segment()).unwrap_or(0);
+        let is_missing = |index: &u32| local.binary_search(&FileId::Segment(*index)).is_err();
+        let last_missing = (start..newer.files.get_segment_end().min(last_local)).rfind(is_missing);
+        let Some(last_missing) = last_missing else { return Ok(self) };
+        for file in (start..=last_missing).map(FileId::Segment) {
+            self.branch = newer.files.find_branch(file).unwrap_or(self.branch);
+            self.files.insert(file, self.branch);
+        }
+        Ok(Self { url: newer.url, archived_bytes: newer.archived_bytes, ..self })
     }
 
     /// Archived block rows are valid for a rebuilt index only if both end each epoch at one block.
@@ -208,7 +239,7 @@ impl Manifest {
     pub fn write(&self, data_directory: &Path) -> Result<(), StorageError> {
         let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
         let (_, part) = LogPart::split_copy_name(&self.copy_name);
-        (MANIFEST_PATHS.iter()).try_for_each(|name| {
+        MANIFEST_PATHS.into_iter().chain([TRAILING_MANIFEST_PATH]).try_for_each(|name| {
             file::write_atomically(&part.get_path(data_directory, name), &bytes)
         })
     }

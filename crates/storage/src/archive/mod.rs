@@ -4,15 +4,18 @@
 
 mod branch;
 mod bucket;
+mod damage_list;
 mod discovery;
 mod error;
 mod identity;
 mod manifest;
+mod mount_point;
 mod object_upload;
 mod read;
 mod s3;
 mod sequential;
 mod tags;
+mod truncation;
 mod write;
 
 use std::collections::BTreeMap;
@@ -27,6 +30,7 @@ use parking_lot::{Mutex, RwLock};
 
 use branch::Branch;
 use bucket::Bucket;
+use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
 pub(crate) use manifest::{FileSet, Manifest};
 use read::{ChunkCache, ReadGate};
@@ -35,11 +39,9 @@ pub(crate) use tags::CHUNK_BYTES;
 use tags::TagKey;
 pub(crate) use write::ArchiveWriter;
 
-use crate::file_id::{FileId, LOG_DIRECTORY};
+use crate::file_id::FileId;
 use crate::{StorageError, file};
 
-/// The scrubber finds further damaged files again.
-const MAX_DAMAGED_FILES: usize = 1 << 16;
 /// Of a request by a command, which has no other node to try.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a command repeats a failed request.
@@ -90,6 +92,8 @@ pub struct ArchiveStatus {
     pub is_failing: bool,
     /// Set while an archive that holds files does not respond, or the URL names another.
     pub unreachable_since: Option<Instant>,
+    /// A recent result of [`crate::Ledger::find_archive_id`].
+    pub archive_id: Option<Digest>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
     pub local_bytes: u64,
@@ -118,6 +122,7 @@ impl ArchiveStatus {
     pub(crate) fn add_history(mut self, history: Self) -> Self {
         self.is_failing |= history.is_failing;
         self.unreachable_since = self.unreachable_since.or(history.unreachable_since);
+        self.archive_id = self.archive_id.or(history.archive_id);
         self.archived_bytes += history.archived_bytes;
         self.local_bytes += history.local_bytes;
         self.max_local_bytes += history.max_local_bytes;
@@ -156,6 +161,7 @@ pub(crate) struct Archive {
     pub min_voter_size: AtomicU64,
     /// With the offset at which a read has failed.
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
+    stored_damage_list: Mutex<Option<StoredDamageList>>,
     /// Without `damaged_file_count`.
     pub status: Mutex<ArchiveStatus>,
 }
@@ -174,6 +180,7 @@ impl Archive {
             unfinished_uploads: Mutex::default(),
             min_voter_size: AtomicU64::default(),
             damaged_files: Mutex::default(),
+            stored_damage_list: Mutex::default(),
             status: Mutex::default(),
         }
     }
@@ -193,13 +200,25 @@ impl Archive {
     pub fn compute_store_id(&self) -> Result<Digest, StorageError> {
         let name = match self.bucket.find_directory() {
             Some(directory) => {
-                let copies = file::list_directory(&directory)?.into_iter();
-                let first = copies.filter(|path| path.join(LOG_DIRECTORY).is_dir()).min();
-                first.unwrap_or_default().file_name().unwrap_or_default().display().to_string()
+                let paths = file::list_directory(&directory)?;
+                let names = paths.iter().filter_map(|path| path.file_name()?.to_str());
+                let first = names.filter(|name| discovery::parse_node_name(name).is_some()).min();
+                let build_error =
+                    || self.bucket.build_error(ArchiveFault::Foreign, "", "it has no copy");
+                first.ok_or_else(build_error)?.to_owned()
             }
             None => self.bucket.describe_s3_bucket(),
         };
         Ok(Digest::hash_parts(&[name.as_bytes()]))
+    }
+
+    /// Updates [`ArchiveStatus::archive_id`], whose readers must not block.
+    pub fn refresh_archive_id(&self) -> Result<(), StorageError> {
+        if self.get_files().get_segment_end() > 0 {
+            let archive_id = self.compute_store_id()?;
+            self.status.lock().archive_id = Some(archive_id);
+        }
+        Ok(())
     }
 
     /// Of the branch with the last segment.
@@ -255,8 +274,7 @@ impl Archive {
     }
 
     pub fn queue_restoration(&self, file: FileId, offset: u64, error: &ArchiveError) {
-        let mut damaged = self.damaged_files.lock();
-        if damaged.len() < MAX_DAMAGED_FILES && damaged.insert(file, offset).is_none() {
+        if self.damaged_files.lock().insert(file, offset).is_none() {
             tracing::warn!(%error, "found damage");
         }
     }

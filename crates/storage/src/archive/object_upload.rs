@@ -6,12 +6,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use object_store::aws::AmazonS3;
+use object_store::local::LocalFileSystem;
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{MultipartId, MultipartUpload, ObjectStoreExt, PutPayload, PutPayloadMut};
+use object_store::path::Path;
+use object_store::{
+    MultipartId, MultipartUpload, ObjectStoreExt, PutPayload, PutPayloadMut, PutResult,
+};
 use tokio::task::JoinSet;
 
 use super::bucket::retry_request;
 use super::{Archive, ArchiveError, ArchiveFault};
+use crate::file;
 
 /// A shorter object is uploaded with one request.
 const PART_BYTES: usize = 8 << 20;
@@ -69,8 +74,13 @@ impl ObjectUpload {
                 let complete = || store.complete_multipart(&path, id, parts.clone());
                 archive.retry_write(name, &PutPayload::new(), complete).await?
             }
-            Some(Multipart::Directory(upload)) => {
-                archive.run_write(name, &PutPayload::new(), upload.complete()).await?
+            Some(Multipart::Directory(_)) => {
+                let Some(Multipart::Directory(upload)) = self.multipart.take() else {
+                    unreachable!()
+                };
+                // The task outlasts a timeout, after which the sync may still fail.
+                let task = tokio::spawn(complete_directory_upload(upload, path));
+                archive.run_write(name, &PutPayload::new(), async { task.await? }).await?
             }
         };
         self.multipart = None;
@@ -181,6 +191,27 @@ impl Archive {
         }
         result
     }
+}
+
+/// The library leaves its staging file, `PATH#N`, if the sync or the rename of that file fails.
+async fn complete_directory_upload(
+    mut upload: Box<dyn MultipartUpload>,
+    path: Path,
+) -> object_store::Result<PutResult> {
+    let result = upload.complete().await;
+    if result.is_err() {
+        let path = LocalFileSystem::new().path_to_filesystem(&path)?;
+        let remove_staging_files = move || {
+            let prefix = format!("{}#", path.display());
+            let mut paths = file::list_directory(path.parent().expect("an object has a prefix"))?;
+            paths.retain(|it| it.to_string_lossy().starts_with(&prefix));
+            paths.iter().try_for_each(|it| file::remove_file(it))
+        };
+        if let Err(error) = tokio::task::spawn_blocking(remove_staging_files).await? {
+            tracing::warn!(%error, "cannot remove the staging file of a failed upload");
+        }
+    }
+    result
 }
 
 /// Returns `timeout` once the upload of `payload` has not advanced for that long. The library has no

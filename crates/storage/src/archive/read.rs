@@ -77,7 +77,7 @@ impl Archive {
         Ok(bytes.slice(start.min(bytes.len())..(start + length).min(bytes.len())))
     }
 
-    fn read_chunks(
+    pub(super) fn read_chunks(
         self: &Arc<Self>,
         file: FileId,
         chunks: Range<u64>,

@@ -24,6 +24,7 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FINAL_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tags of a file of 4 GiB.
 const MAX_TAGS_BYTES: u64 = 2 << 20;
+const COMPARED_PART_BYTES: u64 = 64 * CHUNK_BYTES as u64;
 
 /// The only handle that changes an archive or its manifest. It blocks, outside any async task.
 pub(crate) struct ArchiveWriter {
@@ -34,12 +35,17 @@ pub(crate) struct ArchiveWriter {
     pub(super) url: String,
     /// Whether this process has seen the marker.
     pub(super) is_confirmed: bool,
+    /// Whether this process has chosen the prefix, which then has no other continuation of the log.
+    is_new_prefix: bool,
     /// Closing it cancels the request in progress.
     pub stop: Receiver<Infallible>,
 }
 
 impl Drop for ArchiveWriter {
     fn drop(&mut self) {
+        if let Err(error) = self.archive.flush_damage_list() {
+            tracing::error!(%error, "cannot write the list of damaged objects");
+        }
         let archive = self.archive.clone();
         if !archive.unfinished_uploads.lock().is_empty() {
             let abort = async move {
@@ -63,12 +69,14 @@ impl ArchiveWriter {
         let (node_name, part) = LogPart::split_node_name(&options.node_name);
         let is_own = |it: &Manifest| LogPart::split_copy_name(&it.copy_name) == (node_name, part);
         // A restart before the first upload must not leave a prefix with only a marker.
-        let find_empty_manifest = || {
-            Manifest::read(data_directory, part)
-                .ok()?
-                .filter(|it| it.log_id == log_id && is_own(it))
+        let stored_manifest = match stored_manifest {
+            None => {
+                Manifest::read(data_directory, part)?.filter(|it| it.log_id == log_id && is_own(it))
+            }
+            manifest => manifest,
         };
-        let manifest = stored_manifest.or_else(find_empty_manifest).unwrap_or_else(|| {
+        let is_new_prefix = stored_manifest.is_none();
+        let manifest = stored_manifest.unwrap_or_else(|| {
             // Not the log ID, which a restored backup shares with its original.
             let copy_id = u64::from_le_bytes(generate_random_bytes());
             Manifest {
@@ -95,7 +103,15 @@ impl ArchiveWriter {
         *archive.read_retry_duration.lock() = Duration::MAX;
         let (data_directory, url) = (data_directory.into(), options.url.clone());
         let stop = crossbeam_channel::never();
-        Ok(Self { archive, data_directory, manifest, url, is_confirmed: false, stop })
+        Ok(Self {
+            archive,
+            data_directory,
+            manifest,
+            url,
+            is_confirmed: false,
+            is_new_prefix,
+            stop,
+        })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -143,24 +159,59 @@ impl ArchiveWriter {
         self.run_request(object.finish())
     }
 
+    /// Completes the upload of a file.
+    fn put_tags(&self, tags_name: String, tags: Vec<u8>) -> Result<(), ArchiveError> {
+        self.put_object(tags_name, tags.into())?;
+        self.archive.status.lock().uploaded_file_total += 1;
+        Ok(())
+    }
+
     /// An upload replaces an object only to restore a file that is in the manifest.
     pub fn start_upload(&mut self, file: FileId) -> Result<Upload<'_>, ArchiveError> {
         let recorded_branch = self.manifest.files.find_branch(file);
         let [name, tags_name] =
             self.archive.get_object_names(file, recorded_branch.unwrap_or(self.manifest.branch));
-        let existing_tags = self.run_request(async {
+        let target = self.run_request(async {
             self.archive.abort_uploads().await;
-            // The tags are written last, so no manifest lists a file that has none.
-            match recorded_branch {
-                Some(_) => Ok(None),
-                None => self.archive.bucket.find_object(&tags_name, MAX_TAGS_BYTES).await,
+            if recorded_branch.is_none() {
+                let bucket = &self.archive.bucket;
+                if let Some(tags) = bucket.find_object(&tags_name, MAX_TAGS_BYTES).await? {
+                    return Ok(Target::ExistingTags(tags));
+                }
+                if !self.is_new_prefix
+                    && let Some(tags) = self.archive.compute_object_tags(file, &name).await?
+                {
+                    return Ok(Target::UntaggedObject(tags));
+                }
             }
+            Ok(Target::Object(ObjectUpload::new(self.archive.clone(), name)))
         })?;
-        let target = match existing_tags {
-            Some(tags) => Target::ExistingTags(tags),
-            None => Target::Object(ObjectUpload::new(self.archive.clone(), name)),
-        };
         Ok(Upload { writer: self, file, tags_name, target, chunk: Vec::new(), tags: Vec::new() })
+    }
+}
+
+impl Archive {
+    /// The tags that the object `name` would have as `file`, if it exists.
+    async fn compute_object_tags(
+        &self,
+        file: FileId,
+        name: &str,
+    ) -> Result<Option<Vec<u8>>, ArchiveError> {
+        let (key, mut tags) = (self.tag_key.as_ref().expect("a manifest has a key"), Vec::new());
+        // The 404 of a HEAD request has no error code, so it could be a proxy's.
+        let object_bytes = match self.bucket.read_range(name, 0..1).await {
+            Err(error) if error.fault == ArchiveFault::Missing => return Ok(None),
+            part => part?.object_bytes.min(u32::MAX.into()),
+        };
+        let chunk_count = object_bytes.div_ceil(CHUNK_BYTES as u64);
+        for start in (0..object_bytes).step_by(COMPARED_PART_BYTES as usize) {
+            let part = self.bucket.read_range(name, start..start + COMPARED_PART_BYTES).await?;
+            for (index, chunk) in (start / CHUNK_BYTES as u64..).zip(part.bytes.chunks(CHUNK_BYTES))
+            {
+                tags.extend(key.compute_tag(file, index, index + 1 == chunk_count, chunk).as_ref());
+            }
+        }
+        Ok(Some(tags))
     }
 }
 
@@ -168,6 +219,8 @@ enum Target {
     Object(ObjectUpload),
     /// Of an object that has this name and is not in the manifest. The file is only compared.
     ExistingTags(Bytes),
+    /// The same for an object whose tags are lost or were not yet written, with those of its content.
+    UntaggedObject(Vec<u8>),
 }
 
 /// Writes a file's object and its tags.
@@ -215,11 +268,11 @@ impl Upload<'_> {
         let Self { writer, file, tags_name, target, tags, .. } = self;
         let is_stored = match target {
             Target::ExistingTags(existing_tags) => existing_tags == tags,
+            Target::UntaggedObject(object_tags) if object_tags != tags => false,
+            Target::UntaggedObject(_) => writer.put_tags(tags_name, tags).map(|()| true)?,
             Target::Object(object) => {
                 writer.run_request(object.finish())?;
-                writer.put_object(tags_name, tags.into())?;
-                writer.archive.status.lock().uploaded_file_total += 1;
-                true
+                writer.put_tags(tags_name, tags).map(|()| true)?
             }
         };
         writer.archive.check_marker()?;

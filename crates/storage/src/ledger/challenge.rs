@@ -15,6 +15,9 @@ impl LedgerReader<'_> {
         if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
             return Err(StorageError::MissingHistory);
         }
+        // The samples would miss a small archived share of the entries.
+        let mut archives = self.ledger.iter_stores().filter_map(|it| it.tiers().archive.as_ref());
+        archives.try_for_each(|archive| archive.check_readable())?;
         let mut digest = nonce;
         for _ in 0..SAMPLE_COUNT.min(size) {
             let position = u64::from_le_bytes(digest.0.as_chunks().0[0]) % size;

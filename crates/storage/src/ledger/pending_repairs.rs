@@ -90,10 +90,11 @@ impl Ledger {
         self.store_pending_repairs([PendingRepair::File(FileId::Segment(index))])
     }
 
-    /// Writes any change of the list.
+    /// Writes any change of the list, and of the archive's.
     pub(super) fn flush_repair_list(&self) -> Result<(), StorageError> {
         self.remove_completed_repairs()?;
-        self.write_repair_list(|list| list.has_unstored_reports || list.has_unstored_removals)
+        self.write_repair_list(|list| list.has_unstored_reports || list.has_unstored_removals)?;
+        self.tiers().archive.iter().try_for_each(|archive| archive.flush_damage_list())
     }
 
     /// Unlists the blocks and pages that are no longer queued, and removes the file once nothing awaits repair.

@@ -8,7 +8,7 @@ use nuvale_execution::{Commit, CommittedState};
 use parking_lot::Mutex;
 
 use super::Ledger;
-use super::archiver::Archiver;
+use super::archiver::{Archiver, start_archive_identifier};
 use super::repairer::start_repairer;
 use super::scrubber::start_scrubbers;
 use super::splitter::start_splitter;
@@ -37,6 +37,7 @@ pub struct LedgerWriter {
     _splitter: Option<Worker<Infallible>>,
     _time_indexer: Worker<Infallible>,
     archiver: Option<Worker<Infallible>>,
+    _archive_identifier: Option<Worker<Infallible>>,
 }
 
 impl LedgerWriter {
@@ -58,6 +59,9 @@ impl LedgerWriter {
         let replay_segment = ledger.snapshot_bounds.lock().replay_segment;
         let mut writer = Self {
             _scrubbers: start_scrubbers(&ledger, options),
+            _archive_identifier: (ledger.tiers().archive.clone())
+                .filter(|_| archive_writer.is_none())
+                .map(start_archive_identifier),
             archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
             _repairer: start_repairer(ledger.clone()),
             _splitter: start_splitter(ledger.clone()),

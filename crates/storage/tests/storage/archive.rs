@@ -1,5 +1,7 @@
 //! History in two tiers: eviction, crashes, a faulty archive, and restoration.
 
+mod backups;
+mod copies;
 mod discovery;
 mod identity;
 mod outage;
@@ -52,7 +54,9 @@ struct Tiers {
 
 impl Tiers {
     fn new() -> Self {
-        Self { root: tempfile::tempdir().unwrap(), store: FaultyStore::new() }
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("data")).unwrap();
+        Self { root, store: FaultyStore::new() }
     }
 
     /// Holds all of `HISTORY`, with every file evicted that can be.

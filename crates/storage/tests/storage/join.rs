@@ -244,6 +244,8 @@ fn a_new_part_moves_nothing_to_an_unmounted_archive() {
 
 /// Also returns the archive's URL. Every sealed segment is evicted.
 fn build_archive_options(archive_directory: &Path) -> (String, StorageOptions) {
+    // An empty directory would be taken for a mount point.
+    fs::create_dir_all(archive_directory.join("lost+found")).unwrap();
     let url = format!("file://{}", archive_directory.display());
     let archive = ArchiveOptions::new(url.clone(), "node-0".into());
     let archive = Some(ArchiveOptions { max_local_bytes: 0, ..archive });
@@ -374,7 +376,7 @@ fn the_history_is_archived_while_it_is_fetched() {
 fn nodes_have_one_archive_id_exactly_if_they_archive_to_one_directory() {
     let (history, archives) = (History::with_blocks(300), [(); 2].map(|()| tempdir().unwrap()));
     let nodes = [("node-0", 0), ("node-1", 0), ("node-1", 1)].map(|(name, archive_index)| {
-        let url = format!("file://{}", archives[archive_index].path().display());
+        let (url, _) = build_archive_options(archives[archive_index].path());
         let (archive, directory) =
             (Some(ArchiveOptions::new(url, name.into())), tempdir().unwrap());
         let mut node =

@@ -27,6 +27,7 @@ use crate::worker::{Worker, lower_thread_priority};
 use crate::{StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ARCHIVE_ID_INTERVAL: Duration = Duration::from_secs(10);
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 const BYTES_PER_SECOND_PER_WAITING_SEGMENT: u64 = 32_000_000;
@@ -72,6 +73,18 @@ impl Drop for Archiver {
     fn drop(&mut self) {
         self.archive.status.lock().is_failing = true;
     }
+}
+
+/// Takes the place of the archiver on a node that only reads its archive.
+pub(super) fn start_archive_identifier(archive: Arc<Archive>) -> Worker<Infallible> {
+    Worker::spawn("archive-id", crossbeam_channel::bounded(0), move |stop| {
+        let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
+        while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
+            if let Err(error) = archive.refresh_archive_id() {
+                tracing::warn!(%error, "cannot identify the archive");
+            }
+        }
+    })
 }
 
 impl Archiver {
@@ -159,6 +172,7 @@ impl Archiver {
             + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
         self.confirm_identity()?;
+        self.archive.refresh_archive_id()?;
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {

@@ -130,3 +130,22 @@ fn a_rebuild_of_the_index_waits_for_an_unmounted_archive() {
     });
     HISTORY.assert_matches(&tiers.open(tiers.build_options()).storage.ledger);
 }
+
+#[test]
+fn no_archive_starts_in_an_unmounted_mount_point() {
+    for subdirectory in ["", "/ledger"] {
+        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let mount_point = tiers.get_archive_path();
+        fs::create_dir(&mount_point).unwrap();
+        let node = tiers.open(tiers.change_options(|archive| archive.url += subdirectory));
+        let is_empty = || fs::read_dir(&mount_point).unwrap().next().is_none();
+        wait_until("several rounds end", || {
+            !is_empty() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
+        });
+        assert!(is_empty());
+
+        fs::create_dir(mount_point.join("lost+found")).unwrap();
+        tiers.wait_until_evicted(&[SEGMENT]);
+    }
+}

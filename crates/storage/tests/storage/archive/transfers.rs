@@ -99,3 +99,27 @@ fn a_replay_from_the_archive_that_is_killed_continues_where_it_stopped() {
         HISTORY.assert_matches(&node.storage.ledger);
     }
 }
+
+#[test]
+fn a_failed_completion_of_an_upload_leaves_no_staging_file() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(0));
+    for _ in 0..20 {
+        history.add_entries(build_stream(2, 7), &vec![[7; 2000]; 250]);
+    }
+    history.add_blocks(300);
+    let segment_bytes = 9_500_000;
+    let mut node = tiers.open(StorageOptions { segment_bytes, ..tiers.build_options() });
+    // The rename of the staging file fails, as its sync may.
+    tiers.store.set_hook(|request, path| {
+        if request == Request::Write && path.ends_with(".segment") {
+            fs::create_dir_all(path).unwrap();
+        }
+        Response::Normal
+    });
+    history.commits.chunks(10).for_each(|commits| node.commit(commits));
+    wait_until("several uploads fail", || {
+        get_status(&node).get_error_total(ArchiveFault::Unavailable) > 3
+    });
+    // The directory, and the staging file of an upload in progress.
+    assert!(fs::read_dir(tiers.get_object_path("log")).unwrap().count() <= 2);
+}

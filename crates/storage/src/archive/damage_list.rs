@@ -1,0 +1,56 @@
+//! Keeps the list of damaged objects across restarts, so that a node is no complete copy until they
+//! are restored.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use super::{Archive, ArchiveWriter};
+use crate::file_id::FileId;
+use crate::layout::LogPart;
+use crate::{StorageError, file};
+
+const FILE_NAME: &str = "damaged-objects.list";
+const LIST_MAGIC: [u8; 8] = *b"NUVALDOB";
+
+pub(super) struct StoredDamageList {
+    path: PathBuf,
+    files: Vec<FileId>,
+}
+
+impl ArchiveWriter {
+    /// Only an archiver unlists a file, so a node without one neither reads nor writes the list.
+    pub fn load_damage_list(&self) -> Result<(), StorageError> {
+        let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
+        let path = part.get_path(&self.data_directory, FILE_NAME);
+        let mut damaged = match file::find_envelope_file(&path)? {
+            None => BTreeMap::new(),
+            Some(bytes) => file::decode_envelope(LIST_MAGIC, &bytes, &path)?.unwrap_or_else(|| {
+                tracing::error!(?path, "the list of damaged objects is damaged: checking all");
+                self.manifest().files.iter_files().map(|file| (file, 0)).collect()
+            }),
+        };
+        let files = damaged.keys().copied().collect();
+        damaged.retain(|file, _| self.archive.contains(*file));
+        self.archive.damaged_files.lock().append(&mut damaged);
+        *self.archive.stored_damage_list.lock() = Some(StoredDamageList { path, files });
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Writes any change of the list.
+    pub fn flush_damage_list(&self) -> Result<(), StorageError> {
+        let Some(stored) = &mut *self.stored_damage_list.lock() else { return Ok(()) };
+        if self.damaged_files.lock().keys().eq(&stored.files) {
+            return Ok(());
+        }
+        let damaged = self.damaged_files.lock().clone();
+        if damaged.is_empty() {
+            file::remove_file(&stored.path)?;
+        } else {
+            file::write_atomically(&stored.path, &file::encode_envelope(LIST_MAGIC, &damaged))?;
+        }
+        stored.files = damaged.into_keys().collect();
+        Ok(())
+    }
+}

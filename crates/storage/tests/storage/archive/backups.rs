@@ -1,0 +1,106 @@
+//! Backups that refer to an archive.
+
+use super::*;
+
+/// In the order of `docs/backup.md`.
+fn list_backup_names(tiers: &Tiers) -> Vec<String> {
+    let entries = fs::read_dir(tiers.get_data_path("log")).unwrap();
+    let mut names =
+        Vec::from_iter(entries.map(|it| format!("log/{}", it.unwrap().file_name().display())));
+    names.sort_by(|left, right| right.cmp(left));
+    names
+}
+
+fn commit_missing_blocks(node: &mut TestNode, history: &History) {
+    node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
+}
+
+#[test]
+fn a_backup_has_no_gap_if_segments_are_evicted_during_the_copy() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let node = tiers.open(tiers.build_options());
+    tiers.wait_until_evicted(&[SEGMENT]);
+    drop(node);
+    history.add_blocks(400);
+    commit_missing_blocks(&mut tiers.open(build_options()), &history);
+
+    let (names, backup) = (list_backup_names(&tiers), tempfile::tempdir().unwrap());
+    fs::create_dir(backup.path().join("log")).unwrap();
+    let copy_files = |names: &[String]| {
+        for name in names.iter().filter(|name| tiers.get_data_path(name).exists()) {
+            fs::copy(tiers.get_data_path(name), backup.path().join(name)).unwrap();
+        }
+    };
+    let newest_index = names.iter().position(|name| name.ends_with(".segment")).unwrap();
+    let (early_names, late_names) = names.split_at(newest_index + 3);
+    copy_files(early_names);
+    // The archive then has more of the last segment than the backup.
+    let backup_size = history.leaves.len() as u64;
+    history.add_blocks(500);
+    let mut node = tiers.open(tiers.build_options());
+    commit_missing_blocks(&mut node, &history);
+    tiers.wait_until_evicted(&[&names[newest_index]]);
+    drop(node);
+    copy_files(late_names);
+
+    assert_eq!(LogReader::open(backup.path()).unwrap().list_missing_segments().unwrap(), [0; 0]);
+    let mut node = TestNode::open(backup.path(), tiers.build_options());
+    assert_eq!((node.get_size(), node.storage.has_lost_records), (backup_size, false));
+    commit_missing_blocks(&mut node, &history);
+    history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object() {
+    type Damage = fn(&Path);
+    let damages: [(_, Damage); 3] = [
+        (0, |path| flip_bit(path, 10)),
+        (5, |path| fs::remove_file(path).unwrap()),
+        (40, |path| flip_bit(path, 5000)),
+    ];
+    let intact = Tiers::with_history();
+    for (index, damage) in damages {
+        let tiers = Tiers { root: copy_directory(intact.root.path()), store: FaultyStore::new() };
+        let [name, next_name] = [index, index + 1].map(|it| format!("log/{it:010}.segment"));
+        damage(&tiers.get_object_path(&name));
+        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+        // Another segment length gives the blocks that are fetched again other offsets.
+        let options = StorageOptions { segment_bytes: 50_000, ..tiers.build_options() };
+        let mut node = tiers.open(options.clone());
+        assert!(node.storage.has_lost_records);
+        assert_eq!(node.get_size() > 0, index > 0);
+        commit_missing_blocks(&mut node, &HISTORY);
+        tiers.wait_until_evicted(&[&name, &next_name]);
+        HISTORY.assert_matches(&node.storage.ledger);
+        drop(node);
+
+        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+        HISTORY.assert_matches(&tiers.open(options).storage.ledger);
+        let [actual, expected] = [&tiers, &intact].map(|it| it.get_object_path(&next_name));
+        assert!(fs::read(actual).unwrap() == fs::read(expected).unwrap());
+    }
+}
+
+#[test]
+fn a_restored_backup_replaces_no_object_whose_tags_are_lost() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let node = tiers.open(tiers.build_options());
+    tiers.wait_until_evicted(&[SEGMENT]);
+    let name = format!("log/{:010}.segment", node.storage.ledger.get_log_end().segment);
+    drop(node);
+    let backup = copy_directory(&tiers.get_data_path(""));
+    history.add_blocks(400);
+    let continue_log = |directory: &Path, segment_bytes| {
+        let options = StorageOptions { segment_bytes, ..tiers.build_options() };
+        let mut node = TestNode::open(directory, options);
+        commit_missing_blocks(&mut node, &history);
+        wait_until("the segment is evicted", || !directory.join(&name).exists());
+        history.assert_matches(&node.storage.ledger);
+        fs::read(tiers.get_object_path(&name)).unwrap()
+    };
+    let expected = continue_log(&tiers.get_data_path(""), 70_000);
+    fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
+    assert!(continue_log(backup.path(), 90_000) == expected);
+}
