@@ -53,6 +53,8 @@ pub struct NodeStatus {
     /// `None` if the node cannot tell.
     pub tolerated_failure_count: Option<u32>,
     /// Reachable nodes that have the whole ledger, or `None` if the node cannot tell.
+    pub complete_node_count: Option<u32>,
+    /// The same, with the nodes that share an archive counted once.
     pub complete_copy_count: Option<u32>,
     /// A node lacks part of the history, and at most `max_faulty + 1` nodes have all of it.
     pub is_history_at_risk: bool,
@@ -231,6 +233,7 @@ impl Node {
             version: version.to_owned(),
             cause: (!status.is_ready).then(|| cause.to_owned()),
             tolerated_failure_count: status.tolerated_failure_count,
+            complete_node_count: status.complete_node_count.or(status.complete_copy_count),
             complete_copy_count: status.complete_copy_count,
             is_history_at_risk: status.is_history_at_risk,
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,

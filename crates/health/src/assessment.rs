@@ -51,6 +51,8 @@ pub struct ClusterHealth {
     /// Voters that are connected, report that they can vote, and whose votes are counted.
     pub available_voter_count: usize,
     /// Voting and standby nodes that report that they can supply every committed entry.
+    pub complete_node_count: usize,
+    /// The same, with the nodes that share an archive counted once.
     pub complete_copy_count: usize,
     /// A node lacks part of the history, and after one more failure only faulty nodes might have it.
     pub is_history_at_risk: bool,
@@ -139,10 +141,16 @@ impl ClusterView<'_> {
         Health { cause: cluster.find_cause(self.node_id, own_cause), cluster: Some(cluster) }
     }
 
-    fn count_complete_copies(&self) -> usize {
+    fn iter_complete_reports(&self) -> impl Iterator<Item = &HealthReport> {
         let nodes = self.committee.configuration().iter_all_nodes();
         let reports = nodes.filter_map(|node| self.reports.get(&node.id));
-        reports.filter(|report| report.has_complete_copy()).count()
+        reports.filter(|report| report.has_complete_copy())
+    }
+
+    fn count_complete_copies(&self) -> usize {
+        let mut archive_ids = BTreeSet::new();
+        let reports = self.iter_complete_reports();
+        reports.filter(|report| report.archive_id.is_none_or(|id| archive_ids.insert(id))).count()
     }
 
     /// J5: of `max_faulty + 1` nodes that claim a complete copy, one has it.
@@ -198,6 +206,7 @@ impl ClusterView<'_> {
             max_faulty,
             connected_voter_count: self.count_connected_voters(),
             available_voter_count: available.count(),
+            complete_node_count: self.iter_complete_reports().count(),
             complete_copy_count: self.count_complete_copies(),
             is_history_at_risk: self.count_spare_copies() == 0
                 && !self.is_connecting()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nuvale_consensus::{MAX_CLOCK_OFFSET_MS, NodeState};
-use nuvale_types::Epoch;
+use nuvale_types::{Digest, Epoch};
 
 use crate::cause::{Cause, CauseKind};
 use crate::meters::PROGRESS_TIMEOUT;
@@ -48,6 +48,8 @@ pub struct Measurements {
     pub is_archive_failing: bool,
     /// For how long an archive that holds files has been unreachable.
     pub archive_outage_duration: Duration,
+    /// Of the bucket or directory that holds part of its history.
+    pub archive_id: Option<Digest>,
 }
 
 impl Measurements {
@@ -75,6 +77,7 @@ impl Measurements {
             block_time_offset: Duration::ZERO,
             is_archive_failing: false,
             archive_outage_duration: Duration::ZERO,
+            archive_id: None,
         }
     }
 

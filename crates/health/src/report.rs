@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::NodeId;
+use nuvale_types::encoding::{decode, decode_prefix, encode};
+use nuvale_types::{Digest, NodeId};
 
 use crate::cause::{CauseKind, IMPAIRMENTS};
 use crate::measurements::Measurements;
 
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// It has the same peer protocol, and drops a report that ends with an archive ID.
+const VERSION_WITHOUT_ARCHIVE_ID: &str = "0.3.0";
 
 /// The sender's own claims. No rule of the protocol reads them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +26,9 @@ pub struct HealthReport {
     pub missing_voter_ids: BTreeSet<NodeId>,
     /// False for a follower that sees only the votes in certificates.
     pub receives_all_votes: bool,
+    /// Equal for nodes that share an archive. If it is set, it follows the other fields.
+    #[borsh(skip)]
+    pub archive_id: Option<Digest>,
 }
 
 impl HealthReport {
@@ -32,8 +38,23 @@ impl HealthReport {
             version: VERSION.to_owned(),
             causes: measurements.list_causes().iter().map(|cause| cause.kind).collect(),
             committed_size: measurements.committed_size,
+            archive_id: measurements.archive_id,
             ..Self::default()
         }
+    }
+
+    /// `peer_report` is the last report of the recipient.
+    pub fn encode_for_peer(&self, peer_report: Option<&Self>) -> Vec<u8> {
+        let is_supported = peer_report.is_none_or(|it| it.version != VERSION_WITHOUT_ARCHIVE_ID);
+        self.archive_id
+            .filter(|_| is_supported)
+            .map_or_else(|| encode(self), |id| encode(&(self, id)))
+    }
+
+    pub fn decode_from_peer(mut bytes: &[u8]) -> Option<Self> {
+        let report = decode_prefix(&mut bytes).ok()?;
+        let archive_id = if bytes.is_empty() { None } else { Some(decode(bytes).ok()?) };
+        Some(Self { archive_id, ..report })
     }
 
     /// The first cause that keeps the sender from voting.
@@ -55,6 +76,7 @@ impl HealthReport {
         self.causes != previous.causes
             || (self.append_rate == 0) != (previous.append_rate == 0)
             || self.missing_voter_ids != previous.missing_voter_ids
+            || self.archive_id != previous.archive_id
             || self.receives_all_votes != previous.receives_all_votes
     }
 }

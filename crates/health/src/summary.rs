@@ -12,6 +12,7 @@ const APPENDS_STALLED: &str = "Appends stalled";
 const EVIDENCE_FOUND: &str = "Evidence found";
 const GUARANTEE_LOST: &str = "Guarantee lost";
 const NODE_NOT_READY: &str = "Node not ready";
+const SHARED_ARCHIVE: &str = "Shared archive";
 const SITE_LOST: &str = "Site lost";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -76,6 +77,7 @@ impl ClusterHealth {
             _ if self.is_connecting => "and this node is still connecting to its peers".to_owned(),
             0 if available_voter_count == quorum => "but one more failure stops them".to_owned(),
             0 if self.is_history_at_risk => "but the history is at risk".to_owned(),
+            0 if self.is_limited_by_shared_archive() => "but no copy is to spare".to_owned(),
             0 => "but one more failure can stop them".to_owned(),
             count => format!("and survive {}", format_count(count, "more failure")),
         };
@@ -99,7 +101,19 @@ impl ClusterHealth {
         }
     }
 
+    fn is_limited_by_shared_archive(&self) -> bool {
+        self.complete_copy_count < self.complete_node_count
+            && self.complete_copy_count <= self.max_faulty + 1
+    }
+
     fn describe_copies(&self) -> Option<String> {
+        let Self { complete_node_count, complete_copy_count, .. } = *self;
+        if complete_copy_count < complete_node_count {
+            return Some(format!(
+                "Nodes share an archive, so the {complete_node_count} with the whole ledger count as {complete_copy_count}{}.",
+                if self.is_history_at_risk { ": erase no disk" } else { "" }
+            ));
+        }
         let holders = match self.complete_copy_count {
             0 => "No reachable node has".to_owned(),
             1 => "Only 1 reachable node has".to_owned(),
@@ -152,8 +166,11 @@ impl ClusterHealth {
         let impairments = IMPAIRMENTS.iter().map(|impairment| {
             (!self.list_impaired_ids(impairment).is_empty()).then_some(impairment.runbook)
         });
+        let sharing = self.is_limited_by_shared_archive().then_some(SHARED_ARCHIVE);
         let mut runbooks = Vec::new();
-        for runbook in [guarantee, availability].into_iter().chain(impairments).chain([evidence]) {
+        for runbook in
+            [guarantee, availability].into_iter().chain(impairments).chain([evidence, sharing])
+        {
             runbooks.extend(runbook.filter(|runbook| !runbooks.contains(runbook)));
         }
         runbooks

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use nuvale_consensus::NodeState;
 use nuvale_types::fixtures::build_committee;
-use nuvale_types::{Epoch, NodeId};
+use nuvale_types::{Digest, Epoch, NodeId};
 use strum::VariantArray;
 
 use crate::CauseKind::{self, *};
@@ -167,6 +167,31 @@ fn a_node_with_an_incomplete_copy_votes_and_is_ready_only_while_a_copy_is_to_spa
             assert_eq!(get_kind(health), is_at_risk.then_some(kind));
         }
     }
+}
+
+#[test]
+fn nodes_that_share_an_archive_are_one_copy() {
+    for (sharing_count, expected_margin) in [(1, 2), (3, 2), (4, 1), (5, 0), (7, 0)] {
+        let health = assess_after(|_, view| {
+            edit_reports(view, 0..sharing_count, |report| report.archive_id = Some(Digest::ZERO));
+        });
+        let (summary, cluster) = (health.format_summary(), health.cluster.unwrap());
+        assert_eq!(cluster.complete_node_count, 7);
+        assert_eq!(cluster.complete_copy_count, 8 - usize::from(sharing_count));
+        assert_eq!(cluster.tolerated_failure_count, expected_margin);
+        assert_eq!(summary.contains("Runbook: Shared archive"), expected_margin == 0, "{summary}");
+    }
+}
+
+#[test]
+fn a_report_has_the_archive_id_unless_its_recipient_cannot_decode_that() {
+    let report = HealthReport { archive_id: Some(Digest::ZERO), ..Default::default() };
+    let [old_bytes, new_bytes] = ["0.3.0", "0.4.0"].map(|version| {
+        report.encode_for_peer(Some(&HealthReport { version: version.into(), ..report.clone() }))
+    });
+    assert!(nuvale_types::encoding::decode::<HealthReport>(&old_bytes).is_ok());
+    assert_eq!(HealthReport::decode_from_peer(&old_bytes), Some(HealthReport::default()));
+    assert_eq!(HealthReport::decode_from_peer(&new_bytes), Some(report));
 }
 
 #[test]

@@ -37,6 +37,7 @@ struct ClusterSummary {
     committed_size: Option<u64>,
     summary: Option<String>,
     tolerated_failure_count: Option<u32>,
+    complete_node_count: Option<u32>,
     complete_copy_count: Option<u32>,
     is_history_at_risk: bool,
     nodes: Vec<NodeSummary>,
@@ -87,6 +88,7 @@ fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
         committed_size: nodes.iter().filter_map(|node| node.committed_size).max(),
         summary: median.map(|status| status.summary.clone()),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
+        complete_node_count: median.and_then(|status| status.complete_node_count),
         complete_copy_count: median.and_then(|status| status.complete_copy_count),
         is_history_at_risk: median.is_some_and(|status| status.is_history_at_risk),
         nodes,
@@ -103,6 +105,7 @@ fn find_median_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
             status.tolerated_failure_count,
             !status.is_history_at_risk,
             status.complete_copy_count,
+            status.complete_node_count,
             status.cause.is_none(),
         )
     });

@@ -37,6 +37,7 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
         cause: health.cause.as_ref().map(|cause| cause.message.clone()).unwrap_or_default(),
         summary: health.format_summary(),
         tolerated_failure_count: cluster.map(|cluster| cluster.tolerated_failure_count as u32),
+        complete_node_count: cluster.map(|cluster| cluster.complete_node_count as u32),
         complete_copy_count: cluster.map(|cluster| cluster.complete_copy_count as u32),
         is_history_at_risk: cluster.is_some_and(|cluster| cluster.is_history_at_risk),
         unavailable_node_ids: unavailable_ids.map(|node_id| node_id.0.into()).collect(),

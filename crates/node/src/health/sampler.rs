@@ -12,7 +12,6 @@ use nuvale_health::{
 };
 use nuvale_storage::Ledger;
 use nuvale_types::NodeId;
-use nuvale_types::encoding::{decode, encode};
 use prometheus_client::metrics::gauge::Gauge;
 
 use super::probe::{DiskState, Probe};
@@ -77,7 +76,9 @@ impl Sampler {
             committee: &committee,
             connected_ids: peers.list_connected().into_iter().chain([node_id]).collect(),
             reports: encoded_reports
-                .filter_map(|(peer_id, encoded)| Some((peer_id, decode(&encoded).ok()?)))
+                .filter_map(|(peer_id, encoded)| {
+                    Some((peer_id, HealthReport::decode_from_peer(&encoded)?))
+                })
                 .collect(),
             broken_enclave_ids: (sources.evidence.summarize_evidence(&sources.ledger.get_epochs()))
                 .into_iter()
@@ -91,7 +92,7 @@ impl Sampler {
         let routing = sources.settings.derive_consensus_settings(&committee).vote_routing;
         let receives_all_votes = routing == VoteRouting::All || status.leader_id == node_id;
         let report = self.build_report(&view, &measurements, &activity, receives_all_votes, now);
-        self.send_report(peers, &view.connected_ids, &report, now);
+        self.send_report(peers, &view, &report, now);
         view.reports.insert(node_id, report);
         sources.ledger.retain_blocks_after(self.find_min_voter_size(&view));
         view.assess_health(&measurements)
@@ -153,6 +154,7 @@ impl Sampler {
             is_archive_failing: storage.archive.is_some_and(|archive| archive.is_failing),
             archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
                 .map_or(Duration::ZERO, |start| start.elapsed()),
+            archive_id: storage.archive.and_then(|archive| archive.archive_id),
         }
     }
 
@@ -194,7 +196,7 @@ impl Sampler {
     fn send_report(
         &mut self,
         peers: &Peers,
-        connected_ids: &BTreeSet<NodeId>,
+        view: &ClusterView,
         report: &HealthReport,
         now: Timestamp,
     ) {
@@ -202,10 +204,10 @@ impl Sampler {
             (self.sent_report, self.sent_at) = (report.clone(), now);
             self.recipient_ids.clear();
         }
-        let frame = Frame::Health(encode(report).into());
-        for &peer_id in connected_ids.difference(&self.recipient_ids) {
-            peers.send_frame(peer_id, Channel::Control, frame.clone());
+        for &peer_id in view.connected_ids.difference(&self.recipient_ids) {
+            let frame = Frame::Health(report.encode_for_peer(view.reports.get(&peer_id)).into());
+            peers.send_frame(peer_id, Channel::Control, frame);
         }
-        self.recipient_ids.clone_from(connected_ids);
+        self.recipient_ids.clone_from(&view.connected_ids);
     }
 }

@@ -1,5 +1,6 @@
 //! Clusters whose history is in an archive.
 
+mod copies;
 mod outage;
 mod retention;
 mod s3;
