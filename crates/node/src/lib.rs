@@ -27,6 +27,7 @@ mod enclave;
 mod epoch_discovery;
 mod events;
 mod full_disk;
+mod handshakes;
 mod health;
 mod identity;
 mod ingress;

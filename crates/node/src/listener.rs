@@ -5,10 +5,9 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context as _;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use nuvale_api::sockets::accept_socket;
@@ -18,16 +17,19 @@ use nuvale_types::PublicKey;
 use rustls::ServerConfig;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, server};
+use tokio_rustls::{LazyConfigAcceptor, server};
 
 use crate::descriptors::MAX_MONITOR_CONNECTIONS;
+use crate::handshakes::{HandshakeProgress, Handshakes};
 use crate::threads::DedicatedRuntime;
 
-/// While most handshakes are in use, a connection that has sent nothing for this long is closed.
-const FIRST_BYTE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A connection that has proved no key yet.
+pub struct AcceptedSocket {
+    pub stream: TcpStream,
+    progress: Arc<HandshakeProgress>,
+}
 
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
 pub type BufferedSocket = BufReader<TcpStream>;
@@ -86,38 +88,45 @@ pub fn accept_connections<T: Send + 'static, F: Future<Output = Option<T>> + Sen
     listener: TcpListener,
     max_handshakes: usize,
     runtime: DedicatedRuntime,
-    handshake: impl Fn(TcpStream) -> F + Send + Sync + 'static,
+    handshake: impl Fn(AcceptedSocket) -> F + Send + Sync + 'static,
 ) -> impl Stream<Item = T> {
-    let sockets = futures::stream::unfold(listener, async |listener| {
-        Some((accept_socket(&listener).await, listener))
-    });
-    let (handshake, slots) = (Arc::new(handshake), Arc::new(Semaphore::new(max_handshakes)));
-    let start_handshake = move |socket: TcpStream| {
-        let (handshake, slots) = (handshake.clone(), slots.clone());
-        let handshake = async move {
-            let _slot = slots.try_acquire();
-            while timeout(FIRST_BYTE_TIMEOUT, socket.peek(&mut [0])).await.is_err() {
-                if slots.available_permits() < max_handshakes / 2 {
-                    return None;
+    // One accepted socket waits for a slot.
+    let state =
+        (listener, runtime, handshake, Handshakes::new(max_handshakes - 1), None::<TcpStream>);
+    futures::stream::unfold(state, async |mut state| {
+        let (listener, runtime, handshake, handshakes, waiting_socket) = &mut state;
+        loop {
+            if let Some(stream) = waiting_socket.take_if(|_| handshakes.has_free_slot()) {
+                let source = stream.peer_addr().ok().map(|address| address.ip());
+                handshakes.start_handshake(source, runtime.get_handle(), |progress| {
+                    let handshake = handshake(AcceptedSocket { stream, progress });
+                    timeout(HANDSHAKE_TIMEOUT, handshake).map(|result| result.ok()?)
+                });
+            } else if waiting_socket.is_some() {
+                handshakes.evict_handshake();
+            }
+            let is_slot_awaited = waiting_socket.is_some();
+            tokio::select! {
+                socket = accept_socket(listener), if !is_slot_awaited => *waiting_socket = Some(socket),
+                result = handshakes.wait_for_change(is_slot_awaited) => {
+                    if let Some(connection) = result {
+                        return Some((connection, state));
+                    }
                 }
             }
-            handshake(socket).await
-        };
-        runtime.get_handle().spawn(timeout(HANDSHAKE_TIMEOUT, handshake))
-    };
-    sockets
-        .map(start_handshake)
-        .buffer_unordered(max_handshakes)
-        .filter_map(async |outcome| outcome.ok()?.ok()?)
+        }
+    })
 }
 
 /// Returns the key that the other side has proved, and the connection.
 pub async fn accept_tls(
     tls: Arc<ServerConfig>,
-    socket: TcpStream,
+    AcceptedSocket { stream, progress }: AcceptedSocket,
     buffer_bytes: usize,
 ) -> io::Result<(PublicKey, server::TlsStream<BufferedSocket>)> {
-    let stream = TlsAcceptor::from(tls).accept(buffer_socket(socket, buffer_bytes)?).await?;
+    let hello = LazyConfigAcceptor::new(Default::default(), buffer_socket(stream, buffer_bytes)?);
+    let hello = progress.await_hello(hello).await?;
+    let stream = progress.await_finish(hello.into_stream(tls)).await?;
     Ok((get_peer_key(stream.get_ref().1).expect("the handshake requires a key"), stream))
 }
 

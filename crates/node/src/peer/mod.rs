@@ -21,7 +21,7 @@ use nuvale_flow::peer::Channel;
 use nuvale_storage::Ledger;
 use nuvale_types::{LedgerId, PublicKey};
 use rustls::ServerConfig;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 pub use self::connection::Connector;
 pub use self::frame::Frame;
@@ -30,7 +30,7 @@ pub use self::inbound::{Inbound, JoinHandler};
 use self::link::SOCKET_BUFFER_BYTES;
 pub use self::readers::{OpenConnection, PeerInputs, PeerReaders, QueuePermit, ReaderMailbox};
 pub use self::topology::Peers;
-use crate::listener::{accept_connections, accept_tls};
+use crate::listener::{AcceptedSocket, accept_connections, accept_tls};
 use crate::membership::Membership;
 use crate::threads::DedicatedRuntime;
 
@@ -94,8 +94,8 @@ struct Acceptor {
 }
 
 impl Acceptor {
-    async fn accept_connection(self: Arc<Self>, socket: TcpStream) -> Option<()> {
-        let address = socket.peer_addr().ok()?;
+    async fn accept_connection(self: Arc<Self>, socket: AcceptedSocket) -> Option<()> {
+        let address = socket.stream.peer_addr().ok()?;
         let accepted = accept_tls(self.tls.clone(), socket, SOCKET_BUFFER_BYTES).await;
         let (key, mut stream) =
             accepted.map_err(|error| self.log.log_error(address, &error.into())).ok()?;
