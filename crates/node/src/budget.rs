@@ -47,6 +47,8 @@ impl From<BudgetExceeded> for tonic::Status {
 
 pub struct Account {
     budget: Arc<Budget>,
+    /// Each charge also counts against this account of an enclosing budget.
+    parent: Option<Arc<Account>>,
     used: AtomicUsize,
     /// The reservations that wait, oldest first. A task grants them for as long as there are any.
     waiters: Mutex<VecDeque<(usize, oneshot::Sender<Charge>)>>,
@@ -61,23 +63,49 @@ pub struct Charge {
 
 impl Account {
     pub fn open(budget: &Arc<Budget>) -> Arc<Self> {
+        Self::open_nested(budget, None)
+    }
+
+    /// `budget` limits one use of the resource that `enclosing` divides.
+    pub fn open_nested(budget: &Arc<Budget>, enclosing: Option<&Arc<Budget>>) -> Arc<Self> {
         Arc::new(Self {
             budget: budget.clone(),
+            parent: enclosing.map(Self::open),
             used: AtomicUsize::new(0),
             waiters: Mutex::default(),
             released: Notify::new(),
         })
     }
 
-    /// Threads that charge at the same instant may each exceed the share by their own amount.
-    fn check_share(&self, amount: usize, divisor: usize) -> Result<(), BudgetExceeded> {
-        let Budget { unit, capacity, share_divisor, min_share, reserved, ref used, .. } =
-            *self.budget;
+    /// What the account may hold once `amount` more is charged.
+    fn compute_share(&self, amount: usize, divisor: usize) -> usize {
+        let Budget { capacity, share_divisor, min_share, reserved, ref used, .. } = *self.budget;
         let free = capacity.saturating_sub(used.get() as usize + amount);
-        let requested = self.used.load(Ordering::Relaxed) + amount;
         let share =
             (free.saturating_sub(reserved) / share_divisor / divisor).max(min_share.min(free));
+        self.parent
+            .as_ref()
+            .map_or(share, |parent| share.min(parent.compute_share(amount, divisor)))
+    }
+
+    /// Threads that charge at the same instant may each exceed the share by their own amount.
+    fn check_share(&self, amount: usize, divisor: usize) -> Result<(), BudgetExceeded> {
+        let (unit, share) = (self.budget.unit, self.compute_share(amount, divisor));
+        let requested = self.used.load(Ordering::Relaxed) + amount;
         (requested <= share).then_some(()).ok_or(BudgetExceeded { unit, requested, share })
+    }
+
+    /// Reduces `amount` to a reservation that waits for no release by another account.
+    pub fn limit_reservation(&self, amount: usize) -> usize {
+        amount.min(self.compute_share(0, 2) / 2)
+    }
+
+    /// Whether the account should release what it does not need: it holds over half of its share, or
+    /// all accounts hold over two thirds of the budget without its reserve.
+    pub fn is_under_pressure(&self) -> bool {
+        let Budget { capacity, reserved, ref used, .. } = *self.budget;
+        2 * self.used.load(Ordering::Relaxed) > self.compute_share(0, 1)
+            || 3 * used.get() as usize > 2 * (capacity - reserved)
     }
 
     pub fn create_empty_charge(self: &Arc<Self>) -> Charge {
@@ -151,14 +179,17 @@ impl Charge {
     }
 
     fn set_amount(&mut self, amount: usize) {
-        let (account, previous) = (&self.account, std::mem::replace(&mut self.amount, amount));
-        if amount > previous {
-            account.used.fetch_add(amount - previous, Ordering::Relaxed);
-            account.budget.used.inc_by((amount - previous) as i64);
-        } else if amount < previous {
-            account.used.fetch_sub(previous - amount, Ordering::Relaxed);
-            account.budget.used.dec_by((previous - amount) as i64);
-            account.released.notify_one();
+        let previous = std::mem::replace(&mut self.amount, amount);
+        for account in std::iter::successors(Some(&self.account), |account| account.parent.as_ref())
+        {
+            if amount > previous {
+                account.used.fetch_add(amount - previous, Ordering::Relaxed);
+                account.budget.used.inc_by((amount - previous) as i64);
+            } else if amount < previous {
+                account.used.fetch_sub(previous - amount, Ordering::Relaxed);
+                account.budget.used.dec_by((previous - amount) as i64);
+                account.released.notify_one();
+            }
         }
     }
 }
@@ -213,6 +244,18 @@ mod tests {
         let budget = build_budget_with_reserve(300, 30_000);
         let _charges: Vec<_> = (0..100).map(|_| fill_account(&Account::open(&budget))).collect();
         assert!(Account::open(&budget).wait_for_charge(300).now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_nested_budget_leaves_the_rest_to_other_accounts() {
+        let (budget, (used, refusals)) = (build_budget(), Default::default());
+        let nested = Arc::new(Budget { capacity: 40_000, used, refusals, ..*budget });
+        let fill = |_| fill_account(&Account::open_nested(&nested, Some(&budget)));
+        let charges: Vec<_> = (0..400).map(fill).collect();
+        assert!((39_000..40_000).contains(&budget.used.get()));
+        assert!(Account::open(&budget).try_charge(5000).is_ok());
+        drop(charges);
+        assert_eq!((budget.used.get(), nested.used.get()), (0, 0));
     }
 
     #[tokio::test]

@@ -143,6 +143,11 @@ impl Call {
         })
     }
 
+    /// Shortens a page while other keys hold most of the memory, so that it need not wait for them.
+    pub fn limit_page_bytes(&self, max_bytes: usize) -> usize {
+        self.caller.responses.limit_reservation(max_bytes)
+    }
+
     /// Runs `read` in the read pool, within the caller's share of it. It starts once the caller has
     /// taken enough of its responses to be given one of `max_bytes`. The caller controls that delay, so its
     /// role is checked again afterwards. The committee changes before a block of its epoch is readable.

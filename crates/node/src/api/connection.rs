@@ -25,7 +25,10 @@ const CLIENT_MEMORY_BYTES: usize = 352 << 20;
 /// A longest submission of the SDK, a read of four entries, or a few connections.
 const MIN_SHARE_BYTES: usize = 384 << 10;
 const RESERVED_BYTES: usize = 96 << 20;
-/// One account may hold up to 64 MiB, and the three accounts of one key 148 MiB.
+/// Connections last for as long as their clients want, so they leave 56 MiB beyond the reserve. That gives
+/// a share for the longest request or block.
+const SESSION_MEMORY_BYTES: usize = CLIENT_MEMORY_BYTES - (56 << 20);
+/// One account may hold up to 64 MiB.
 const MEMORY_SHARE_DIVISOR: usize = 3;
 /// What a connection's socket and TLS buffers are charged.
 const CONNECTION_COST_BYTES: usize = 32 << 10;
@@ -48,6 +51,8 @@ pub struct Caller {
 pub struct ConnectionTable {
     descriptors: Arc<Budget>,
     memory: Arc<Budget>,
+    /// A part of `memory`.
+    session_memory: Arc<Budget>,
     callers: HashMap<[u8; 32], Arc<Caller>>,
 }
 
@@ -68,6 +73,13 @@ impl ConnectionTable {
                 (MIN_SHARE_BYTES, RESERVED_BYTES),
                 bytes,
             ),
+            session_memory: build_budget(
+                "bytes",
+                SESSION_MEMORY_BYTES,
+                MEMORY_SHARE_DIVISOR,
+                (MIN_SHARE_BYTES, RESERVED_BYTES),
+                Default::default(),
+            ),
             callers: HashMap::default(),
         }
     }
@@ -82,7 +94,7 @@ impl ConnectionTable {
             Arc::new(Caller {
                 key,
                 descriptors: Account::open(&self.descriptors),
-                sessions: Account::open(&self.memory),
+                sessions: Account::open_nested(&self.session_memory, Some(&self.memory)),
                 requests: Account::open(&self.memory),
                 responses: Account::open(&self.memory),
                 reads: ReadShare::new(MAX_READS_PER_KEY),

@@ -18,6 +18,7 @@ use tonic::Status;
 
 use super::call::{Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
+use super::idle::IdleTimer;
 use super::read;
 use super::read_pool::lower_thread_priority;
 use crate::budget::Charge;
@@ -48,7 +49,15 @@ pub async fn serve_framed_reads(
     frames.send(FramedReadResponse::default()).await?;
     let (reads, cancellations) = Default::default();
     let charge = caller.responses.create_empty_charge();
-    let mut session = Session { served, caller, frames, charge, reads, cancellations };
+    let mut session = Session {
+        served,
+        caller,
+        frames,
+        charge,
+        reads,
+        cancellations,
+        idle_timer: IdleTimer::new(),
+    };
     poll_fn(|task| session.poll_until_closed(task)).await
 }
 
@@ -77,6 +86,7 @@ struct Session {
     reads: FuturesUnordered<BoxFuture<'static, FramedReadResponse>>,
     /// One for each of `reads`, by request ID.
     cancellations: HashMap<u32, AbortHandle>,
+    idle_timer: IdleTimer,
 }
 
 impl Session {
@@ -89,7 +99,9 @@ impl Session {
                 Poll::Ready(None) => return Poll::Ready(Ok(())),
                 Poll::Pending => {
                     ready!(self.poll_flush(task))?;
-                    return Poll::Pending;
+                    let has_expired = self.reads.is_empty()
+                        && self.idle_timer.poll_expiration(task, &self.caller.sessions);
+                    return if has_expired { Poll::Ready(Ok(())) } else { Poll::Pending };
                 }
             }
         }
@@ -104,6 +116,7 @@ impl Session {
             let Poll::Ready(Some(response)) = self.reads.poll_next_unpin(task) else {
                 return Poll::Ready(Ok(()));
             };
+            self.idle_timer.record_activity();
             self.cancellations.remove(&response.request_id);
             self.frames.start_send_unpin(response)?;
             let buffered_bytes = self.frames.write_buffer().len();

@@ -31,6 +31,7 @@ use super::append::start_append;
 use super::call::{Call, ServedLedger};
 use super::connection::{Caller, ClientConnection};
 use super::grpc_requests::{GrpcRequests, PREFIX_BYTES};
+use super::idle::IdleTimer;
 use super::message::{TRANSFER_TIMEOUT, charge_response, decode_append_request};
 use crate::ingress::Ingress;
 
@@ -79,13 +80,14 @@ impl<S: UnaryService> GrpcServer<S> {
         let (caller, is_write_blocked) =
             (connection.caller.clone(), connection.is_write_blocked.clone());
         let mut charge = caller.sessions.try_charge(HTTP2_COST_BYTES)?;
-        let mut connection = Builder::new()
+        let handshake = Builder::new()
             .initial_window_size(CALL_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .handshake(connection)
-            .await?;
+            .handshake(connection);
+        let mut connection = tokio::time::timeout(TRANSFER_TIMEOUT, handshake).await??;
+        let (mut idle_timer, mut is_closing) = (IdleTimer::new(), false);
         // A call that has ended occupies memory until its last frame is written.
         let (mut calls, mut unwritten_call_count) = (JoinSet::new(), 0);
         poll_fn(|task| {
@@ -99,6 +101,16 @@ impl<S: UnaryService> GrpcServer<S> {
                 }
                 let call_count = calls.len() + unwritten_call_count;
                 charge.try_resize(HTTP2_COST_BYTES + call_count * CALL_COST_BYTES)?;
+                if call_count > 0 || accepted.is_ready() {
+                    idle_timer.record_activity();
+                } else if idle_timer.poll_expiration(task, &caller.sessions) {
+                    // GOAWAY loses no call that is on its way. A client that ignores it is disconnected.
+                    if std::mem::replace(&mut is_closing, true) {
+                        return Poll::Ready(Ok(()));
+                    }
+                    connection.graceful_shutdown();
+                    continue;
+                }
                 let Some((request, responder)) = std::task::ready!(accepted) else {
                     return Poll::Ready(Ok(()));
                 };

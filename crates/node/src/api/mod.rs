@@ -8,6 +8,7 @@ mod framed;
 mod framed_reads;
 mod grpc;
 mod grpc_requests;
+mod idle;
 mod intake;
 mod message;
 mod read;

@@ -87,11 +87,12 @@ impl Prefix {
 async fn read_page<T: Send + 'static>(
     call: &Call,
     leaf_count: u64,
+    page_bytes: usize,
     read: impl Read<T>,
 ) -> Result<T, Status> {
     let limits = call.served.membership.get_committee().configuration().limits;
     let max_bytes = leaf_count.saturating_mul(limits.max_entry_bytes.into());
-    let max_bytes = MAX_PROOF_BYTES + MAX_PAGE_BYTES.min(max_bytes as usize);
+    let max_bytes = MAX_PROOF_BYTES + page_bytes.min(max_bytes as usize);
     match leaf_count <= MAX_BRIEF_PAGE_LEAVES {
         true => call.read_briefly(max_bytes, read).await,
         false => call.read_ledger(max_bytes, read).await,
@@ -122,10 +123,11 @@ pub async fn read(call: Call, request: proto::ReadRequest) -> Result<proto::Read
     let start = from_position.min(prefix.size);
     let leaf_count = max_count.min(prefix.size - start);
     let visible_start = get_visible_start(&call);
-    read_page(&call, leaf_count, move |reader| {
+    let page_bytes = call.limit_page_bytes(MAX_PAGE_BYTES);
+    read_page(&call, leaf_count, page_bytes, move |reader| {
         let is_visible =
             |member_id, position| Call::may_read(role, member_id) && position >= visible_start;
-        let leaves = reader.read_leaves(start..start + leaf_count, MAX_PAGE_BYTES, is_visible)?;
+        let leaves = reader.read_leaves(start..start + leaf_count, page_bytes, is_visible)?;
         let run = start..start + leaves.len() as u64;
         let prefix = prefix.omit_archived_proof(reader, request.accepts_omitted_proof)?;
         Ok(proto::ReadResponse {
@@ -172,9 +174,10 @@ pub async fn read_stream(
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
+    let page_bytes = call.limit_page_bytes(MAX_PAGE_BYTES);
     let prove_page = move |reader: LedgerReader<'_>, prefix: &Prefix| {
         let mut entries =
-            reader.read_stream(stream, from_sequence, max_count, MAX_PAGE_BYTES, prefix.size)?;
+            reader.read_stream(stream, from_sequence, max_count, page_bytes, prefix.size)?;
         let groups = match request.with_earliest_certificates {
             true => certify_entries(reader, &mut entries)?,
             false => Vec::new(),
@@ -212,8 +215,8 @@ pub async fn read_stream(
         }
     };
     let response = match request.with_earliest_certificates {
-        true => call.read_ledger(MAX_PAGE_BYTES, read).await?,
-        false => read_page(&call, max_count, read).await?,
+        true => call.read_ledger(page_bytes, read).await?,
+        false => read_page(&call, max_count, page_bytes, read).await?,
     };
     call.require(
         response.runs.iter().all(|run| run.first_position >= visible_start.0),
@@ -322,6 +325,7 @@ pub async fn read_blocks(
     let (epoch, from_height) = (Epoch(request.epoch), Height(request.from_height));
     let max_count = request.max_block_count.into();
     let max_bytes = if max_count == 0 { DEFAULT_BLOCK_PAGE_BYTES } else { MAX_BLOCK_PAGE_BYTES };
+    let max_bytes = call.limit_page_bytes(max_bytes);
     let page = call
         .read_ledger(max_bytes, move |reader| {
             reader.ledger().read_limited_blocks(epoch, from_height, max_count, max_bytes)

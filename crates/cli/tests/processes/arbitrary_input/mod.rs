@@ -4,6 +4,7 @@
 
 mod clients;
 mod framed_reads;
+mod idle_connections;
 pub mod peers;
 mod resources;
 mod revocation;

@@ -202,7 +202,10 @@ async fn waiting_framed_reads_are_charged_and_refused_above_the_share() {
     wait_for_memory(&cluster, |bytes| bytes < MIB).await;
 }
 
-fn spawn_limited_node(cluster: &TestCluster, descriptor_limit: usize) -> tokio::process::Child {
+pub(super) fn spawn_limited_node(
+    cluster: &TestCluster,
+    descriptor_limit: usize,
+) -> tokio::process::Child {
     let mut command = Command::new("sh");
     command.args(["-c", &format!(r#"ulimit -n {descriptor_limit}; exec "$@""#), "sh", EXECUTABLE]);
     command.args(cluster.build_node_command(NODE_ID).get_args()).stderr(Stdio::piped());
