@@ -4,6 +4,8 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -14,6 +16,7 @@ use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
 use rustix::process::{WaitOptions, wait};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::{ClassifyError, UsageError};
 use crate::options::ClusterDirectoryOption;
@@ -86,11 +89,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .thread_name("network")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(async { run_node(options, listen_for_shutdown()?).await });
+    let shutdown = runtime.block_on(async { listen_for_shutdown() })?;
+    // Tokio's handlers outlive its runtime, and would consume a signal that precedes the restart.
+    let [has_signal, is_restarting] = <[Arc<AtomicBool>; 2]>::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, has_signal.clone())?;
+        signal_hook::flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
+    }
+    let outcome = runtime.block_on(run_node(options, shutdown));
     runtime.shutdown_background();
     match outcome {
         Ok(NodeExit::Stop) => Ok(()),
-        Ok(NodeExit::Restart) => restart_process(),
+        Ok(NodeExit::Restart) => {
+            is_restarting.store(true, Ordering::SeqCst);
+            if has_signal.load(Ordering::SeqCst) { Ok(()) } else { restart_process() }
+        }
         Err(error) if is_usage_error(&error) => Err(UsageError(error).into()),
         Err(error) => Err(error),
     }

@@ -359,3 +359,28 @@ async fn joining_takes_equally_long_at_ledger_sizes_a_factor_of_10_apart() {
         eprintln!("appends: {}", load.await.unwrap());
     }
 }
+
+#[tokio::test]
+async fn sigterm_ends_a_node_that_is_about_to_restart_from_its_snapshot() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(3));
+    (0..3).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    let receipts = cluster.append_lines(OLD_MEMBER, &"entry\n".repeat(OLD_ENTRY_COUNT)).await;
+    let _load = Load::start_after(&cluster, receipts).await;
+    write_settings(&cluster, node_id, Backfill::Running);
+    // The node inherits a child that lives as long as it does, and waits for that child before its restart.
+    let script = r#"tail --pid $$ -f /dev/null >/dev/null 2>&1 & exec "$@""#;
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", script, "sh", crate::support::EXECUTABLE]);
+    command
+        .args(cluster.build_node_command(node_id).get_args())
+        .stderr(std::process::Stdio::piped());
+    let node = command.kill_on_drop(true).spawn().unwrap();
+    wait_until("the node has adopted a snapshot and closed its port", async || {
+        cluster.get_directory().path().join("nodes/3/data/log/join.snapshot").exists()
+            && std::net::TcpStream::connect(&cluster.get_genesis().nodes[3].client_address).is_err()
+    })
+    .await;
+    let pid = rustix::process::Pid::from_raw(node.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    crate::support::Outcome::collect(node).await.expect_exit_code(0);
+}
