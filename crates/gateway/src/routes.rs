@@ -46,6 +46,8 @@ pub struct Gateway {
     pub(crate) metrics: Metrics,
     pub(crate) readiness: Readiness,
     token: Token,
+    /// Admits only `/metrics`.
+    metrics_token: Option<Token>,
 }
 
 impl Gateway {
@@ -53,6 +55,7 @@ impl Gateway {
         client: Client,
         checkpoint_saver: Box<dyn SaveCheckpoint>,
         token: Token,
+        metrics_token: Option<Token>,
         timeout: Duration,
     ) -> Self {
         Self {
@@ -64,6 +67,7 @@ impl Gateway {
             metrics: Metrics::new(),
             readiness: Readiness::default(),
             token,
+            metrics_token,
         }
     }
 }
@@ -119,6 +123,12 @@ async fn require_token(
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let metrics_token =
+        gateway.metrics_token.as_ref().filter(|_| request.uri().path() == "/metrics");
+    if header.zip(metrics_token).is_some_and(|(header, token)| token.matches_header(header)) {
+        // Its connection stays replaceable, so this token cannot lock applications out.
+        return Ok(next.run(request).await);
+    }
     if !header.is_some_and(|header| gateway.token.matches_header(header)) {
         return Err(ErrorCode::InvalidToken
             .with_message("expected `Authorization: Bearer` with the content of the token file"));

@@ -10,6 +10,7 @@ use nuvale_api::files::create_file;
 use nuvale_types::{Digest, generate_random_bytes};
 
 /// Holds a digest, so the duration of a comparison discloses nothing about the token.
+#[derive(PartialEq, Eq)]
 pub struct Token(Digest);
 
 impl Token {

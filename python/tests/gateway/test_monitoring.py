@@ -70,3 +70,15 @@ def test_an_unread_log_blocks_no_request(shared_cluster: LocalCluster) -> None:
             assert {gateway.send_request("GET", "/streams").status for _ in range(1000)} == {401}
         finally:
             process.kill()
+
+
+def test_the_metrics_token_admits_only_the_metrics(
+    shared_cluster: LocalCluster, stream_id: int
+) -> None:
+    token_file = shared_cluster.directory / f"metrics-{stream_id}.token"
+    gateway = Gateway(shared_cluster, options=["--metrics-token-file", token_file]).start_process()
+    headers = {"Authorization": f"Bearer {token_file.read_text()}"}
+    assert gateway.send_request("GET", "/metrics", headers=headers, prefix="").status == 200
+    assert gateway.put_entry(stream_id, 0, b"entry", headers=headers).status == 401
+    for path in ("/v1/entries", f"/v1/streams/{stream_id}/entries", "/metrics/../v1/entries"):
+        assert gateway.send_request("GET", path, headers=headers, prefix="").status == 401

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Holds the bearer token. If it is missing, it is created with a random one
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// Holds a second token, which admits only /metrics. It is created in the same way
+    #[arg(long, value_name = "FILE")]
+    metrics_token_file: Option<PathBuf>,
     /// Serve HTTPS with this certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -45,7 +48,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { listen, token_file, tls_certificate, tls_key, client } = arguments;
+    let Arguments { listen, token_file, metrics_token_file, tls_certificate, tls_key, client } =
+        arguments;
     let tls = match tls_certificate.zip(tls_key) {
         Some((certificate, key)) => load_tls_acceptor(&certificate, &key).map(Some),
         None if listen.ip().to_canonical().is_loopback() => Ok(None),
@@ -57,14 +61,25 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let tls = tls.or_usage_error()?;
     let session = Session::open(&client).await?;
     let token = Token::load_or_create(&token_file).or_usage_error()?;
+    let metrics_token =
+        metrics_token_file.as_deref().map(Token::load_or_create).transpose().or_usage_error()?;
+    if metrics_token.as_ref() == Some(&token) {
+        return Err(anyhow!("--metrics-token-file and --token-file hold the same token"))
+            .or_usage_error();
+    }
     let listener = TcpListener::bind(listen).await;
     let listener =
         listener.with_context(|| format!("cannot listen on {listen}")).or_usage_error()?;
 
     let ledger_client = session.client.clone();
     let (checkpoint_saver, saving) = CheckpointSaver::new(session)?;
-    let gateway =
-        Gateway::new(ledger_client, Box::new(checkpoint_saver), token, client.timeout.duration);
+    let gateway = Gateway::new(
+        ledger_client,
+        Box::new(checkpoint_saver),
+        token,
+        metrics_token,
+        client.timeout.duration,
+    );
     let (router, shutdown) = (build_router(Arc::new(gateway)), listen_for_shutdown()?);
     let scheme = if tls.is_some() { "https" } else { "http" };
     print_progress(format_args!("listening on {scheme}://{}", listener.local_addr()?));
