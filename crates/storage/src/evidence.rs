@@ -2,6 +2,7 @@ use std::path::{Path, PathBuf};
 
 use nuvale_types::{EpochChain, Evidence, VerifiedEvidence};
 
+use crate::error::IoContext;
 use crate::{StorageError, file};
 
 const EVIDENCE_MAGIC: [u8; 8] = *b"NUVALEVD";
@@ -54,10 +55,13 @@ impl EvidenceStore {
     }
 }
 
-/// Reads the undamaged evidence of a data directory, without verifying it or changing any file.
+/// Reads the evidence of a data directory, without verifying it or changing any file. Damage is an error.
 pub fn read_stored_evidence(data_directory: &Path) -> Result<Vec<Evidence>, StorageError> {
     let files = read_evidence_files(&data_directory.join(EVIDENCE_DIRECTORY))?;
-    Ok(files.into_iter().filter_map(|(_, evidence)| evidence).collect())
+    let require_content = |(path, evidence): (PathBuf, Option<Evidence>)| {
+        evidence.ok_or(std::io::ErrorKind::InvalidData).context("read", &path)
+    };
+    files.into_iter().map(require_content).collect()
 }
 
 /// The content of a damaged file is `None`.
@@ -71,4 +75,19 @@ fn read_evidence_files(directory: &Path) -> Result<Vec<(PathBuf, Option<Evidence
         Ok((path, evidence))
     };
     paths.into_iter().map(read_file).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_evidence_file_does_not_count_as_absent() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let directory = data_directory.path().join(EVIDENCE_DIRECTORY);
+        std::fs::create_dir(&directory).unwrap();
+        assert!(read_stored_evidence(data_directory.path()).unwrap().is_empty());
+        std::fs::write(directory.join("epoch-0-node-0-kind-0.evidence"), [0; 64]).unwrap();
+        assert!(read_stored_evidence(data_directory.path()).is_err());
+    }
 }
