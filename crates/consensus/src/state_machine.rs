@@ -18,6 +18,7 @@ pub trait StateMachine: Send {
     fn get_deadline(&self) -> Timestamp;
     fn get_status(&self) -> Status;
     fn is_peer_paused(&self, peer: NodeId) -> bool;
+    fn has_stored_statements(&self, received_by: Timestamp) -> bool;
 
     /// Selects a behavior by name. An honest replica has none.
     fn set_behavior(&mut self, _name: &str) -> Result<(), String> {
@@ -59,5 +60,9 @@ impl StateMachine for Replica {
 
     fn is_peer_paused(&self, peer: NodeId) -> bool {
         self.is_peer_paused(peer)
+    }
+
+    fn has_stored_statements(&self, received_by: Timestamp) -> bool {
+        self.has_stored_statements(received_by)
     }
 }

@@ -7,6 +7,8 @@ use nuvale_flow::peer::{ConnectionId, InputQueue};
 
 /// How long a stopping node keeps running, so that the next view starts with its help.
 const HANDOVER_TIME: Duration = Duration::from_millis(200);
+/// How much longer it waits for the statement store (P5), whose disk may be full or hung.
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Above the rounding of two clock readings.
 const WALL_CLOCK_TOLERANCE_MS: u64 = 2;
 
@@ -105,9 +107,11 @@ impl<Machine: StateMachine + ?Sized, Permit> ConsensusStage<Machine, Permit> {
         if has_input { now } else { self.replica.get_deadline() }
     }
 
-    /// Whether the handover after [`Input::Shutdown`] is over.
+    /// Whether the handover after [`Input::Shutdown`] is over, and its statements are stored.
     pub fn has_stopped(&self, now: Timestamp) -> bool {
-        self.stop_at.is_some_and(|stop_at| now >= stop_at)
+        self.stop_at.is_some_and(|stop_at| {
+            self.replica.has_stored_statements(stop_at) || now >= stop_at + STORE_TIMEOUT
+        })
     }
 
     fn perform_outputs<Host: ConsensusHost>(&mut self, host: &mut Host) -> Result<(), Host::Error> {

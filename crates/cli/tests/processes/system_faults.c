@@ -46,6 +46,10 @@ static int has_path_suffix(int descriptor, const char *suffix) {
 // that of TEST_HUNG_COUNTER_FILE does. While that of
 // TEST_FULL_DISK_FILE exists, only short files are written, and the counter within its allocated space.
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    // A write of the statement store takes 0.5 s while the file that TEST_SLOW_STATEMENTS_FILE names exists.
+    if (is_fault_active("TEST_SLOW_STATEMENTS_FILE") && has_path_suffix(descriptor, "/statements.journal")) {
+        usleep(500000);
+    }
     while ((is_fault_active("TEST_HUNG_LOG_FILE") && has_path_suffix(descriptor, ".segment")) ||
            (is_fault_active("TEST_HUNG_COUNTER_FILE") && has_path_suffix(descriptor, "/counter"))) {
         usleep(10000);

@@ -89,6 +89,26 @@ async fn a_failed_sync_of_the_statement_store_stops_the_node_and_keeps_its_files
     assert!(fs::read(&journal_file).unwrap().starts_with(&durable_records));
 }
 
+#[tokio::test]
+async fn a_clean_stop_waits_until_the_received_statements_are_stored() {
+    let mut cluster = TestCluster::create(4).await;
+    let directory = cluster.get_directory().path().to_owned();
+    cluster.node_variables =
+        [("LD_PRELOAD", &build_fault_library(&cluster)), ("TEST_SLOW_STATEMENTS_FILE", &directory)]
+            .map(|(name, path)| (name.into(), Some(path.display().to_string())))
+            .into();
+    cluster.start_and_wait().await;
+    let append = cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
+    let receipt = append.with_input("entry").read_json().await.remove(0);
+    let pid = rustix::process::Pid::from_raw(cluster.get_pid(NodeId(0)).unwrap()).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    cluster.wait_for_exit().await;
+    let header: nuvale_types::Header =
+        serde_json::from_value(receipt["certificate"]["header"].clone()).unwrap();
+    let journal = fs::read(directory.join("nodes/0/data/statements.journal")).unwrap();
+    assert!(journal.array_windows().any(|bytes| *bytes == header.compute_digest().0));
+}
+
 async fn wait_for_summary(cluster: &TestCluster, expected: &str) {
     wait_until(expected, async || {
         cluster.invoke_as_member(0, "status").run().await.stdout.contains(expected)

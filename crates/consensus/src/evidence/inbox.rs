@@ -29,7 +29,7 @@ const MAX_REQUEST_WEIGHT: usize = 1 << 14;
 const MAX_REQUEST_UNCOMMITTED: usize = 1024;
 /// How long a statement waits for its block's commit, and a committed one for others to share its write.
 const MAX_WAIT: Duration = Duration::from_secs(1);
-/// No honest statement is further above the tip of a node that keeps up.
+/// No honest statement is further above the highest logged block of a node that keeps up.
 pub(super) const MAX_PIPELINE_LEAD: u64 = 4 * PIPELINE_WINDOW;
 const MAX_COMMITTED_IDS: usize = 1 << 14;
 
@@ -46,7 +46,9 @@ pub(super) enum Source {
 pub(super) struct Context {
     pub now: Timestamp,
     pub progress: Progress,
-    /// Whether an honest node has signed far above the committed height.
+    /// Of the highest block in the log, committed or not.
+    pub logged_height: Height,
+    /// Whether an honest node has signed far above that height.
     pub is_behind: bool,
     pub is_shutting_down: bool,
 }
@@ -234,15 +236,14 @@ impl Context {
 
     fn assess_readiness(&self, record: &StatementRecord, received_at: Timestamp) -> Readiness {
         let (statement, progress) = (&record.signed.statement, self.progress);
-        let lead = find_deciding_height(statement)
-            .map_or(0, |height| height.0.saturating_sub(progress.committed_height.0));
-        let is_undecided = record.epoch == progress.epoch && lead > 0;
-        let is_near = lead <= MAX_PIPELINE_LEAD;
+        let height = find_deciding_height(statement).unwrap_or_default();
+        let is_undecided = record.epoch == progress.epoch && height > progress.committed_height;
+        let is_near = height.0 <= self.logged_height.0 + MAX_PIPELINE_LEAD;
         let may_commit_soon =
             is_near && statement.view() <= progress.view.next() && !self.is_overdue(received_at);
         if record.epoch > progress.epoch || is_undecided && self.is_behind && !is_near {
             Readiness::Ahead
-        } else if is_undecided && (self.is_behind || may_commit_soon) {
+        } else if is_undecided && (self.is_behind && !self.is_shutting_down || may_commit_soon) {
             Readiness::InPipeline
         } else {
             Readiness::Ready

@@ -73,6 +73,14 @@ pub(crate) struct Witness {
     /// When to consider a request or, while the store is busy, to compact the queues.
     next_step_at: Timestamp,
     is_shutting_down: bool,
+    /// During a shutdown: all that was received by this time is stored...
+    stored_until: Timestamp,
+    /// ...and its value after the request in flight.
+    requested_until: Timestamp,
+    /// The peers whose apparent conflict was verified since the last request. The store finds the others.
+    checked_peers: BTreeSet<NodeId>,
+    /// Failed views can raise it far above the committed height.
+    highest_logged: (Epoch, Height),
     events: VecDeque<WitnessEvent>,
 }
 
@@ -95,6 +103,10 @@ impl Witness {
             next_search_at: None,
             next_step_at: Timestamp::ZERO,
             is_shutting_down: false,
+            stored_until: Timestamp::ZERO,
+            requested_until: Timestamp::ZERO,
+            checked_peers: BTreeSet::new(),
+            highest_logged: (Epoch(0), Height(0)),
             events: VecDeque::new(),
         }
     }
@@ -155,8 +167,14 @@ impl Witness {
     ) {
         let is_current = *epoch == epochs.current().epoch();
         let queue = self.inbox.get_queue(Source::Peer(sender));
+        let mut conflict = None;
         let accept_record = |record: StatementRecord| {
             if is_current && record.signed.node_id == sender {
+                if conflict.is_none()
+                    && let Some(other) = self.newest.find_conflict(record.epoch, &record.signed)
+                {
+                    conflict = Evidence::from_statements(*epoch, other, record.signed, Vec::new());
+                }
                 self.newest.record_claimed(record.epoch, record.signed);
             }
             let received = ReceivedStatement { record, is_committed: false, is_verified: false };
@@ -171,10 +189,19 @@ impl Witness {
         {
             extractor.extract_from_certificate(certificate);
         }
+        // This evidence is durable before the message has any other effect.
+        if let Some((evidence, committee)) = conflict.zip(committee)
+            && !self.proofs.contains_key(&get_proof_key(&evidence))
+            && self.checked_peers.insert(sender)
+            && let Ok(evidence) = evidence.verify(committee)
+        {
+            self.keep_evidence(evidence);
+        }
     }
 
     /// Takes a block whose signatures are verified, and which is in the log.
     pub fn observe_logged_block(&mut self, now: Timestamp, block: &Block, committee: &Committee) {
+        self.highest_logged = self.highest_logged.max((block.header.epoch, block.header.height));
         // Operators sign a recovery block (C5), and no enclave does.
         if !block.header.is_recovery() {
             self.build_log_extractor(now, committee.epoch(), Some(committee))
@@ -245,6 +272,7 @@ impl Witness {
 
     pub fn handle_store_response(&mut self, now: Timestamp, response: StoreResponse) {
         (self.is_store_busy, self.next_step_at) = (false, now + STORE_INTERVAL);
+        self.stored_until = self.requested_until;
         self.sharing.end = response.shared_end;
         self.next_search_at = response.search_delay.map(|delay| now + delay);
         if response.is_store_reset {
@@ -269,6 +297,10 @@ impl Witness {
         self.is_shutting_down = true;
     }
 
+    pub fn has_stored_statements(&self, received_by: Timestamp) -> bool {
+        self.stored_until >= received_by
+    }
+
     /// Sets no timer, because the replica advances at least once per heartbeat interval.
     pub fn advance(
         &mut self,
@@ -289,8 +321,9 @@ impl Witness {
         let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
         self.exchange_evidence(progress.epoch);
         let reached_height = self.newest.get_reached_height(epochs.current());
-        let is_behind = reached_height.0 > committed_height.0 + MAX_PIPELINE_LEAD / 2;
-        let context = Context { now, progress, is_behind, is_shutting_down };
+        let (_, logged_height) = self.highest_logged.max((progress.epoch, committed_height));
+        let is_behind = reached_height.0 > logged_height.0 + MAX_PIPELINE_LEAD / 2;
+        let context = Context { now, progress, logged_height, is_behind, is_shutting_down };
         let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
         let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
         if is_page_due
@@ -306,11 +339,20 @@ impl Witness {
             self.events.push_back(WitnessEvent::StoreStatements(StoreRequest {
                 epochs: epochs.clone(),
                 progress,
+                logged_height,
                 statements: self.inbox.take_statements(context),
                 pages,
                 ready_peers,
                 shared_end,
             }));
+            self.checked_peers.clear();
+        }
+        if is_shutting_down && self.received_pages.is_empty() && !self.inbox.is_request_due(context)
+        {
+            self.requested_until = now;
+            if !self.is_store_busy {
+                self.stored_until = now;
+            }
         }
     }
 

@@ -50,6 +50,16 @@ impl NewestStatements {
         self.claimed.raise_statement(epoch, &signed);
     }
 
+    /// Another vote in the slot of the vote `signed`, among the signer's highest. Either may be invalid.
+    pub fn find_conflict(&self, epoch: Epoch, signed: &SignedStatement) -> Option<SignedStatement> {
+        let kind = Some(get_kind(&signed.statement)).filter(|kind| *kind == StatementKind::Vote)?;
+        let key = (signed.node_id, kind);
+        let highest = [&self.verified, &self.claimed].map(|it| it.find_statement(epoch, key));
+        highest.into_iter().flatten().find(|SignedStatement { statement, .. }| {
+            get_slot(statement) == get_slot(&signed.statement) && *statement != signed.statement
+        })
+    }
+
     /// The signer's highest valid statement of each kind in the committee's epoch.
     pub fn list_statements(&self, node_id: NodeId, committee: &Committee) -> Vec<SignedStatement> {
         let find_highest = |kind| {

@@ -755,6 +755,7 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
         let request = StoreRequest {
             epochs: node.epochs.clone(),
             progress,
+            logged_height: Height(0),
             statements: Vec::new(),
             pages: [(SIGNER_ID, page)].into(),
             ready_peers: Vec::new(),
@@ -765,5 +766,32 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
         assert!(store.1.get() < 50_000, "a request took {} lookups", store.1.get());
     }
     node.restart();
+    assert_eq!(node.store_statements(), CONFLICTING_VOTES);
+}
+
+#[test]
+fn a_second_vote_in_the_newest_slot_is_evidence_without_the_store() {
+    let mut node = Node::new(5);
+    node.receive_vote(node.get_committed_id(5));
+    node.receive_vote(invent_block(1, 5));
+    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+    node.restart();
+    node.receive_vote(node.get_committed_id(5));
+    node.receive_signed_vote(SIGNER_ID, invent_block(1, 5), INVALID_SIGNATURE);
+    assert!(node.witness.poll_event().is_none());
+}
+
+#[test]
+fn slots_are_reserved_along_a_long_uncommitted_chain() {
+    let mut node = Node::new(1000);
+    let uncommitted = node.ledger.0.split_off(5);
+    node.exhaust_quota();
+    for block in &uncommitted {
+        node.witness.observe_logged_block(node.now, block, node.epochs.current());
+    }
+    node.receive_vote(invent_block(1, 1000));
+    assert_eq!(node.store_statements(), []);
+    node.restart();
+    node.receive_vote(uncommitted.last().unwrap().header.compute_id());
     assert_eq!(node.store_statements(), CONFLICTING_VOTES);
 }

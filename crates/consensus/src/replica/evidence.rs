@@ -6,7 +6,7 @@ use nuvale_types::{Block, NodeId, NodeSignature, Statement};
 
 use super::Replica;
 use crate::evidence::WitnessEvent;
-use crate::{Output, Recipients, Vote};
+use crate::{Output, Recipients, Timestamp, Vote};
 
 impl Replica {
     /// P5: whether `peer` has sent more statements than the store has handled. The driver then holds
@@ -14,6 +14,11 @@ impl Replica {
     /// nevertheless is refused whole.
     pub fn is_peer_paused(&self, peer: NodeId) -> bool {
         self.witness.is_peer_paused(peer)
+    }
+
+    /// P5, after `Input::Shutdown`: whether the statements that arrived by that time are durable.
+    pub fn has_stored_statements(&self, received_by: Timestamp) -> bool {
+        self.witness.has_stored_statements(received_by)
     }
 
     /// The store may lack the statements of the log's last blocks.

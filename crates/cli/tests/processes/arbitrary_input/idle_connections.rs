@@ -99,7 +99,10 @@ async fn reads_continue_while_other_keys_hold_all_memory_beyond_the_reserve() {
     let run_reads = async {
         wait_until("the memory is in use", async || read_memory_mib(&cluster).await > 245).await;
         let read = cluster.invoke_as_member(0, "read --node 0 --timeout 25s --count 100");
-        assert_eq!(read.read_json().await.len(), 100);
+        assert_eq!(
+            read.read_json().await.iter().filter(|line| line["position"].is_u64()).count(),
+            100
+        );
         let append = "append --node 0 --timeout 25s --first-sequence 100 --lines -";
         cluster.invoke_as_member(0, append).with_input("entry").read_json().await;
     };

@@ -35,6 +35,8 @@ use crate::Message;
 pub struct StoreRequest {
     pub(super) epochs: EpochChain,
     pub(super) progress: Progress,
+    /// Of the highest block in the log, committed or not.
+    pub(super) logged_height: Height,
     pub(super) statements: Vec<ReceivedStatement>,
     pub(super) pages: BTreeMap<NodeId, StatementPage>,
     /// The peers that may be sent a page, each with its cursor if that is known.
@@ -68,6 +70,7 @@ struct StatementStore<'request> {
     ledger: &'request dyn CommittedBlocks,
     epochs: &'request EpochChain,
     progress: Progress,
+    logged_height: Height,
     /// What this request has read from `ledger`.
     committed_headers: BTreeMap<(Epoch, Height), Option<Header>>,
     /// What each signer's comparisons have cost.
@@ -104,7 +107,15 @@ pub fn handle_store_request(
     ledger: &dyn CommittedBlocks,
     request: StoreRequest,
 ) -> StoreResponse {
-    let StoreRequest { epochs, progress, statements, pages, ready_peers, shared_end } = request;
+    let StoreRequest {
+        epochs,
+        progress,
+        logged_height,
+        statements,
+        pages,
+        ready_peers,
+        shared_end,
+    } = request;
     let tables = Tables(store);
     let mut store = StatementStore {
         response: build_empty_response(&tables),
@@ -112,6 +123,7 @@ pub fn handle_store_request(
         ledger,
         epochs: &epochs,
         progress,
+        logged_height,
         committed_headers: BTreeMap::new(),
         step_counts: BTreeMap::new(),
         remaining_step_count: 0,

@@ -51,7 +51,7 @@ impl StatementStore<'_> {
         }
     }
 
-    /// A view has a slot for each of its committed blocks, and `MAX_PIPELINE_LEAD` more.
+    /// A view has a slot for each of its committed blocks, each undecided one in the log, and `MAX_PIPELINE_LEAD` more.
     pub(super) fn has_reserved_slot(&mut self, record: &StatementRecord) -> bool {
         let StatementRecord { epoch, signed, .. } = *record;
         let (view, (reached_view, tip)) = (signed.statement.view(), self.get_reached_slot(epoch));
@@ -59,9 +59,11 @@ impl StatementStore<'_> {
             return false;
         }
         let Some(block) = find_signed_block(&signed.statement) else { return true };
+        let highest = if epoch == self.progress.epoch { self.logged_height } else { tip };
+        let is_near_tip = (tip.0.saturating_sub(MAX_PIPELINE_LEAD)..=highest.0 + MAX_PIPELINE_LEAD)
+            .contains(&block.height.0);
         let mut find_committed_view =
             |height| self.find_committed_header(epoch, Height(height)).map(|header| header.view);
-        let is_near_tip = block.height.0.abs_diff(tip.0) <= MAX_PIPELINE_LEAD;
         let lowest_base = block.height.0.saturating_sub(MAX_PIPELINE_LEAD);
         find_committed_view(block.height.0).map_or(is_near_tip, |committed| committed >= view)
             && find_committed_view(lowest_base).is_none_or(|committed| committed <= view)
