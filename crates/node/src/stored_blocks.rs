@@ -22,6 +22,8 @@ pub enum PageCertificates {
     /// Also those that the log has between the blocks. They give the peer's later receipts the time
     /// of their entries, and cost further reads.
     Logged,
+    /// The peer repairs its log and knows the digests, so the blocks need not be committed here.
+    Unneeded,
 }
 
 /// A block that is being sent in fragments, each of which would otherwise read all of it.
@@ -87,8 +89,11 @@ impl StoredBlocks {
             return Ok(self.build_fragment(request, cached));
         }
         let (height, count) = (Height(request.first_index), request.get_item_count() as u64);
-        let stored =
+        let mut stored =
             self.ledger.read_limited_blocks(epoch, height, count, request.get_max_bytes())?;
+        if stored.blocks.is_empty() && selection == PageCertificates::Unneeded {
+            stored.blocks.extend(self.ledger.read_block_after_epoch_end(epoch, height)?);
+        }
         let mut certificates = Vec::new();
         for stored in stored.blocks.iter().filter(|_| selection == PageCertificates::Logged) {
             let logged = self.ledger.get_reader().read_certificates_after(&stored.block.header);

@@ -130,7 +130,13 @@ impl JoinHandler for Arc<JoinService> {
                 let send = move |peers: &_, page| {
                     send_reply(peers, peer, &JoinReply::Repair { epoch, page })
                 };
-                self.stored_blocks.spawn_read(peer, epoch, request, PageCertificates::Last, send);
+                self.stored_blocks.spawn_read(
+                    peer,
+                    epoch,
+                    request,
+                    PageCertificates::Unneeded,
+                    send,
+                );
             }
             JoinRequest::Snapshot(request) => {
                 let Some(permit) = self.permits.try_acquire_permit(peer) else { return };

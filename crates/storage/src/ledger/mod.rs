@@ -23,6 +23,7 @@ mod splitter;
 mod status;
 mod time_index;
 mod times;
+mod uncommitted_blocks;
 mod vote_chain;
 mod writer;
 

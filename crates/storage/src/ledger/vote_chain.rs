@@ -1,14 +1,10 @@
 //! Reads back the chain of a vote for which a release up to 0.3.0 logged no proof (S7).
 
-use std::sync::Arc;
-
 use nuvale_execution::{RECENT_BLOCK_COUNT, Recovered};
-use nuvale_types::{Block, BlockId, Epoch, Height};
+use nuvale_types::{BlockId, Height};
 
 use super::Ledger;
-use crate::{LogItem, LogScanner, RecordKind, StorageError, StoredBlock};
-
-const SCAN_READ_BYTES: usize = 64 << 10;
+use crate::StorageError;
 
 impl Ledger {
     /// Adds the blocks from above `prepared_height` up to `vote`, which is of the current epoch, to
@@ -44,7 +40,7 @@ impl Ledger {
             }
             let is_before_chain = height <= prepared_height
                 && committed.as_ref().is_none_or(|block| block.header.view <= vote.view);
-            for block in discarded.into_iter().rev().chain(committed) {
+            for block in discarded.into_iter().rev().map(|stored| stored.block).chain(committed) {
                 if block.header.compute_digest() == digest && block.header.height > prepared_height
                 {
                     digest = block.header.parent;
@@ -61,27 +57,5 @@ impl Ledger {
             }
         }
         Ok(())
-    }
-
-    /// The blocks that the log has between the committed ones of `height` and of the next height.
-    fn read_discarded_blocks_after(
-        &self,
-        epoch: Epoch,
-        height: Height,
-    ) -> Result<Vec<Arc<Block>>, StorageError> {
-        let mut blocks = Vec::new();
-        let Some((store, offsets)) = self.locate_gap_after(epoch, height)? else {
-            return Ok(blocks);
-        };
-        let scanner =
-            LogScanner::new(store.log.segments.clone(), offsets.start).stop_at(offsets.end);
-        for item in scanner.with_durable_end(offsets.end).with_read_bytes(SCAN_READ_BYTES) {
-            if let LogItem::Record(record) = item?
-                && record.kind == RecordKind::Block
-            {
-                blocks.extend(StoredBlock::decode(record.body).map(|stored| stored.block));
-            }
-        }
-        Ok(blocks)
     }
 }

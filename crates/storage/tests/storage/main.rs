@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod directory;
 mod disk_faults;
+mod epoch_end;
 mod failed_writes;
 mod faulty_store;
 mod full_disk;
