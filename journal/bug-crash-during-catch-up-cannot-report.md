@@ -7,6 +7,9 @@
 **Cause.** A node that catches up votes for blocks far below those that it logs. It logged a vote's proof only after the enclave's answer. For most of the
 catch-up, the durable log was therefore more than 192 heights past the durable vote and lacked its proof.
 
+One stall in a random run had no crash during catch-up. Its logs show two nodes that resumed signing at the end of a long catch-up, within 50 ms before a leader change.
+A first vote for a block that had already left memory would explain it, and S7 excludes that too. The counters were not saved, so this is unconfirmed.
+
 **Fix.** Rule S7, with the argument in [bug-hung-enclave-cannot-report.md](bug-hung-enclave-cannot-report.md): such a vote is requested only once its proof is durable.
 Every 1,024th queued vote carries its own proof, so a queue that trails the blocks in memory still drains.
 

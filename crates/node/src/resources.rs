@@ -107,7 +107,7 @@ impl Resources {
                 vote.prepared_height,
             )
         {
-            tracing::warn!(%error, "cannot read the chain of the last vote, so the node signs no report until it votes again");
+            tracing::warn!(%error, "cannot read the chain of the last vote, so the node signs no report until it votes again or restarts");
         }
         let events = events.clone();
         let send_event = move |event| events.send_event(Event::EnclaveOpened(event));

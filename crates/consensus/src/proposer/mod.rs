@@ -365,6 +365,12 @@ impl Proposer {
 
     /// S5. Where proposals carry the certificates, each one stands for a heartbeat.
     fn send_heartbeat(&mut self, inputs: &ProposerInputs, environment: &mut Environment) {
+        // V1: without its enclave a leader cannot record a timeout either, so the others must time out.
+        if self.is_awaiting_signature()
+            && environment.now() >= self.proposed_at + self.config.settings.min_view_timeout
+        {
+            return;
+        }
         let interval = self.config.settings.heartbeat_interval;
         let sent_at = match self.config.settings.vote_routing {
             VoteRouting::All => self.heartbeat_at,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
-use nuvale_simulator::{Fault, Packet, Scenario, Simulation, StatePart, Violation};
+use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{Block, Header, Statement, VerifiedCertificate};
 
@@ -430,5 +430,18 @@ fn delayed_announcements_set_no_block_time_back() -> Result<(), Violation> {
     }
     times_ms.extend(append_entries(&mut simulation, host, &[100])?);
     assert_times(&simulation, host, &times_ms, 1000);
+    Ok(())
+}
+
+#[test]
+fn the_blocks_certify_an_entry_within_a_second_although_the_leaders_enclave_stops()
+-> Result<(), Violation> {
+    let (mut simulation, [leader, _, host]) = start_cluster()?;
+    let time_ms = simulation.get_wall_time_ms();
+    simulation.submit_entries(0, host, 1);
+    simulation.run_for(Duration::from_millis(50))?;
+    simulation.start_hang(leader, Hang::Enclave, Duration::from_secs(60));
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_times(&simulation, host, &[time_ms], 1000);
     Ok(())
 }
