@@ -27,8 +27,8 @@ async fn a_plan_keeps_a_survivor_that_can_end_the_epoch() {
     cluster.run_as_operator(&plan).await;
 }
 
-#[tokio::test]
-async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
+/// Four of seven nodes survive with a pending change that removes three of them. Also returns the plan command.
+pub async fn prepare_pending_removal() -> (TestCluster, String) {
     let mut cluster = TestCluster::create(7).await;
     // A leader change on a loaded machine could not complete once the quorum is lost.
     for node_id in cluster.list_nodes() {
@@ -52,5 +52,11 @@ async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     .await;
     submission.abort();
     let plan = stop_and_export(&mut cluster).await;
+    (cluster, plan)
+}
+
+#[tokio::test]
+async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
+    let (cluster, plan) = prepare_pending_removal().await;
     cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
 }
