@@ -174,7 +174,7 @@ impl Network {
                 node.record_count += 1;
                 Input::LogDurable { record_count: node.record_count }
             }
-            Output::CallEnclave(channel, request, _) => {
+            Output::CallEnclave(channel, request) => {
                 Input::EnclaveResponse(channel, node.signer.handle_request(&request))
             }
             Output::StoreStatements(request) => {
