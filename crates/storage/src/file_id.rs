@@ -36,7 +36,7 @@ impl FileId {
         Self::Table { id, first_page: get_file_pages(page).start }
     }
 
-    fn parse(directory: &str, name: &str) -> Option<Self> {
+    pub fn parse(directory: &str, name: &str) -> Option<Self> {
         let file = match name.split('.').collect::<Vec<_>>()[..] {
             [index, "segment"] => Self::Segment(index.parse().ok()?),
             [table, "table"] => Self::from_page(TableId::from_name(table)?, 0),

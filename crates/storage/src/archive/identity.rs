@@ -36,7 +36,7 @@ impl Archive {
             .try_for_each(|index| self.read_chunks(FileId::Segment(index), 0..1).map(drop))
     }
 
-    async fn read_marker(&self) -> Result<(), ArchiveError> {
+    pub(super) async fn read_marker(&self) -> Result<(), ArchiveError> {
         let name = self.get_marker_name();
         let build_error = || self.build_foreign_error(format!("it has no {name}: is it mounted?"));
         self.bucket.find_object(&name, 1).await?.map(drop).ok_or_else(build_error)

@@ -8,6 +8,7 @@ mod damage_list;
 mod discovery;
 mod error;
 mod identity;
+mod inventory;
 mod manifest;
 mod mount_point;
 mod object_upload;
@@ -65,6 +66,8 @@ pub struct ArchiveOptions {
     pub timeout: Duration,
     /// The longest pause between the archiver's rounds, each of which checks the archive.
     pub retry_interval: Duration,
+    /// The shortest pause before each listing, which finds missing objects.
+    pub min_listing_pause: Duration,
     /// Replaces the store that `url` selects. Tests inject faults through it.
     pub store: Option<Arc<dyn ObjectStore>>,
 }
@@ -80,6 +83,7 @@ impl ArchiveOptions {
             scrub_bytes_per_second: None,
             timeout: Duration::from_secs(10),
             retry_interval: Duration::from_secs(2),
+            min_listing_pause: Duration::from_secs(10),
             store: None,
         }
     }

@@ -19,7 +19,7 @@ use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::log::LogId;
 
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a node that stops waits for the abort of an upload.
 const FINAL_ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The tags of a file of 4 GiB.

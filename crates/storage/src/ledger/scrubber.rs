@@ -16,6 +16,8 @@ use crate::worker::Worker;
 /// By default a pass takes this long, at a rate within the two limits.
 const LOCAL_PASS_DAYS: u64 = 7;
 const ARCHIVE_PASS_DAYS: u64 = 90;
+/// A listing of the archive is followed by a pause of this many times its duration.
+const LISTING_PAUSE_FACTOR: u32 = 10;
 const MIN_DEFAULT_BYTES_PER_SECOND: u64 = 8 << 20;
 pub(super) const MAX_DEFAULT_BYTES_PER_SECOND: u64 = 256 << 20;
 
@@ -47,7 +49,25 @@ pub(super) fn start_scrubbers(
             while scrub_archive(&archive, rate, pause, &stop).is_ok() {}
         }));
     }
+    if let Some((archive, options)) = ledger.tiers().archive.clone().zip(options.archive.as_ref()) {
+        workers.push(start_archive_listing(archive, options.min_listing_pause));
+    }
     workers
+}
+
+/// Runs whatever the scrubber's rate is.
+fn start_archive_listing(archive: Arc<Archive>, min_pause: Duration) -> Worker<Infallible> {
+    Worker::spawn("archive-list", crossbeam_channel::bounded(0), move |stop| {
+        let (stop, mut pause) = (StopSignal(stop), min_pause);
+        while stop.sleep(pause).is_ok() {
+            let start = Instant::now();
+            if let Err(error) = archive.queue_missing_files(|| stop.sleep(Duration::ZERO).is_err())
+            {
+                tracing::warn!(%error, "cannot list the archive");
+            }
+            pause = min_pause.max(LISTING_PAUSE_FACTOR * start.elapsed());
+        }
+    })
 }
 
 /// Runs one pass. Reading a damaged file queues it for the archiver to restore.

@@ -92,6 +92,7 @@ impl Tiers {
         let mut archive = ArchiveOptions {
             max_local_bytes: 0,
             retry_interval: Duration::from_millis(20),
+            min_listing_pause: Duration::from_secs(3600),
             timeout: Duration::from_secs(60),
             store: Some(self.store.clone()),
             ..ArchiveOptions::new(self.get_url(), "node-0".into())

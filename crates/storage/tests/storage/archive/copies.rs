@@ -36,3 +36,38 @@ fn a_damaged_object_counts_after_a_restart_until_it_is_restored() {
     tiers.store.set_hook(|_, _| Response::Hang);
     assert_eq!(get_status(&tiers.open(tiers.build_options())).damaged_file_count, 0);
 }
+
+#[test]
+fn many_segments_are_restored_together_with_their_part_of_the_blocks_table() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(300));
+    history.add_empty_blocks(14_000);
+    let mut node = tiers.open(tiers.build_options());
+    for commits in history.commits.chunks(100) {
+        node.commit(commits);
+        wait_until("the archiver follows", || get_status(&node).backlog_bytes == 0);
+    }
+    let table_name = "index/blocks.table";
+    tiers.wait_until_evicted(&[table_name]);
+    drop(node);
+
+    let names = (1..=6).map(|index| format!("log/{index:010}.segment")).chain([table_name.into()]);
+    names.for_each(|name| fs::remove_file(tiers.get_object_path(&name)).unwrap());
+    let node = tiers.open(enable_scrubber(tiers.build_options()));
+    wait_until("the objects are restored", || {
+        node.repair_from(&history);
+        get_status(&node).restored_file_total >= 7
+    });
+    assert!(read_all_leaves(&node.storage.ledger).unwrap() == history.leaves);
+}
+
+#[test]
+fn a_missing_object_counts_without_a_read_or_the_scrubber() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.change_options(|it| it.min_listing_pause = it.retry_interval));
+    for name in [SEGMENT, "log/0000000033.segment.tags", SECOND_TABLE_FILE] {
+        fs::remove_file(tiers.get_object_path(name)).unwrap();
+    }
+    wait_until("both segments count", || get_status(&node).damaged_file_count >= 2);
+    restore_from_peers(&node, 3);
+    HISTORY.assert_matches(&node.storage.ledger);
+}
