@@ -1,12 +1,12 @@
 //! Asks the nodes for what the operators' rules need to accept a change (C8, J5).
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_operator_rules::{
-    HistoryChallenge, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
-    find_reference_size,
+    HistoryChallenge, ReportedStatus, ReportedStatuses, check_clocks, check_promotions,
+    check_readiness, find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, generate_random_bytes};
 
@@ -50,8 +50,10 @@ async fn wait_until_ready(
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
         tokio::time::sleep(POLL_INTERVAL).await;
+        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         statuses = fetch_statuses(client, current).await;
         let result = reference_size.and_then(|size| {
+            check_clocks(current, &statuses, time_ms).map_err(build_refusal)?;
             check_readiness(current, next, &statuses, size).map(|()| size).map_err(build_refusal)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
@@ -68,6 +70,7 @@ async fn fetch_statuses(client: &Client, current: &Committee) -> ReportedStatuse
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,
             unavailable_ids: status.unavailable_node_ids,
+            lowered_block_time_ms: status.lowered_block_time_ms,
         };
         Some((report.node_id, status))
     });

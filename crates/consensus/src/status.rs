@@ -38,3 +38,10 @@ pub struct Status {
     /// B1. Empty while this node knows at most `2f` clocks.
     pub clock_offsets_ms: ClockOffsets,
 }
+
+impl Status {
+    /// B1: the median of the clocks while that of `node_id` shows `wall_time_ms`.
+    pub fn find_median_time_ms(&self, node_id: NodeId, wall_time_ms: i64) -> Option<u64> {
+        Some(wall_time_ms.saturating_sub(*self.clock_offsets_ms.get(&node_id)?).max(0) as u64)
+    }
+}

@@ -1,6 +1,7 @@
 //! What operators check before they end an epoch. No node can verify another's enclave, links or
 //! storage, so the SDK, the command line and the simulator apply these rules, and nodes do not.
 
+mod clocks;
 mod readiness;
 #[cfg(feature = "recovery")]
 mod recovery;
@@ -8,6 +9,7 @@ mod removal;
 #[cfg(test)]
 mod tests;
 
+pub use self::clocks::{ClockError, check_clocks};
 pub use self::readiness::{
     ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,

@@ -26,6 +26,7 @@ fn check_replacement(
             has_rejoined: true,
             committed_size: SIZE,
             unavailable_ids: Vec::new(),
+            lowered_block_time_ms: None,
         };
         if node_ids.contains(&node_id.0) {
             edit(node_id, &mut status);

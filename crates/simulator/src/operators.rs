@@ -102,6 +102,7 @@ impl Simulation {
             let status = ReportedStatus {
                 has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
                 committed_size: status.committed_size,
+                lowered_block_time_ms: None,
                 unavailable_ids: blocked.map(|(_, peer)| peer.identity.node_id()).collect(),
             };
             Some((host.identity.node_id(), status))

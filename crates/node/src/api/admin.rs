@@ -73,7 +73,13 @@ impl Admin {
             NodeState::Active => proto::NodeState::Active,
             NodeState::Standby => proto::NodeState::Standby,
         };
+        let wall_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        let median_ms = status.find_median_time_ms(call.served.membership.node_id, wall_time_ms);
+        let block_time_ms = call.served.ledger.estimate_block_time_ms();
         proto::GetStatusResponse {
+            lowered_block_time_ms: median_ms.filter(|median_ms| {
+                block_time_ms > median_ms + nuvale_consensus::MAX_CLOCK_OFFSET_MS
+            }),
             state: state.into(),
             epoch: status.epoch.0,
             view: status.view.0,

@@ -120,9 +120,9 @@ impl Sampler {
             self.cluster_size.max(certified_size).max(view.find_reported_size().unwrap_or(0));
         let storage = sources.ledger.get_status();
         let clock_offset_ms = status.clock_offsets_ms.get(&view.node_id).copied();
-        let measure_block_time_offset = |clock_offset_ms: i64| {
-            let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
-            let median_ms = wall_time_ms.saturating_sub(clock_offset_ms).max(0) as u64;
+        let wall_time_ms = now.as_millis() as i64 + sources.clock.measure_wall_offset_ms();
+        let median_ms = status.find_median_time_ms(view.node_id, wall_time_ms);
+        let measure_block_time_offset = |median_ms| {
             Duration::from_millis(sources.ledger.estimate_block_time_ms().saturating_sub(median_ms))
         };
         Measurements {
@@ -142,7 +142,7 @@ impl Sampler {
             missing_entry_count: (storage.history.filter(|history| !history.is_complete))
                 .map(|history| history.missing_entry_count),
             clock_offset_ms: clock_offset_ms.unwrap_or(0),
-            block_time_offset: clock_offset_ms.map(measure_block_time_offset).unwrap_or_default(),
+            block_time_offset: median_ms.map(measure_block_time_offset).unwrap_or_default(),
             damaged_block_count: storage.damaged_block_count,
             damaged_page_count: storage.damaged_page_count,
             damaged_file_count: storage.damaged_file_count,

@@ -1,0 +1,59 @@
+//! C8: a change restarts block times from the cluster's time. If that is behind the true time, later
+//! entries would join time ranges that were reported as complete.
+
+use nuvale_types::Committee;
+
+use crate::ReportedStatuses;
+
+/// Allows for the age of the statuses and the error of correct clocks.
+const MAX_LAG_MS: u64 = 5_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the nodes' clocks are {lag_ms} ms behind this machine's, so the change would move block times \
+     back into time ranges that have ended; correct the clocks first"
+)]
+pub struct ClockError {
+    pub lag_ms: u64,
+}
+
+/// Fails if more than `max_faulty` voters would lower block times to before `operator_time_ms`.
+pub fn check_clocks(
+    current: &Committee,
+    statuses: &ReportedStatuses,
+    operator_time_ms: u64,
+) -> Result<(), ClockError> {
+    let voters = current.configuration().nodes.iter();
+    let mut times_ms: Vec<_> =
+        voters.filter_map(|node| statuses.get(&node.id)?.lowered_block_time_ms).collect();
+    times_ms.sort_unstable();
+    let time_ms = times_ms.get(current.quorums().max_faulty);
+    let lag_ms = time_ms.map_or(0, |time_ms| operator_time_ms.saturating_sub(*time_ms));
+    (lag_ms <= MAX_LAG_MS).then_some(()).ok_or(ClockError { lag_ms })
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::NodeId;
+    use nuvale_types::fixtures::build_committee;
+
+    use super::*;
+    use crate::ReportedStatus;
+
+    #[test]
+    fn a_change_may_lower_block_times_only_to_the_operators_time() {
+        let check_reports = |node_count, time_ms| {
+            let status = ReportedStatus {
+                has_rejoined: true,
+                committed_size: 0,
+                unavailable_ids: Vec::new(),
+                lowered_block_time_ms: Some(time_ms),
+            };
+            let statuses = (0..node_count).map(|id| (NodeId(id), status.clone())).collect();
+            check_clocks(&build_committee(7, 1), &statuses, 100_000)
+        };
+        assert_eq!(check_reports(7, 99_000), Ok(()));
+        assert_eq!(check_reports(2, 0), Ok(()));
+        assert_eq!(check_reports(3, 90_000), Err(ClockError { lag_ms: 10_000 }));
+    }
+}

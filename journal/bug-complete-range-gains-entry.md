@@ -1,0 +1,19 @@
+# A complete time range gained an entry after a configuration change
+
+**Found by** the developers from reading, and reproduced by an independent model tester of consensus.
+
+**Symptom.** A past range had one entry. Four of seven clocks were set back a day, a configuration change and an append followed, and the range had two.
+
+**Cause.** A change restarts block times from the time of its block, which is how a ledger recovers from clocks that were ahead. With clocks that are behind, the same step moves block times into the past.
+
+**Fix.** The nodes cannot tell the two apart: clocks that were ahead and are now correct give the same headers as clocks that were correct and are now behind.
+That takes a clock outside the cluster. Each node now reports the time to which a change would lower block times. An operator's client refuses the change
+if more than `f` voters report a time over 5 s before its own (C8).
+
+**Rejected.** Never lowering block times would keep a ledger in the future after clocks were ahead, and would change the times of entries in ledgers that have already recovered from that.
+
+**What remains.** The range can still grow if the operator's clock is behind too, or if most clocks fall behind between the check and the commit. A disaster recovery makes no such check.
+
+**Cost.** While most clocks are behind the ledger's block time, operators must correct them before any change.
+
+**Test.** `a_change_may_lower_block_times_only_to_the_operators_time`.
