@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Appends each non-empty line of a file through `nuvale gateway`, and prints the receipts. A line
@@ -79,12 +82,13 @@ public record AppendPaymentFile(HttpClient client, URI gateway, String token, lo
         var request = HttpRequest.newBuilder(gateway.resolve(path))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "text/plain")
-                .timeout(REQUEST_TIMEOUT)
                 .PUT(BodyPublishers.ofByteArray(lines))
                 .build();
         for (var deadline = Instant.now().plus(RETRY_TIMEOUT); ; Thread.sleep(RETRY_DELAY.toMillis())) {
+            var exchange = client.sendAsync(request, BodyHandlers.ofString());
             try {
-                var response = client.send(request, BodyHandlers.ofString());
+                // HttpRequest.timeout would cover only the headers of the response.
+                var response = exchange.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
                 if (response.statusCode() == 200) {
                     return response.body();
                 }
@@ -92,7 +96,8 @@ public record AppendPaymentFile(HttpClient client, URI gateway, String token, lo
                     exitWithError(1, "rejected: " + response.body());
                 }
                 System.err.println("outcome unknown: " + response.body());
-            } catch (IOException error) {
+            } catch (ExecutionException | TimeoutException error) {
+                exchange.cancel(true);
                 System.err.println("outcome unknown: " + error);
             }
             if (Instant.now().isAfter(deadline)) {

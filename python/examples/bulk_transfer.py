@@ -6,20 +6,27 @@ python bulk_transfer.py verify CLUSTER_FILE < RECEIPTS
 """
 
 import sys
+from itertools import islice
 from typing import BinaryIO
+
+from line_input import read_entries
 
 import nuvale
 
 BUFFER_BYTES = 1 << 20
-BATCH_BYTES = 4 << 20
+BATCH_SIZE = 8192
 
 
 def append_lines(client: nuvale.Client, lines: BinaryIO, output: BinaryIO) -> None:
     writer = client.open_stream(0)
-    while batch := lines.readlines(BATCH_BYTES):
-        if any(b"\0" in line for line in batch):
-            sys.exit("the input has a NUL byte, expected UTF-8 text")
-        receipts = writer.append_many(line.rstrip(b"\r\n") for line in batch)
+    entries = read_entries(lines)
+    while batch := list(islice(entries, BATCH_SIZE)):
+        try:
+            receipts = writer.append_many(batch)
+        except nuvale.IncompleteAppendError as error:
+            receipts = [it for it in error.outcomes if isinstance(it, nuvale.Receipt)]
+            nuvale.write_receipts(receipts, output)
+            raise
         nuvale.write_receipts(receipts, output)
 
 

@@ -9,23 +9,14 @@ import argparse
 import itertools
 import os
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
+
+from line_input import read_entries
 
 import nuvale
 
 BATCH_SIZE = 10_000
-
-
-def read_instructions(path: Path) -> Iterator[bytes]:
-    """Yields each non-empty line without its line end."""
-    with path.open(encoding="utf-8-sig") as file:
-        lines = (line.removesuffix("\n") for line in file)
-        for line in filter(None, lines):
-            if "\0" in line:
-                raise ValueError(f"{path} has a NUL byte, expected UTF-8 text")
-            yield line.encode()
 
 
 def recover_receipts(receipts: BinaryIO) -> int:
@@ -54,13 +45,14 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     client = nuvale.Client(nuvale.Cluster(arguments.cluster_file), arguments.key_file)
-    with arguments.receipts_file.open("a+b") as receipts:
+    with (
+        arguments.instructions_file.open("rb") as instructions,
+        arguments.receipts_file.open("a+b") as receipts,
+    ):
         saved_count = recover_receipts(receipts)
         print(f"starting at sequence {saved_count}", flush=True)
         writer = client.open_stream(arguments.stream_id, first_sequence=saved_count)
-        remaining = itertools.islice(
-            read_instructions(arguments.instructions_file), saved_count, None
-        )
+        remaining = itertools.islice(read_entries(instructions), saved_count, None)
         while batch := list(itertools.islice(remaining, BATCH_SIZE)):
             committed = writer.append_many(batch)
             if any(receipt.sequence == arguments.crash_at for receipt in committed):

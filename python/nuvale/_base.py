@@ -65,7 +65,10 @@ class BaseStreamWriter:
 
     @property
     def first_sequence(self) -> int:
-        """The sequence number at which this writer started."""
+        """The sequence number at which this writer started.
+
+        With `pinned_node`, it may be stale until an entry has committed under it.
+        """
         return self._writer.first_sequence
 
 

@@ -17,6 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,8 @@ pub use self::recent::RecentFile;
 
 /// After this wait for the lock, a process saves a pending record instead.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// Marks a pending record that was saved while the file had no record of its ledger.
+const FIRST_RECORD_SUFFIX: &str = ".first.json";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Serialize, Deserialize)]
@@ -117,34 +120,36 @@ impl CheckpointFile {
     }
 
     fn get_pending_file(&self, Checkpoint { size, root }: Checkpoint) -> PathBuf {
-        self.get_pending_directory().join(format!("{size}-{root}.json"))
+        let suffix = if self.known_checkpoint.is_none() { FIRST_RECORD_SUFFIX } else { ".json" };
+        self.get_pending_directory().join(format!("{size}-{root}{suffix}"))
     }
 
     /// Verifies the saved checkpoints that this process has neither loaded nor saved before, and adds
     /// their epoch proofs to `epochs`. Only that of the file's own record can lack a certificate.
     pub fn load(&mut self, epochs: &mut EpochChain) -> anyhow::Result<Vec<TrustedCheckpoint>> {
         // In this order, because a pending record is removed only after its successor is saved.
-        let (pending, recent_files) = (self.read_pending_records()?, self.list_recent_files()?);
-        let Some(record) = self.read_records()?.remove(&self.ledger_id) else {
-            // Deleting the file forgets every checkpoint.
-            self.pending_files.extend(pending.into_keys().chain(recent_files));
-            return Ok(Vec::new());
-        };
-        let (checkpoint, mut loaded) = (record.checkpoint, Vec::new());
-        if self.known_checkpoint != Some(checkpoint) || !pending.is_empty() {
+        let mut pending = self.read_pending_records()?;
+        let record = self.read_records()?.remove(&self.ledger_id);
+        let (paths, mut loaded) = (Vec::from_iter(pending.keys().cloned()), Vec::new());
+        if record.is_none() {
+            // Deleting the file forgets every checkpoint that followed its record.
+            pending.retain(|path, _| path.to_string_lossy().ends_with(FIRST_RECORD_SUFFIX));
+        }
+        let record = record.filter(|record| self.known_checkpoint != Some(record.checkpoint));
+        if record.is_some() || !pending.is_empty() {
             extend_from_file(epochs, &self.get_ledger_file("epochs"))?;
         }
-        let paths = Vec::from_iter(pending.keys().cloned());
         for (path, record) in pending {
             loaded.push(record.verify(epochs).with_context(|| describe_damage(&path))?);
         }
-        if self.known_checkpoint != Some(checkpoint) {
+        if let Some(record) = record {
+            let checkpoint = record.checkpoint;
             loaded.push(record.verify(epochs).with_context(|| describe_damage(&self.path))?);
+            if self.known_checkpoint.is_none() {
+                loaded.extend(self.read_recent_checkpoints(epochs, checkpoint.size)?);
+            }
+            self.known_checkpoint = Some(checkpoint);
         }
-        if self.known_checkpoint.is_none() {
-            loaded.extend(self.read_recent_checkpoints(epochs, checkpoint.size)?);
-        }
-        self.known_checkpoint = Some(checkpoint);
         self.pending_files.extend(paths);
         Ok(loaded)
     }
@@ -282,7 +287,8 @@ impl CheckpointFile {
             {
                 self.write_pending_file(*checkpoint, certificate, epochs)?;
             }
-            _ => {}
+            Some(_) => {}
+            None => self.clear_unused_recent_files()?,
         }
         let (epoch, epoch_proofs) = match stored {
             Some(stored) if stored.epoch > self.stored_epoch => (stored.epoch, stored.epoch_proofs),
@@ -317,7 +323,22 @@ fn describe_damage(path: &Path) -> String {
     )
 }
 
+/// Whoever may save the checkpoint file must be able to write here, also if root creates the directory.
 fn create_directory(path: &Path) -> io::Result<()> {
-    fs::create_dir_all(path)?;
-    File::open(path.join(".."))?.sync_all()
+    let parent = path.join("..");
+    match fs::create_dir(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        result => {
+            let metadata = result.and_then(|()| parent.metadata())?;
+            let directory = File::options()
+                .read(true)
+                .custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW)
+                .open(path)?;
+            // Each needs a privilege, or a file system, that the process may lack.
+            fchown(&directory, None, Some(metadata.gid())).ok();
+            fchown(&directory, Some(metadata.uid()), None).ok();
+            directory.set_permissions(metadata.permissions()).ok();
+        }
+    }
+    File::open(parent)?.sync_all()
 }

@@ -6,12 +6,13 @@
 //! bulk_transfer verify CLUSTER_FILE < RECEIPTS
 //! ```
 
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 
 use anyhow::bail;
 use nuvale_client::{
-    Client, ClientOptions, Cluster, CommittedEntry, EpochChain, Position, StreamId, StreamOptions,
-    format_receipts_in_parallel, read_key_file, verify_lines,
+    Bytes, Client, ClientOptions, Cluster, CommittedEntry, EpochChain, LineError, LineReader,
+    MAX_DOCUMENT_BYTES, Position, StreamId, StreamOptions, format_receipts_in_parallel,
+    read_key_file, verify_lines,
 };
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -44,18 +45,15 @@ fn open_client(cluster_file: &str, key_file: &str) -> anyhow::Result<Client> {
 }
 
 /// Splits the lines of stdin into batches of about [`BATCH_BYTES`].
-fn read_batches() -> impl Iterator<Item = io::Result<Vec<String>>> {
-    let mut lines = BufReader::with_capacity(BUFFER_BYTES, io::stdin()).lines();
+fn read_batches() -> impl Iterator<Item = Result<Vec<Bytes>, LineError>> {
+    let mut lines = LineReader::new(io::stdin(), MAX_DOCUMENT_BYTES);
     let mut read_batch = move || {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < BATCH_BYTES
             && let Some(line) = lines.next().transpose()?
         {
-            if line.contains('\0') {
-                return Err(io::Error::other("the input has a NUL byte, expected UTF-8 text"));
-            }
-            byte_count += size_of::<String>() + line.len();
-            batch.push(line);
+            byte_count += size_of::<Bytes>() + line.content.len();
+            batch.push(line.content);
         }
         Ok((!batch.is_empty()).then_some(batch))
     };
@@ -65,13 +63,15 @@ fn read_batches() -> impl Iterator<Item = io::Result<Vec<String>>> {
 async fn append_lines(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     let writer = client.open_stream(StreamId(0), StreamOptions::default()).await?;
     for batch in read_batches() {
-        let mut entries = Vec::new();
-        for pending in writer.append_many(batch?.into_iter().map(Into::into)) {
-            entries.push(pending.await?);
+        let (mut entries, mut result) = (Vec::new(), Ok(()));
+        for pending in writer.append_many(batch?) {
+            // Every committed entry gets its receipt, also after a failure.
+            result = result.and(pending.await.map(|entry| entries.push(entry)));
         }
         for text in format_receipts_in_parallel(&entries, CommittedEntry::build_receipt)? {
             output.write_all(&text)?;
         }
+        result?;
     }
     Ok(())
 }

@@ -10,15 +10,16 @@
 //! its original position. With `CRASH_AFTER_LINES`, the process exits with appends in flight.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
 
-use anyhow::{bail, ensure};
-use nuvale_client::{Client, ClientOptions, Cluster, PendingAppend, StreamOptions, read_key_file};
+use anyhow::bail;
+use nuvale_client::types::limits::MAX_ENTRY_BYTES;
+use nuvale_client::{
+    Client, ClientOptions, Cluster, LineReader, PendingAppend, StreamOptions, read_key_file,
+};
 use tokio::sync::mpsc;
 
 /// How many lines may wait for their receipts.
 const MAX_PENDING_LINES: usize = 1000;
-const BYTE_ORDER_MARK: char = '\u{feff}';
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -35,12 +36,8 @@ async fn main() -> anyhow::Result<()> {
 
     let (sender, mut receiver) = mpsc::channel::<PendingAppend>(MAX_PENDING_LINES);
     let append_lines = async move {
-        for line in BufReader::new(File::open(file)?).lines() {
-            let line = line?.trim_start_matches(BYTE_ORDER_MARK).to_owned();
-            ensure!(!line.contains('\0'), "{file} has a NUL byte, expected UTF-8 text");
-            if !line.is_empty() {
-                sender.send(writer.append_when_ready(line.into()).await).await?;
-            }
+        for line in LineReader::new(File::open(file)?, MAX_ENTRY_BYTES) {
+            sender.send(writer.append_when_ready(line?.content).await).await?;
         }
         anyhow::Ok(())
     };

@@ -62,7 +62,8 @@ impl Cluster {
 
     /// Like [`Cluster::from_epochs`], and shares later epochs through `epoch_file`.
     pub fn with_epoch_file(epochs: EpochChain, epoch_file: PathBuf) -> Self {
-        Self::from_parts(epochs, Some(epoch_file))
+        // The process may change its working directory.
+        Self::from_parts(epochs, Some(std::path::absolute(&epoch_file).unwrap_or(epoch_file)))
     }
 
     fn from_parts(epochs: EpochChain, epoch_file: Option<PathBuf>) -> Self {

@@ -81,3 +81,31 @@ def test_a_gateway_is_not_ready_while_its_checkpoint_is_not_synced(
     wait_until(lambda: get_readiness() == 503, "the gateway is not ready")
     lock_path.unlink()
     wait_until(lambda: get_readiness() == 200, "the gateway is ready")
+
+
+def test_a_checkpoint_from_before_the_first_record_is_loaded(cluster, tmp_path):
+    path = tmp_path / "checkpoint"
+    tmp_path.chmod(0o770)
+    options = ["--checkpoint-file", path, "--timeout=60s"]
+    with path.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        run_member_command(cluster, "append", *options, "--lines=-", input="entry")
+    [record] = tmp_path.glob("*.pending/*.json")
+    record.write_text(record.read_text().replace('"size":1', '"size":2', 1))
+    run_member_command(cluster, "read", *options, expected_code=2)
+    assert record.parent.stat().st_mode == tmp_path.stat().st_mode
+
+
+def test_a_gateway_keeps_its_own_file_if_the_checkpoint_file_is_deleted(
+    shared_cluster, stream_id, tmp_path
+):
+    path = tmp_path / "checkpoint"
+    gateway = Gateway(shared_cluster, options=["--checkpoint-file", path]).start_process()
+    path.unlink()
+    for sequence in range(2):
+        [position] = gateway.put_entry(stream_id, sequence, b"entry").parse_positions()
+        wait_until(
+            lambda size=position: path.exists() and read_stored_size(path) > size,
+            "the checkpoint is synced",
+        )
+    assert list(tmp_path.glob("*.recent*"))

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -90,3 +91,20 @@ def test_the_commands_of_the_manual_append_each_message_as_one_entry(
     run_command("env", "no_proxy=*", "bash", "-eo", "pipefail", "-c", script, cwd=tmp_path)
     payloads = [gateway.read_payloads(stream_id) for stream_id in (7, 8, 9)]
     assert payloads == [messages[:1], messages[1:], [b"a", b"b"]]
+
+
+@needs_java
+def test_the_java_example_repeats_a_request_whose_response_stalls(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    gateway, payment_file = Gateway(shared_cluster), tmp_path / "payments.txt"
+    gateway.token_file.write_text("token")
+    payment_file.write_text("payment\n")
+    with socket.create_server(("127.0.0.1", gateway.port)) as server:
+        server.settimeout(TIMEOUT_S)
+        shared_cluster.start_process("java", build_java_command(gateway, 0, payment_file))
+        with server.accept()[0] as connection:
+            connection.recv(1)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{")
+            server.accept()[0].close()
+    assert shared_cluster.stop_process("java") < 0

@@ -1,5 +1,6 @@
 """Runs the Python and Rust examples. Build the latter with `cargo build --examples`."""
 
+import base64
 import json
 import signal
 import sys
@@ -85,3 +86,31 @@ def test_bulk_transfer(shared_cluster, program):
     position = json.loads(receipts.splitlines()[0])["position"]
     assert run_command(*program, "read", *identity, position, 1000) == lines
     assert run_command(*program, "verify", identity[0], input=receipts) == "1000\n"
+
+
+def get_programs(name):
+    return [[sys.executable, PYTHON_EXAMPLES / f"{name}.py"], [RUST_EXAMPLES / name]]
+
+
+@pytest.mark.parametrize("program", get_programs("bulk_transfer"), ids=["python", "rust"])
+def test_bulk_transfer_splits_lines_and_prints_every_receipt(shared_cluster, program):
+    def append_text(text, expected_code):
+        command = [*program, "append", *get_identity(shared_cluster)]
+        lines = run_command(*command, input=text, expected_code=expected_code).splitlines()
+        return [base64.b64decode(json.loads(line)["payload_base64"]) for line in lines]
+
+    assert append_text("\ufeffa\rb\r\n\nc\n\n", 0) == [b"a\rb", b"c"]
+    assert append_text("a\rb\r", 1) == []
+    assert append_text(f"a\n{'x' * 70_000}\nc\n", 1) == [b"a", b"c"]
+
+
+@pytest.mark.parametrize("program", get_programs("resume_file"), ids=["python", "rust"])
+def test_resume_file_splits_lines(shared_cluster, client, stream_id, tmp_path, program):
+    path = tmp_path / "instructions.txt"
+    command = [*program, *get_identity(shared_cluster), stream_id, path]
+    command += [tmp_path / "receipts.jsonl"] if sys.executable in program else []
+    path.write_bytes(b"a\rb\r")
+    run_command(*command, expected_code=1)
+    path.write_bytes(b"a\rb\nc\n")
+    run_command(*command)
+    assert [receipt.payload for receipt in client.list_receipts(stream_id)] == [b"a\rb", b"c"]

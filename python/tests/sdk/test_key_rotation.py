@@ -46,3 +46,15 @@ def test_an_epoch_from_a_verified_receipt_is_saved(cluster: LocalCluster, tmp_pa
     client = nuvale.Client(verifier, cluster.get_key_file(1), timeout=TIMEOUT_S)
     line = client.open_stream().append(b"own").to_json()
     assert nuvale.Cluster(tmp_path / "cluster.toml").verify_receipt(line).payload == b"own"
+
+
+def test_epochs_are_saved_after_chdir(cluster: LocalCluster, tmp_path, monkeypatch) -> None:
+    shutil.copy(cluster.cluster_file, tmp_path)
+    monkeypatch.chdir(tmp_path)
+    client = nuvale.Client(
+        nuvale.Cluster("cluster.toml"), cluster.get_key_file(), timeout=TIMEOUT_S
+    )
+    monkeypatch.chdir(cluster.directory / "members")
+    cluster.change_configuration("--revoke", "member:3")
+    client.open_stream().append(b"entry")
+    assert (tmp_path / "cluster.epochs.json").exists()

@@ -26,7 +26,7 @@ impl CheckpointFile {
         (0_u64..).map(|index| self.get_ledger_file(&format!("recent-{index}")))
     }
 
-    pub(super) fn list_recent_files(&self) -> io::Result<Vec<PathBuf>> {
+    fn list_recent_files(&self) -> io::Result<Vec<PathBuf>> {
         // Up to version 0.3.0, all processes shared one file.
         let shared_file = self.get_ledger_file("recent");
         let mut paths = Vec::from_iter(shared_file.try_exists()?.then_some(shared_file));
@@ -37,6 +37,13 @@ impl CheckpointFile {
             paths.push(path);
         }
         Ok(paths)
+    }
+
+    /// Forgets the certificates of processes that have exited.
+    pub(super) fn clear_unused_recent_files(&self) -> io::Result<()> {
+        let paths = self.list_recent_files()?;
+        let files = paths.iter().filter_map(|path| File::options().write(true).open(path).ok());
+        files.filter(|file| file.try_lock().is_ok()).try_for_each(|file| file.set_len(0))
     }
 
     /// Returns those above `stored_size`.

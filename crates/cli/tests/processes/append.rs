@@ -166,3 +166,12 @@ async fn a_committed_entry_whose_receipt_cannot_be_printed_is_not_reported_as_re
     let append = cluster.invoke_as_member(0, "append --timeout 60s --lines -").with_input("entry");
     append.with_stdout(full_disk).expect_error(3, "1 entries committed").await;
 }
+
+#[tokio::test]
+async fn the_head_of_a_pinned_node_is_not_suggested_for_a_repeat() {
+    let cluster = TestCluster::start_with_shaped_links(4).await;
+    cluster.get_links().unwrap().set_partition(&cluster.list_nodes()[..1]);
+    let append = cluster.invoke_as_member(0, "append --node 0 --timeout 2s --lines -");
+    let outcome = append.with_input("entry").run().await.expect_exit_code(3);
+    assert!(!outcome.stderr.contains("--first-sequence"), "{}", outcome.stderr);
+}

@@ -16,7 +16,16 @@ impl Client {
         attempt: impl Fn(Node) -> Attempt,
         is_conclusive: impl Fn(&T) -> bool,
     ) -> Result<Vec<T>, Error> {
-        self.ask_node_then_quorum(&attempt, &attempt, is_conclusive).await
+        // These answers have no certificate, which would reveal that the known voters have changed.
+        let search_epochs = async {
+            tokio::time::sleep(CATCH_UP_WAIT).await;
+            Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = self.ask_node_then_quorum(&attempt, &attempt, is_conclusive) => result,
+            never = search_epochs, if !self.is_pinned() => never,
+        }
     }
 
     /// Like [`Client::ask_quorum`] for a read. Unless the client is pinned or an answer is conclusive,

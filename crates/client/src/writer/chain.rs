@@ -1,6 +1,6 @@
 //! Calls that wait for space in the queue. They take turns in the order in which they start.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,11 +16,15 @@ use super::{PendingAppend, attach_future};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, CommittedEntry, Error};
 
+/// A waiting call checks this often per timeout whether its caller has kept polling it.
+const CHECKS_PER_TIMEOUT: u32 = 4;
+
 /// Appends one input without a gap: after an entry has timed out, the later ones commit only if it does.
-/// The writer's other calls that wait for space wait until the chain is dropped.
+/// The writer's later calls wait until the chain is dropped.
 pub struct AppendChain {
     inbox: Arc<Inbox>,
     turn: MaybeDone<BoxFuture<'static, OwnedMutexGuard<u64>>>,
+    call_index: u64,
     /// Assigned with the turn.
     chain_id: Option<u64>,
     is_entry_limit_confirmed: bool,
@@ -30,18 +34,26 @@ pub struct AppendChain {
 
 impl AppendChain {
     pub(super) fn new(inbox: Arc<Inbox>) -> Self {
+        let call_index = inbox.open_chain();
         let mut turn = match inbox.turn.clone().try_lock_owned() {
             Ok(guard) => MaybeDone::Done(guard),
             Err(_) => maybe_done(unconstrained(inbox.turn.clone().lock_owned()).boxed()),
         };
         // The first poll joins the lock's queue.
         (&mut turn).now_or_never();
-        Self { inbox, turn, chain_id: None, is_entry_limit_confirmed: false, failure: None }
+        Self {
+            inbox,
+            turn,
+            call_index,
+            chain_id: None,
+            is_entry_limit_confirmed: false,
+            failure: None,
+        }
     }
 
     /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain.
     pub async fn append_when_ready(&mut self, payload: Bytes) -> PendingAppend {
-        let deadline = self.wait_while_committing(payload.len()).await;
+        let deadline = self.wait_for_admission(Some(payload.len()), true).await;
         self.queue_entry(payload, deadline, self.chain_id)
     }
 
@@ -51,8 +63,8 @@ impl AppendChain {
         mut self,
         payload: Bytes,
     ) -> Result<CommittedEntry, AppendError> {
-        let (inbox, deadline) = (self.inbox.clone(), read_time() + self.inbox.timeout);
-        self.wait_for_admission(payload.len(), || deadline).await;
+        let inbox = self.inbox.clone();
+        let deadline = self.wait_for_admission(Some(payload.len()), false).await;
         let pending = self.queue_entry(payload, deadline, None);
         // The writer ends entries in order, and an earlier one may have a later deadline.
         let is_postponed = inbox.get_last_deadline() > deadline;
@@ -65,43 +77,55 @@ impl AppendChain {
     }
 
     pub(super) async fn append_single_entry(mut self, payload: Bytes) -> PendingAppend {
-        let deadline = self.wait_while_committing(payload.len()).await;
+        let deadline = self.wait_for_admission(Some(payload.len()), true).await;
         self.queue_entry(payload, deadline, None)
     }
 
-    /// Returns the entry's deadline, which each commit during the wait renews.
-    async fn wait_while_committing(&mut self, length: usize) -> Timestamp {
-        let (inbox, started_at) = (self.inbox.clone(), read_time());
-        let get_deadline = || started_at.max(inbox.get_last_commit_time()) + inbox.timeout;
-        self.wait_for_admission(length, get_deadline).await;
-        get_deadline()
+    /// For entries that were given space when the call with `call_index` started.
+    pub(super) async fn wait_for_turn(&mut self, call_index: u64) -> Admission<'_> {
+        self.call_index = call_index;
+        let deadline = self.wait_for_admission(None, true).await;
+        self.get_admission(deadline, None)
     }
 
-    /// Sets `failure` at the deadline.
-    async fn wait_for_admission(&mut self, length: usize, get_deadline: impl Fn() -> Timestamp) {
+    /// Waits for the turn, and for space for an entry of `length`. Returns the deadline, and sets `failure`
+    /// if that passes. If the timeout `is_renewable`, each commit restarts it, and so does a pause of the
+    /// caller, during which the caller's earlier calls could not proceed either.
+    async fn wait_for_admission(&mut self, length: Option<usize>, is_renewable: bool) -> Timestamp {
+        let (inbox, interval) = (self.inbox.clone(), self.inbox.timeout / CHECKS_PER_TIMEOUT);
+        let mut deadline = read_time() + inbox.timeout;
         if self.failure.is_some() {
-            return;
+            return deadline;
         }
-        let inbox = self.inbox.clone();
-        let wait_for_deadline = async {
-            while let Some(deadline) = Some(get_deadline()).filter(|time| *time > read_time()) {
-                tokio::time::sleep_until(convert_to_instant(deadline)).await;
+        self.failure = {
+            let mut admission = pin!(self.wait_for_turn_and_space(length));
+            loop {
+                let check_time = deadline.min(read_time() + interval);
+                let result = timeout_at(convert_to_instant(check_time), &mut admission).await;
+                let now = read_time();
+                if is_renewable {
+                    let has_paused = now > check_time + interval;
+                    let restart_time = if has_paused { now } else { inbox.get_last_commit_time() };
+                    deadline = deadline.max(restart_time + inbox.timeout);
+                }
+                match result {
+                    Ok(result) => break result.err(),
+                    Err(_) if now >= deadline => break Some(inbox.build_timeout_error()),
+                    Err(_) => {}
+                }
             }
         };
-        self.failure = tokio::select! {
-            biased;
-            result = self.wait_for_turn_and_space(length) => result.err(),
-            () = wait_for_deadline => Some(inbox.build_timeout_error()),
-        };
+        deadline
     }
 
-    async fn wait_for_turn_and_space(&mut self, length: usize) -> Result<(), Error> {
+    async fn wait_for_turn_and_space(&mut self, length: Option<usize>) -> Result<(), Error> {
         (&mut self.turn).await;
         let chain_count = Pin::new(&mut self.turn).output_mut().expect("the chain has its turn");
         self.chain_id.get_or_insert_with(|| {
             **chain_count += 1;
             **chain_count
         });
+        let Some(length) = length else { return Ok(()) };
         let client = &self.inbox.client;
         let is_allowed = || length <= client.cluster().get_max_entry_bytes();
         if !self.is_entry_limit_confirmed && !is_allowed() {
@@ -120,11 +144,21 @@ impl AppendChain {
         chain_id: Option<u64>,
     ) -> PendingAppend {
         let (entry, pending) = attach_future(payload);
-        let admission = match &self.failure {
-            Some(error) => Admission::Failed(error),
-            None => Admission::Granted { deadline, chain_id },
-        };
-        self.inbox.push_entries([entry], admission, Recipient::reject);
+        self.inbox.push_entries([entry], self.get_admission(deadline, chain_id), Recipient::reject);
         pending
+    }
+
+    fn get_admission(&self, deadline: Timestamp, chain_id: Option<u64>) -> Admission<'_> {
+        let call_index = self.call_index;
+        match &self.failure {
+            Some(error) => Admission::Failed { error, call_index },
+            None => Admission::Granted { deadline, chain_id, call_index },
+        }
+    }
+}
+
+impl Drop for AppendChain {
+    fn drop(&mut self) {
+        self.inbox.close_chain();
     }
 }

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
 use nuvale_types::NodeId;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
 use super::event_loop::TaskHandle;
 use super::window::AdmissionWindow;
+use super::{AppendChain, Completion, CompletionCallback};
 use crate::clock::{convert_to_instant, read_time};
 use crate::{AppendError, Client, CommittedEntry, Error, NodeError, Rejection, StreamOptions};
 
@@ -36,9 +38,13 @@ pub(super) enum Admission<'cause> {
     Granted {
         deadline: Timestamp,
         chain_id: Option<u64>,
+        call_index: u64,
     },
     /// That wait has failed.
-    Failed(&'cause Error),
+    Failed {
+        error: &'cause Error,
+        call_index: u64,
+    },
 }
 
 struct State {
@@ -54,12 +60,23 @@ struct State {
     last_deadline: Timestamp,
     /// An entry was rejected for a limit that a newer epoch may have raised.
     needs_epochs: bool,
-    has_rejected: bool,
+    /// Numbers the calls in the order of their start. A chain counts as one.
+    call_count: u64,
+    /// The lowest index of a call with a rejected entry, or `u64::MAX`.
+    rejected_call_index: u64,
+    open_chain_count: usize,
+    /// Of the entries that are accepted, and wait behind a chain.
+    deferred_bytes: usize,
     is_closed: bool,
     has_task_failed: bool,
 }
 
 impl State {
+    fn start_call(&mut self) -> u64 {
+        self.call_count += 1;
+        self.call_count
+    }
+
     /// Includes the entries that the task has not taken.
     fn get_backlog(&self) -> Backlog {
         Backlog { queued_bytes: self.entry_bytes + self.backlog.queued_bytes, ..self.backlog }
@@ -74,6 +91,9 @@ pub(super) struct Inbox {
     pub turn: Arc<tokio::sync::Mutex<u64>>,
     pub client: Client,
     pub timeout: Duration,
+    runtime: Handle,
+    /// Absent after a panic of the task.
+    on_completion: Mutex<Option<CompletionCallback>>,
     max_queued_bytes: usize,
     has_fixed_sequences: bool,
 }
@@ -89,7 +109,10 @@ impl Inbox {
             window: AdmissionWindow::new(client.0.options.timeout),
             last_deadline: Timestamp::ZERO,
             needs_epochs: false,
-            has_rejected: false,
+            call_count: 0,
+            rejected_call_index: u64::MAX,
+            open_chain_count: 0,
+            deferred_bytes: 0,
             is_closed: false,
             has_task_failed: false,
         };
@@ -98,6 +121,8 @@ impl Inbox {
             writer,
             has_space: Notify::new(),
             turn: Arc::default(),
+            runtime: Handle::current(),
+            on_completion: Mutex::new(options.on_completion.clone()),
             client: client.clone(),
             timeout: client.0.options.timeout,
             max_queued_bytes: options.max_queued_bytes.max(1),
@@ -105,8 +130,44 @@ impl Inbox {
         }
     }
 
+    /// Returns the chain's call index.
+    pub fn open_chain(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.open_chain_count += 1;
+        state.start_call()
+    }
+
+    pub fn close_chain(&self) {
+        let mut state = self.state.lock();
+        state.open_chain_count -= 1;
+        if state.is_closed {
+            self.writer.wake_task();
+        }
+    }
+
+    /// Queues accepted entries once the chains that are open now have ended.
+    fn defer_entries(self: &Arc<Self>, entries: Vec<(Bytes, Recipient)>, call_index: u64) {
+        let (inbox, mut chain) = (self.clone(), AppendChain::new(self.clone()));
+        self.runtime.spawn(async move {
+            let admission = chain.wait_for_turn(call_index).await;
+            let byte_count: usize = entries.iter().map(|entry| get_queue_cost(&entry.0)).sum();
+            let mut completions = Vec::new();
+            inbox.push_entries(entries, admission, |recipient, rejection| match recipient {
+                Recipient::Callback(tag) => {
+                    completions.push(Completion { tag, result: Err(rejection.into()) })
+                }
+                future => future.reject(rejection),
+            });
+            inbox.state.lock().deferred_bytes -= byte_count;
+            let callback = inbox.on_completion.lock().clone();
+            if let Some(callback) = callback.filter(|_| !completions.is_empty()) {
+                callback(&completions);
+            }
+        });
+    }
+
     pub fn push_entries(
-        &self,
+        self: &Arc<Self>,
         entries: impl IntoIterator<Item = (Bytes, Recipient)>,
         admission: Admission,
         mut reject: impl FnMut(Recipient, Rejection),
@@ -115,17 +176,30 @@ impl Inbox {
         let mut state = self.state.lock();
         let now = read_time();
         let (deadline, chain_id) = match admission {
-            Admission::Granted { deadline, chain_id } => (deadline, chain_id),
+            Admission::Granted { deadline, chain_id, .. } => (deadline, chain_id),
             _ => (now + self.timeout, None),
         };
         let deadline = deadline.max(state.last_deadline);
+        let must_defer = matches!(admission, Admission::IfSpace) && state.open_chain_count > 0;
+        let mut deferred = None;
         for (payload, recipient) in entries {
+            let call_index = match admission {
+                Admission::IfSpace => state.start_call(),
+                Admission::Granted { call_index, .. } | Admission::Failed { call_index, .. } => {
+                    call_index
+                }
+            };
             if let Err(rejection) =
-                self.check_entry(&state, payload.len(), max_entry_bytes, admission)
+                self.check_entry(&state, payload.len(), max_entry_bytes, admission, call_index)
             {
-                state.has_rejected = true;
+                state.rejected_call_index = state.rejected_call_index.min(call_index);
                 state.needs_epochs |= payload.len() > max_entry_bytes;
                 reject(recipient, rejection);
+                continue;
+            }
+            if must_defer {
+                state.deferred_bytes += get_queue_cost(&payload);
+                deferred.get_or_insert((Vec::new(), call_index)).0.push((payload, recipient));
                 continue;
             }
             state.arrival_time.get_or_insert(now);
@@ -138,6 +212,9 @@ impl Inbox {
         let must_wake = state.backlog.wake_time.take_if(|time| *time <= now).is_some();
         let due_time = now + state.backlog.group_delay;
         drop(state);
+        if let Some((entries, call_index)) = deferred {
+            self.defer_entries(entries, call_index);
+        }
         if must_wake {
             self.writer.wake_task_at(convert_to_instant(due_time).into_std());
         }
@@ -149,26 +226,29 @@ impl Inbox {
         length: usize,
         max_entry_bytes: usize,
         admission: Admission,
+        call_index: u64,
     ) -> Result<(), Rejection> {
         if length == 0 {
             Err(Rejection::Empty)
-        } else if let Admission::Failed(error) = admission {
+        } else if let Admission::Failed { error, .. } = admission {
             Err(Rejection::NotSent(error.clone()))
         } else if length > max_entry_bytes {
             Err(Rejection::TooLarge { length, limit: max_entry_bytes })
         } else if state.has_task_failed {
             Err(Rejection::NotSent(Error::Shutdown))
-        } else if self.has_fixed_sequences && state.has_rejected {
+        } else if self.has_fixed_sequences && call_index >= state.rejected_call_index {
             Err(Rejection::EarlierEntryRejected)
         } else if matches!(admission, Admission::IfSpace) {
-            self.check_space(state)
+            self.check_space(state, state.deferred_bytes)
         } else {
             Ok(())
         }
     }
 
-    fn check_space(&self, state: &State) -> Result<(), Rejection> {
-        state.get_backlog().check_space(self.max_queued_bytes).map_err(|limit| match limit {
+    fn check_space(&self, state: &State, extra_bytes: usize) -> Result<(), Rejection> {
+        let mut backlog = state.get_backlog();
+        backlog.queued_bytes += extra_bytes;
+        backlog.check_space(self.max_queued_bytes).map_err(|limit| match limit {
             QueueLimit::Overload => Rejection::Overloaded,
             QueueLimit::MaxQueuedBytes => Rejection::QueueFull { limit: self.max_queued_bytes },
         })
@@ -176,7 +256,7 @@ impl Inbox {
 
     fn must_wait(&self, state: &State) -> bool {
         let is_long = state.get_backlog().queued_bytes >= state.window.get_limit_bytes();
-        !state.has_task_failed && (is_long || self.check_space(state).is_err())
+        !state.has_task_failed && (is_long || self.check_space(state, 0).is_err())
     }
 
     pub async fn wait_for_space(&self) {
@@ -197,6 +277,7 @@ impl Inbox {
     /// For a task that ends before its `StreamWriter` is dropped.
     pub fn reject_later_entries(&self) {
         self.state.lock().has_task_failed = true;
+        self.on_completion.lock().take();
         self.has_space.notify_waiters();
     }
 
@@ -227,7 +308,7 @@ impl Inbox {
     }
 
     /// Swaps the queued entries into the empty `entries`. Returns when the first arrived, and whether
-    /// the writer is dropped.
+    /// the writer and its chains are dropped.
     pub fn take_entries(
         &self,
         entries: &mut Vec<QueuedEntry<Recipient>>,
@@ -236,7 +317,7 @@ impl Inbox {
         std::mem::swap(&mut state.entries, entries);
         state.backlog.queued_bytes += std::mem::take(&mut state.entry_bytes);
         state.backlog.wake_time = None;
-        (state.arrival_time.take(), state.is_closed)
+        (state.arrival_time.take(), state.is_closed && state.open_chain_count == 0)
     }
 
     pub fn publish_backlog(&self, backlog: Backlog, node_id: NodeId, now: Timestamp) {

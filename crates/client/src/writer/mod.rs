@@ -130,7 +130,8 @@ impl StreamWriter {
     }
 
     /// The sequence number at which the writer started. Unless another writer shares the stream,
-    /// passing it as [`StreamOptions::first_sequence`] repeats this writer's appends safely.
+    /// passing it as [`StreamOptions::first_sequence`] repeats this writer's appends safely. For a
+    /// pinned client, that holds only once an entry has committed under it, because its node may be behind.
     pub fn first_sequence(&self) -> u64 {
         self.first_sequence
     }
@@ -172,7 +173,7 @@ impl StreamWriter {
         result
     }
 
-    /// Returns when the queue is below its limit, and below what the writer commits in a quarter of the
+    /// Returns when the queue is below its limit, and below what the writer commits in an eighth of the
     /// timeout: 256 KiB to 8 MiB.
     pub async fn wait_for_space(&self) {
         self.inbox.wait_for_space().await;

@@ -8,9 +8,9 @@ use nuvale_flow::Timestamp;
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 /// Twice what a writer has in flight.
 const MAX_WINDOW_BYTES: usize = 8 << 20;
-const INTERVALS_PER_TIMEOUT: u32 = 4;
+const INTERVALS_PER_TIMEOUT: u32 = 8;
 
-/// What the writer has committed in a quarter of the timeout, so that each entry keeps most of its timeout
+/// What the writer has committed in an eighth of the timeout, so that each entry keeps most of its timeout
 /// on a slow link too. On a fast one, it doubles with each round trip.
 pub(super) struct AdmissionWindow {
     interval: Duration,

@@ -93,3 +93,37 @@ async fn a_chain_appends_nothing_after_an_entry_that_timed_out() {
         assert_eq!(mock.lock_ledger().get_payloads(), ["other"]);
     }
 }
+
+#[tokio::test]
+async fn an_immediate_call_does_not_overtake_one_that_waits_for_space() {
+    let mock = MockCluster::start().await;
+    let client =
+        mock.build_client_with(ClientOptions { timeout: TEST_TIMEOUT, ..Default::default() });
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    let calls = join_all((0..20).map(|_| writer.append_when_ready(vec![0; 60_000].into())));
+    let (_, last) = futures::join!(calls, async { writer.append("last".into()).await });
+    assert_eq!(last.unwrap().sequence, 20);
+}
+
+#[tokio::test]
+async fn a_later_call_that_times_out_does_not_fail_an_earlier_chain() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, Some(0), SHORT_TIMEOUT).await;
+    let mut chain = writer.start_chain();
+    writer.start_chain().append_within_timeout("second".into()).await.unwrap_err();
+    chain.append_when_ready("first".into()).await.await.unwrap();
+    drop(chain);
+    let result = writer.append_when_ready("third".into()).await.await;
+    assert!(matches!(result, Err(AppendError::Rejected(Rejection::EarlierEntryRejected))));
+}
+
+#[tokio::test]
+async fn a_waiting_call_does_not_time_out_while_it_is_not_polled() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, None, SHORT_TIMEOUT).await;
+    let append = async |payload| writer.append_when_ready(payload).await.await;
+    let mut calls = Box::pin(try_join_all(build_payloads("entry", 4).into_iter().map(append)));
+    assert!(poll!(&mut calls).is_pending());
+    tokio::time::sleep(SHORT_TIMEOUT * 3 / 2).await;
+    calls.await.unwrap();
+}

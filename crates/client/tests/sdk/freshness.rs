@@ -128,3 +128,29 @@ async fn a_list_of_receipts_ends_while_its_stream_grows() {
     }
     assert_eq!(receipt_count, 20);
 }
+
+#[tokio::test]
+async fn a_quorum_whose_last_certificate_ends_its_epoch_reveals_the_next_one() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().change_configuration(mock.genesis.clone());
+    mock.build_client().get_next_sequence(STREAM).await.unwrap();
+    assert_eq!(mock.cluster.get_committee().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_request_without_certificates_finds_the_voters_of_a_new_epoch() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().change_configuration(mock.genesis.clone());
+    mock.set_behavior(2, Behavior::IgnoreEvidenceRequests);
+    mock.set_behavior(3, Behavior::IgnoreEvidenceRequests);
+    let client = mock.build_client();
+    let wait_for_epoch = async {
+        while mock.cluster.get_committee().epoch() == Epoch(0) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        () = wait_for_epoch => {}
+        result = client.get_evidence() => panic!("the epoch is unknown after {result:?}"),
+    }
+}

@@ -33,12 +33,13 @@ pub async fn serve_start_status(
     committee: Arc<Committee>,
     health: SharedHealth,
 ) -> anyhow::Result<()> {
-    let is_allowed = Arc::new(move |key: &PublicKey| committee.find_role(key).is_some());
-    let tls = build_server_config(&host_key, is_allowed, &[GRPC_PROTOCOL]);
+    // `committee` may be outdated, and a client takes a failed handshake for proof that its key is unknown.
+    let tls = build_server_config(&host_key, Arc::new(|_: &PublicKey| true), &[GRPC_PROTOCOL]);
     let serve_connection = move |socket| {
-        let (tls, health) = (tls.clone(), health.clone());
+        let (tls, health, committee) = (tls.clone(), health.clone(), committee.clone());
         async move {
-            let (_, stream) = accept_tls(tls, socket, SOCKET_BUFFER_BYTES).await.ok()?;
+            let (key, stream) = accept_tls(tls, socket, SOCKET_BUFFER_BYTES).await.ok()?;
+            committee.find_role(&key)?;
             let mut builder = h2::server::Builder::new();
             builder.max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
             let mut connection = builder.handshake(stream).await.ok()?;
@@ -71,4 +72,36 @@ fn send_status(
     let mut stream = responder.send_response(head, false)?;
     stream.send_data(body.freeze(), false)?;
     Ok(stream.send_trailers(trailers)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_api::tls::{build_client_config, get_server_name};
+    use nuvale_types::MemberId;
+    use nuvale_types::fixtures::{build_committee, derive_host_key, derive_member_key};
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpStream;
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_unknown_key_is_disconnected_without_an_alert() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (host_key, key) = (derive_host_key(NodeId(0)), derive_member_key(MemberId(9)));
+        let config = build_client_config(&key, host_key.public_key(), &[GRPC_PROTOCOL]);
+        let committee = Arc::new(build_committee(4, 1));
+        tokio::spawn(serve_start_status(
+            listener,
+            NodeId(0),
+            host_key,
+            committee,
+            SharedHealth::default(),
+        ));
+        let mut stream =
+            TlsConnector::from(config).connect(get_server_name(), socket).await.unwrap();
+        let error = stream.read_u8().await.unwrap_err();
+        assert_ne!(error.kind(), std::io::ErrorKind::InvalidData, "{error}");
+    }
 }

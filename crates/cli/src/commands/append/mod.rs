@@ -72,7 +72,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let payloads = input.into_checked_payloads(session.client.cluster().get_max_entry_bytes())?;
 
-    let tally = Tally::new(stream, writer.first_sequence(), first_sequence.is_some());
+    let mut tally = Tally::new(stream, writer.first_sequence(), first_sequence.is_some());
+    tally.is_pinned = client.node.is_some();
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
     let runtime = Handle::current();
     std::thread::spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)));

@@ -22,6 +22,8 @@ pub struct Tally {
     /// Where the writer started.
     first_sequence: u64,
     has_fixed_sequences: bool,
+    /// One node has reported `first_sequence`, which may then be the number of an earlier entry.
+    pub is_pinned: bool,
     /// Whether the committed entries are the first of the input and are numbered consecutively
     /// from `first_sequence`. Otherwise the stream may have another writer.
     is_repeatable: bool,
@@ -41,6 +43,7 @@ impl Tally {
             stream_id,
             first_sequence,
             has_fixed_sequences,
+            is_pinned: false,
             is_repeatable: true,
             has_output_failed: false,
             entry_count: 0,
@@ -160,6 +163,9 @@ impl Tally {
             false => "append only the entries that are not committed".to_owned(),
         };
         Some(match self.is_repeatable {
+            true if self.is_pinned && self.count_entries(Outcome::Committed) == 0 => {
+                format!("the node may be behind, so no sequence number is safe to repeat; {remedy}")
+            }
             true => format!(
                 "to resume, repeat the input with --first-sequence {first_sequence}, provided that \
                  no other writer uses stream {stream_id}; otherwise {remedy}"

@@ -43,6 +43,7 @@ pub enum Behavior {
     HideContent,
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
+    IgnoreEvidenceRequests,
     /// Sends one leaf or entry per page.
     ShortenPages,
     /// Leaves out the second block of the ledger.

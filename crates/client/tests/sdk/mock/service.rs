@@ -245,6 +245,9 @@ impl Ledger for MockService {
     }
 
     async fn get_evidence(&self, _: Request<GetEvidenceRequest>) -> Answer<GetEvidenceResponse> {
+        if let Behavior::IgnoreEvidenceRequests = self.get_behavior() {
+            std::future::pending::<()>().await;
+        }
         let is_corrupt = matches!(self.get_behavior(), Behavior::Corrupt);
         let evidence = is_corrupt.then(|| "forged".into()).into_iter().collect();
         Ok(Response::new(GetEvidenceResponse { evidence }))
