@@ -135,10 +135,11 @@ impl ConnectionPool {
         channel
     }
 
-    /// Returns whether at most `kept_count` channels remain.
+    /// Also closes the gRPC connections to their nodes. Returns whether at most `kept_count` channels remain.
     fn close_idle_channels(&self, kept_count: usize) -> bool {
         let (mut channels, now) = (self.read_channels.lock(), Instant::now());
         while channels.len() > kept_count && close_idle_channel(&mut channels, now) {}
+        self.connections.lock().retain(|node_id, _| channels.contains_key(node_id));
         channels.len() <= kept_count
     }
 

@@ -51,8 +51,7 @@ impl Client {
             node.clone().fetch_epochs().await?;
             // Even a recovering node sends proofs. Its lack of one counts only after its read barrier.
             if node.awaits_validated_blocks && !is_sufficient() {
-                node.clone().read(Position(0), 0, 0).await?;
-                node.fetch_epochs().await?;
+                node.read(Position(0), 0, 0).await?;
             }
             Ok(())
         };

@@ -41,11 +41,18 @@ impl Client {
     ) -> Result<Vec<T>, Error> {
         let (read, is_conclusive) = (&read, &is_conclusive);
         let read_after_barrier = |node: Node| async move {
-            let current = Box::pin(read(Node { awaits_validated_blocks: true, ..node.clone() }));
+            let current = Box::pin(async {
+                let answer = read(Node { awaits_validated_blocks: true, ..node.clone() }).await?;
+                // The last certificate of an epoch does not show that other voters have continued.
+                if !is_conclusive(&answer) {
+                    node.clone().fetch_epochs().await?;
+                }
+                Ok(answer)
+            });
             // A node that cannot pass its barrier may still have a proof.
             let committed = async {
                 tokio::time::sleep(CATCH_UP_WAIT).await;
-                Box::pin(read(node)).await.ok().filter(is_conclusive)
+                Box::pin(read(node.clone())).await.ok().filter(is_conclusive)
             };
             tokio::select! {
                 result = current => result,
