@@ -74,6 +74,8 @@ pub(crate) struct Node {
 impl Client {
     /// Connects to a node when a request first needs it.
     pub fn new(cluster: Cluster, key: SigningKey, mut options: ClientOptions) -> Self {
+        // Starts the clock on the caller's thread. In Python, no `fork` can interrupt that.
+        read_time();
         options.timeout = options.timeout.min(MAX_TIMEOUT);
         let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
         Self(Arc::new(ClientState {

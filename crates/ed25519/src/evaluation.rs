@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -10,14 +10,19 @@ use quick_cache::sync::Cache;
 
 use crate::field::Elements;
 use crate::point::Points;
+use crate::process_slots::ProcessSlots;
 use crate::table::{PASS_COUNT, Table, Term, convert_to_signs, load_addends};
 use crate::{Equation, MIN_BULK_EQUATION_COUNT, MIN_USE_COUNT};
 
-/// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint. In short calls with hundreds of
-/// keys, more teeth cost more in cache misses than they save in additions.
-static SMALL_TABLES: LazyLock<Tables<4, 8>> = LazyLock::new(|| Tables::new(8192, MIN_USE_COUNT));
-/// 48 KiB per key and 48 MiB at most, and 288 KiB for the basepoint. They take 56 additions, not 96.
-static LARGE_TABLES: LazyLock<Tables<8, 11>> = LazyLock::new(|| Tables::new(1024, 256));
+static TABLES: ProcessSlots<AllTables> = ProcessSlots::new();
+
+struct AllTables {
+    /// 6 KiB per key and 48 MiB at most, and 48 KiB for the basepoint. In short calls with hundreds of
+    /// keys, more teeth cost more in cache misses than they save in additions.
+    small: Tables<4, 8>,
+    /// 48 KiB per key and 48 MiB at most, and 288 KiB for the basepoint. They take 56 additions, not 96.
+    large: Tables<8, 11>,
+}
 
 /// The tables with these numbers of teeth per comb.
 struct Tables<const KEY_TEETH: usize, const BASEPOINT_TEETH: usize> {
@@ -39,10 +44,15 @@ pub fn confirm_equations<Field: Elements<LANES>, const LANES: usize>(
     equations: &[Equation],
 ) -> Vec<bool> {
     let mut results = vec![false; equations.len()];
+    let create_tables =
+        || AllTables { small: Tables::new(8192, MIN_USE_COUNT), large: Tables::new(1024, 256) };
+    let Some(tables) = TABLES.get_or_init(std::process::id(), create_tables) else {
+        return results;
+    };
     if equations.len() >= MIN_BULK_EQUATION_COUNT {
-        LARGE_TABLES.confirm_equations::<Field, LANES>(equations, &mut results);
+        tables.large.confirm_equations::<Field, LANES>(equations, &mut results);
     }
-    SMALL_TABLES.confirm_equations::<Field, LANES>(equations, &mut results);
+    tables.small.confirm_equations::<Field, LANES>(equations, &mut results);
     results
 }
 

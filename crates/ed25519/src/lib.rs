@@ -12,6 +12,8 @@ mod field;
 #[cfg(target_arch = "x86_64")]
 mod point;
 #[cfg(target_arch = "x86_64")]
+mod process_slots;
+#[cfg(target_arch = "x86_64")]
 mod table;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;

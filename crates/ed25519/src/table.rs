@@ -8,7 +8,6 @@ use std::arch::x86_64::{
     __m256i, _MM_HINT_T1, _mm_prefetch, _mm256_movemask_epi8, _mm256_set1_epi32, _mm256_sllv_epi32,
 };
 use std::hint::select_unpredictable;
-use std::sync::LazyLock;
 
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
@@ -31,11 +30,10 @@ const TEETH_PER_PASS: usize = 256 / PASS_COUNT;
 /// Returns the signs of the powers of two whose sum is `scalar`, by pass. A set bit stands for `+`.
 #[target_feature(enable = "avx2")]
 pub fn convert_to_signs(scalar: &Scalar) -> [u32; PASS_COUNT] {
-    /// `(2^256 - 1) / 2`.
-    static OFFSET: LazyLock<Scalar> =
-        LazyLock::new(|| Scalar::from_bytes_mod_order([u8::MAX; 32]).div_by_2());
-    let [left, right] =
-        [scalar, &OFFSET].map(|it| bytemuck::must_cast::<_, [u128; 2]>(it.to_bytes()));
+    /// `(2^256 - 1) / 2` modulo the group order, low half first.
+    const OFFSET: [u128; 2] =
+        [0x6377_adfa_39be_e7b8_6b76_18ba_46cc_4a8e, 0x7ff_ffff_ffff_ffff_ffff_ffff_ffff_ffff];
+    let (left, right) = (bytemuck::must_cast::<_, [u128; 2]>(scalar.to_bytes()), OFFSET);
     // Both are below 2^253, so the sum needs no reduction.
     let (low, has_carry) = left[0].overflowing_add(right[0]);
     let bytes: __m256i = bytemuck::must_cast([low, left[1] + right[1] + u128::from(has_carry)]);

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::{fmt, io};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
@@ -215,13 +215,13 @@ impl<'key> SignatureBatch<'key> {
     /// Succeeds if libsodium and OpenSSL accept every signature too: `R` is the canonical encoding of
     /// `[s]B - [k]A`, and is not of small order. Without tables it takes twice the time.
     pub fn verify_strictly(self) -> Result<(), VerifyError> {
-        static SMALL_ORDER_POINTS: LazyLock<[CompressedEdwardsY; 8]> =
-            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress()));
+        // Not shared, because a forked child could wait forever for its initialization.
+        thread_local!(static SMALL_ORDER_POINTS: [[u8; 32]; 8] = EIGHT_TORSION.map(|it| it.compress().0));
         #[cfg(feature = "meter")]
         crate::meter::finish_verification();
         let is_valid = |(index, is_confirmed): (usize, bool)| {
             let (Equation { r, s, k, .. }, key) = (&self.equations[index], self.keys[index]);
-            !SMALL_ORDER_POINTS.iter().any(|point| point.0 == r.0)
+            !SMALL_ORDER_POINTS.with(|points| points.contains(&r.0))
                 && (is_confirmed
                     || EdwardsPoint::vartime_double_scalar_mul_basepoint(k, &-key.point, s)
                         .compress()

@@ -121,3 +121,25 @@ else:
     print(operation.wait().sequence)
 """
     assert run_script(shared_cluster, script).split() == ["True", "True", "0", "1"]
+
+
+def test_workers_that_are_forked_during_the_first_requests_finish(shared_cluster, stream_id):
+    shared_cluster.create_client().open_stream(stream_id).append(b"entry")
+    script = """
+import time
+
+def read_entries(count):
+    for _ in range(count):
+        list(nuvale.Client(nuvale.Cluster(sys.argv[1]), sys.argv[2], timeout=600).read(0, 1))
+
+threading.Thread(target=read_entries, args=(30,)).start()
+for _ in range(20):
+    time.sleep(0.002)
+    if os.fork() == 0:
+        signal.alarm(50)
+        read_entries(1)
+        os._exit(0)
+print([os.wait()[1] for _ in range(20)])
+"""
+    for _ in range(15):
+        assert json.loads(run_script(shared_cluster, script)) == [0] * 20
