@@ -3,6 +3,10 @@
 import re
 import shutil
 
+import pytest
+
+import nuvale
+
 from gateway_support import Gateway
 from support import BINARY, run_command
 
@@ -36,3 +40,19 @@ def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_pa
     assert gateway.put_entries(0, 302, path.read_bytes()).status == 413
     assert gateway.fetch_lines("/streams/0")[0]["next_sequence"] == 302
     assert append_file(1, expected_code=1) == ""
+
+
+@pytest.mark.xfail(
+    raises=nuvale.OutcomeUnknownError,
+    strict=True,
+    reason="an idle writer sends the entry before it learns of the lower limit",
+)
+def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(cluster, tmp_path):
+    genesis = nuvale.Cluster(shutil.copy(cluster.cluster_file, tmp_path))
+    writer = nuvale.Client(genesis, cluster.get_key_file()).open_stream()
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    with pytest.raises(nuvale.RejectedError):
+        writer.append(bytes(3000))
