@@ -206,11 +206,13 @@ impl Simulation {
         let committee = checker.get_newest_committee();
         let chain = match RebuiltChain::new(&reports.by_node) {
             Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
-            Ok(_)
-            | Err(RebuildError::Ambiguous { .. } | RebuildError::UnconfirmedStreamHeads { .. }) => {
+            Ok(_) | Err(RebuildError::Ambiguous { .. }) if reports.faulty_id.is_some() => {
                 return Ok((None, RecoveryOutcome::Refused));
             }
-            Err(RebuildError::DisputedStreamHeads { .. }) if reports.faulty_id.is_some() => {
+            Err(
+                RebuildError::DisputedStreamHeads { .. }
+                | RebuildError::UnconfirmedStreamHeads { .. },
+            ) if reports.faulty_id.is_some() => {
                 return Ok((None, RecoveryOutcome::Refused));
             }
             // A node that has lost its counter may join, and its report then lacks its earlier blocks.
@@ -218,6 +220,9 @@ impl Simulation {
                 if reports.kinds[&node_id] == ReportKind::CounterIgnored =>
             {
                 return Ok((None, RecoveryOutcome::Refused));
+            }
+            Ok(_) => {
+                return Err(Violation::FailedRecovery("the chain ends in another epoch".into()));
             }
             Err(error) => {
                 let named =

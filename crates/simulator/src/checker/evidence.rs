@@ -49,12 +49,11 @@ impl Observations {
     /// `epochs` are those that the process knows.
     pub fn observe_message(&mut self, sender: NodeId, envelope: &Envelope, epochs: &EpochChain) {
         let (epoch, committee) = (envelope.epoch, epochs.get_committee(envelope.epoch).ok());
+        let mut max_vote_count = usize::MAX;
         if let (None, Message::Votes(votes)) = (committee, &envelope.message) {
             let vote_count = self.early_vote_counts.entry((epoch, sender)).or_default();
+            max_vote_count = MAX_EARLY_VOTE_COUNT.saturating_sub(*vote_count);
             *vote_count += votes.len();
-            if *vote_count > MAX_EARLY_VOTE_COUNT {
-                return;
-            }
         }
         let mut observe = |signed: Option<SignedStatement>, header: Option<Header>| {
             let observation =
@@ -70,7 +69,7 @@ impl Observations {
                 observe(signed, Some(block.header));
             }
             Message::Votes(votes) => {
-                for vote in votes {
+                for vote in votes.iter().take(max_vote_count) {
                     let (statement, signature) = (Statement::Vote(vote.block), vote.signature);
                     observe(Some(SignedStatement { node_id: sender, statement, signature }), None);
                     observe(build_proposal(vote.block, vote.proposal_signature), None);
@@ -239,7 +238,9 @@ mod tests {
         let epochs = EpochChain::new(build_committee(4, 1).configuration().clone()).unwrap();
         let block = BlockId { view: View(1), height: Height(1), digest: Digest::ZERO };
         let vote = Vote { block, signature: Signature::ZERO, proposal_signature: Signature::ZERO };
-        for (epoch, expected_count) in [(Epoch(0), 2 * (MAX_EARLY_VOTE_COUNT + 2)), (Epoch(1), 1)] {
+        for (epoch, expected_count) in
+            [(Epoch(0), 2 * (MAX_EARLY_VOTE_COUNT + 2)), (Epoch(1), MAX_EARLY_VOTE_COUNT)]
+        {
             let mut observations = Observations::default();
             for vote_count in [1, MAX_EARLY_VOTE_COUNT, 1] {
                 let message = Message::Votes(vec![vote; vote_count]);

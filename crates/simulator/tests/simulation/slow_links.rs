@@ -1,5 +1,7 @@
 //! The quorum needs a node whose link is slow.
 
+use std::io::Write;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Recipients};
@@ -70,6 +72,7 @@ fn check_burst(
     (delay_us, has_control_priority): (u64, bool),
     faulty_peers: FaultyPeers,
     is_missed: bool,
+    leader_change_time: Duration,
 ) -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(0, delay_us)?;
     let slow = hosts[4];
@@ -114,16 +117,16 @@ fn check_burst(
     assert!(burst_bytes >= MIN_LINK_UTILIZATION * carried_bytes, "{summary}");
     let timeout = transfer_time + RESUMPTION_TIMEOUT;
     assert!(resumption_time <= timeout, "resumed after {resumption_time:?}; {summary}");
-    assert!(duration <= timeout + LEADER_CHANGE_TIME * u32::from(is_missed), "{summary}");
+    assert!(duration <= timeout + leader_change_time, "{summary}");
     Ok(())
 }
 
-fn check_bursts(is_missed: bool) -> Result<(), Violation> {
+fn check_bursts(is_missed: bool, leader_change_time: Duration) -> Result<(), Violation> {
     let bursts = [(1e6, 8), (1e6, 40), (15e6, 80), (250e6, 80)];
     let links = [(200, false), (200, true), (30_000, false), (30_000, true)];
     let cases: Vec<_> = bursts.iter().flat_map(|burst| links.map(|link| (*burst, link))).collect();
     cases.into_par_iter().try_for_each(|(burst, link)| {
-        check_burst(burst, link, FaultyPeers::Stopped([1, 2]), is_missed)
+        check_burst(burst, link, FaultyPeers::Stopped([1, 2]), is_missed, leader_change_time)
     })
 }
 
@@ -219,7 +222,9 @@ fn catch_up_uses_the_capacity_that_padding_leaves() -> Result<(), Violation> {
 fn silent_leaders_do_not_get_the_backoff_of_a_burst() -> Result<(), Violation> {
     let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
     let cases = [(200, false), (200, true)].map(|link| peers.map(|peers| (link, peers))).concat();
-    cases.into_par_iter().try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false))
+    cases
+        .into_par_iter()
+        .try_for_each(|(link, peers)| check_burst((1e6, 40), link, peers, false, Duration::ZERO))
 }
 
 #[test]
@@ -234,12 +239,12 @@ fn padding_delays_a_fetch_by_at_most_3_mib() -> Result<(), Violation> {
 
 #[test]
 fn a_current_node_receives_a_burst_once() -> Result<(), Violation> {
-    check_bursts(false)
+    check_bursts(false, Duration::ZERO)
 }
 
 #[test]
 fn a_restarted_node_fetches_an_uncommitted_burst_once() -> Result<(), Violation> {
-    check_bursts(true)
+    check_bursts(true, LEADER_CHANGE_TIME)
 }
 
 #[test]
@@ -248,4 +253,49 @@ fn a_lagging_quorum_commits_in_time_if_every_round_trip_is_60_ms() {
     let failures: Vec<_> =
         (0..24).into_par_iter().filter_map(|seed| Some((seed, run_seed(seed).err()?))).collect();
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// For the cases that miss the target of `docs/threat-model.md`. Prints whether `check` misses it, and
+/// fails on any other panic or on a violation.
+fn expect_missed_target(check: impl FnOnce() -> Result<(), Violation> + UnwindSafe) {
+    let outcome = match catch_unwind(check) {
+        Ok(result) => result.map(|()| "XPASS").unwrap(),
+        Err(panic) => {
+            // Only the assertions on the target name the link's delay.
+            let message = panic.downcast::<String>().unwrap();
+            assert!(message.contains("00 us"), "{message}");
+            "XFAIL"
+        }
+    };
+    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
+    // The test harness would capture the output of `eprintln!`.
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+#[test]
+fn a_restarted_node_commits_a_whole_burst_within_the_target() {
+    expect_missed_target(|| check_bursts(true, Duration::ZERO));
+}
+
+#[test]
+fn catch_up_meets_the_target_with_80_percent_of_padding() {
+    expect_missed_target(|| {
+        let links = [(0.8, 200), (0.8, 30_000)];
+        let cases = [[0, 1], [5, 6]].map(|offsets| links.map(|link| (offsets, link))).concat();
+        cases
+            .into_par_iter()
+            .try_for_each(|(offsets, link)| check_catch_up_with_padding(offsets, link))
+    });
+}
+
+#[test]
+fn silent_leaders_meet_the_target_if_every_round_trip_is_60_ms() {
+    expect_missed_target(|| {
+        let peers = [[0, 1], [1, 2], [2, 3], [5, 6], [6, 0]].map(FaultyPeers::Silent);
+        let cases =
+            [(30_000, false), (30_000, true)].map(|link| peers.map(|peers| (link, peers))).concat();
+        cases.into_par_iter().try_for_each(|(link, peers)| {
+            check_burst((1e6, 40), link, peers, false, Duration::ZERO)
+        })
+    });
 }
