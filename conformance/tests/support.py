@@ -19,16 +19,24 @@ PORT_COUNT = 4 * 7
 EVIDENCE_TIMEOUT_S = 60
 
 
-def find_free_base_port() -> int:
+@contextmanager
+def reserve_ports() -> Iterator[int]:
+    """Yields the first of `PORT_COUNT` free TCP ports.
+
+    It holds the same UDP ports, so that concurrent tests skip them.
+    """
     while True:
         base_port = random.randrange(31_100, 32_000 - PORT_COUNT)
-        try:
-            with ExitStack() as listeners:
+        with ExitStack() as sockets:
+            try:
                 for port in range(base_port, base_port + PORT_COUNT):
-                    listeners.enter_context(socket.create_server(("127.0.0.1", port)))
-        except OSError:
-            continue
-        return base_port
+                    reservation = sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                    reservation.bind(("127.0.0.1", port))
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield base_port
+            return
 
 
 def run_nuvale(*arguments: object) -> None:
@@ -38,9 +46,12 @@ def run_nuvale(*arguments: object) -> None:
 @contextmanager
 def run_cluster(directory: Path) -> Iterator[tuple[Cli, list[int]]]:
     """Yields a client of a test ledger, and the process IDs of its nodes."""
-    options = "--test-ledger", "--members", "8", "--base-port", str(find_free_base_port())
+    options = "--test-ledger", "--members", "8"
     command = [str(BINARY), "dev", "--cluster-dir", str(directory), *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+    with (
+        reserve_ports() as port,
+        subprocess.Popen([*command, f"--base-port={port}"], stdout=subprocess.PIPE) as process,
+    ):
         try:
             assert process.stdout is not None
             assert process.stdout.readline() == b"ready\n"

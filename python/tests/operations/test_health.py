@@ -194,7 +194,8 @@ def test_long_start_shows_its_progress(stopped_cluster: LocalCluster, page: Page
 
 
 def test_rolling_wipe_stops_before_the_last_copies(cluster: LocalCluster, page: Page) -> None:
-    cluster.create_client().open_stream().append_many([bytes(10_000)] * 1500)
+    payloads = [b"%010000d" % index for index in range(1500)]
+    cluster.create_client().open_stream().append_many(payloads)
     settings_files = [cluster.directory / f"nodes/{node_id}/node.toml" for node_id in [0, 1]]
     for path in settings_files:
         path.write_text("join = {min_lag_entries = 100, history_bytes_per_second = 1}")
@@ -225,6 +226,14 @@ def test_rolling_wipe_stops_before_the_last_copies(cluster: LocalCluster, page: 
         cluster.start_nodes([node_id])
         cluster.wait_until_ready(cluster.node_ids)
     expect(page.locator("#summary.good")).to_contain_text("No action is needed.")
+
+    # After these wipes, no node has its original copy.
+    for node_id in [2, 3]:
+        cluster.wipe_node(node_id)
+        cluster.wait_until_ready(cluster.node_ids)
+    for node_id in cluster.node_ids:
+        leaves = cluster.create_client(pinned_node=node_id).read()
+        assert [leaf.payload for leaf in leaves if leaf.payload] == [*payloads, b"entry"]
 
 
 @pytest.mark.parametrize("has_archive", [False, True])

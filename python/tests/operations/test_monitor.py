@@ -1,3 +1,4 @@
+import base64
 import json
 import re
 import signal
@@ -53,11 +54,22 @@ def test_paused_peer_counts_as_disconnected(cluster):
 
 @pytest.mark.parametrize("path", ["/", "/status", "/metrics"])
 def test_endpoints_are_read_only_and_show_no_payload(shared_cluster, stream_id, path):
-    shared_cluster.create_client(pinned_node=0).open_stream(stream_id).append(b"confidential")
+    secret = b"confidential"
+    # The repetitions begin at each offset within a group of base64.
+    payload = b" ".join([secret] * 3)
+    shared_cluster.create_client(pinned_node=0).open_stream(stream_id).append(payload)
     code, body = shared_cluster.request_path(0, path)
     assert code == 200
-    assert "confidential" not in body
-    assert shared_cluster.request_path(0, path, "POST")[0] == 405
+    for encoded in [
+        secret.decode(),
+        secret.hex(),
+        secret.hex().upper(),
+        base64.b64encode(secret).decode(),
+        ",".join(map(str, secret)),
+    ]:
+        assert encoded not in "".join(body.split())
+    for method in ["POST", "PUT", "PATCH", "DELETE"]:
+        assert shared_cluster.request_path(0, path, method)[0] == 405
 
 
 def test_alerts_dashboard_and_manual_name_only_exported_metrics(cluster):
