@@ -5,6 +5,7 @@ mod convert;
 pub mod event_loop;
 pub mod framing;
 pub mod link_proxy;
+pub mod no_signal;
 pub mod process_local;
 pub mod resolver;
 pub mod sockets;

@@ -1,7 +1,9 @@
-use std::io::Write;
+use std::io::{IoSlice, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nuvale_api::files::generate_key;
+use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::tls::{
     FrameBuffer, MAX_READ_BYTES, PemIdentity, TlsSocket, build_client_config, build_server_config,
     get_peer_key, get_server_name,
@@ -14,6 +16,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
     CipherSuite, ClientConfig, ClientConnection, Connection, Error, ServerConfig, ServerConnection,
 };
+use tokio::io::AsyncWriteExt;
 
 fn transfer_records(sender: &mut Connection, receiver: &mut Connection) -> Result<(), Error> {
     let mut buffer = Vec::new();
@@ -147,4 +150,21 @@ async fn a_write_after_an_invalid_record_returns_an_error() {
     socket.queue_close_notify();
     socket.flush_bytes().unwrap();
     assert!(!socket.has_queued_bytes());
+}
+
+#[tokio::test]
+async fn a_write_to_a_closed_connection_raises_no_sigpipe() {
+    let has_signal = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, has_signal.clone()).unwrap();
+    let (mut socket, _server) = connect_socket().await;
+    socket.shut_down();
+    socket.queue_bytes([b"entry"]).unwrap();
+    assert!(socket.flush_bytes().is_err() && !has_signal.load(Ordering::SeqCst));
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await;
+    let mut stream = NoSignalStream(stream.unwrap());
+    stream.shutdown().await.unwrap();
+    assert!(stream.write_vectored(&[IoSlice::new(b"entry"); 2]).await.is_err());
+    assert!(!has_signal.load(Ordering::SeqCst));
 }

@@ -10,13 +10,13 @@ use hyper_util::rt::TokioIo;
 use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, enable_keepalive,
 };
+use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::proto::ledger_client::LedgerClient;
 use nuvale_api::resolver::{connect_to_any, resolve_address};
 use nuvale_api::{MAX_MESSAGE_BYTES, tls};
 use nuvale_types::{NodeId, NodeIdentity, SigningKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -44,7 +44,7 @@ const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
 pub(crate) type Rpc = LedgerClient<Channel>;
 
-pub(crate) type Connection = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Connection = TlsStream<BufReader<NoSignalStream>>;
 
 pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
@@ -249,7 +249,7 @@ async fn connect_tls(address: &str, connector: TlsConnector) -> io::Result<Conne
     let stream = connect_to_any(&resolve_address(address).await?).await?;
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
-    let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
+    let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, NoSignalStream(stream));
     let mut stream = connector.connect(tls::get_server_name(), stream).await?;
     // In TLS 1.3 the server checks the client's key after the client's handshake has ended. Its
     // first record is either the alert, its HTTP/2 settings or an empty framed response.

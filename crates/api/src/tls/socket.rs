@@ -7,9 +7,10 @@ use std::net::Shutdown;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::Connection;
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, BufReader};
 
 use crate::event_loop::Readiness;
+use crate::no_signal::NoSignalWriter;
 
 /// The most that one call reads.
 pub const MAX_READ_BYTES: usize = 128 << 10;
@@ -25,12 +26,12 @@ pub struct TlsSocket {
 
 impl TlsSocket {
     pub fn new(
-        socket: BufReader<tokio::net::TcpStream>,
+        socket: BufReader<impl AsyncRead + Into<tokio::net::TcpStream>>,
         tls: impl Into<Connection>,
     ) -> io::Result<Self> {
         let (unprocessed, mut tls) = (socket.buffer().to_vec(), tls.into());
         tls.set_buffer_limit(None);
-        let stream = TcpStream::from_std(socket.into_inner().into_std()?);
+        let stream = TcpStream::from_std(socket.into_inner().into().into_std()?);
         // BBR paces each burst at the connection's average rate. The kernel may lack or forbid CUBIC.
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_congestion(&stream, "cubic").ok();
@@ -56,7 +57,7 @@ impl TlsSocket {
     /// Writes what the socket accepts.
     pub fn flush_bytes(&mut self) -> io::Result<()> {
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.stream) {
+            match self.tls.write_tls(&mut NoSignalWriter(&self.stream)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 result => result?,
             };
