@@ -152,6 +152,8 @@ impl Generations {
         let (mut table, mut gaps) =
             (transaction.open_table(ENTRIES)?, transaction.open_table(GAPS)?);
         for (key, value) in entries {
+            // If damage has made a page its own ancestor, this fails, while a write would overflow the stack.
+            table.get(&key[..])?;
             if value.is_empty() && self.find_gap(key)?.upper.is_none_or(|upper| upper.0 != *key) {
                 table.remove(&key[..])?;
             } else {

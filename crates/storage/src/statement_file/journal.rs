@@ -36,10 +36,11 @@ impl Journal {
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = Vec::new();
         // The second attempt continues where the first has failed.
-        if let Err(error) = file.read_to_end(&mut bytes).or_else(|_| file.read_to_end(&mut bytes))
-            && !file::is_media_error(&error)
-        {
-            return Err(error);
+        if let Err(error) = file.read_to_end(&mut bytes).or_else(|_| file.read_to_end(&mut bytes)) {
+            if !file::is_media_error(&error) {
+                return Err(error);
+            }
+            tracing::error!(?path, %error, "the end of the statement journal is unreadable");
         }
         let mut journal =
             Self { file, length: 0, entries: Entries::new(), uncommitted_changes: Changes::new() };
@@ -47,6 +48,19 @@ impl Journal {
         while let Some(changes) = decode_record(&mut remaining) {
             changes.into_iter().for_each(|(key, value)| journal.apply_change(key, value));
             journal.length = (bytes.len() - remaining.len()) as u64;
+        }
+        let discarded = &bytes[journal.length as usize..];
+        if !discarded.is_empty() {
+            // A full disk must not prevent the start.
+            let copy_path = path.with_added_extension("damaged");
+            let (copy_error, byte_count) =
+                (std::fs::write(&copy_path, discarded).err(), discarded.len());
+            tracing::warn!(
+                ?copy_path,
+                ?copy_error,
+                byte_count,
+                "discarding the statement journal from a torn or damaged record on"
+            );
         }
         journal.truncate_file()?;
         Ok(journal)

@@ -4,6 +4,7 @@
 //! [`generations`], which are redb databases of bounded size. See `journal/evidence.md`.
 
 mod active_file;
+mod empty_ranges;
 mod generations;
 mod isolation;
 mod journal;
@@ -17,6 +18,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
+use self::empty_ranges::EmptyRanges;
 use self::generations::Generations;
 pub use self::isolation::install_statement_panic_hook;
 use self::isolation::{Isolated, build_panic_error};
@@ -67,6 +69,7 @@ pub struct StatementFile {
 pub struct StatementTable {
     journal: Journal,
     generations: Isolated<Generations>,
+    empty_ranges: RefCell<EmptyRanges>,
     error: RefCell<Option<redb::Error>>,
 }
 
@@ -128,7 +131,12 @@ impl StatementFile {
         let active_path = self.active_path.clone();
         let generations = Isolated::create(move || Generations::open(&active_path))?;
         file::sync_parent(&self.active_path).map_err(io::Error::other)?;
-        Ok(StatementTable { journal, generations, error: RefCell::new(None) })
+        Ok(StatementTable {
+            journal,
+            generations,
+            empty_ranges: RefCell::default(),
+            error: RefCell::new(None),
+        })
     }
 }
 
@@ -167,6 +175,9 @@ impl StatementTable {
 
     /// `None` removes the key, and so does an empty value.
     pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if value.is_some() {
+            self.empty_ranges.get_mut().remove_key(key);
+        }
         let build_tombstone = || {
             let merged = self.find_merged_entry(key..&get_next_key(key), End::First);
             self.keep_error(merged).map(|_| Vec::new())
@@ -185,17 +196,20 @@ impl StatementTable {
 
     fn find_entry(&self, keys: Range<&[u8]>, end: End) -> Option<KeyValue> {
         let mut remaining = keys.start.to_vec()..keys.end.to_vec();
+        let mut empty_ranges = self.empty_ranges.borrow_mut();
+        empty_ranges.skip_range(&mut remaining, end);
         while !remaining.is_empty() {
             let keys = &remaining.start[..]..&remaining.end[..];
             let recent = self.journal.find_entry(keys.clone(), end);
             let merged = self.find_merged_entry(keys, end);
             let (key, value) =
                 self.keep_error(merged.map(|merged| end.select_entry(recent, merged)))?;
-            match end {
+            empty_ranges.insert_range(match end {
                 _ if !value.is_empty() => return Some((key, value)),
-                End::First => remaining.start = get_next_key(&key),
-                End::Last => remaining.end = key,
-            }
+                End::First => remaining.start.clone()..get_next_key(&key),
+                End::Last => key..remaining.end.clone(),
+            });
+            empty_ranges.skip_range(&mut remaining, end);
         }
         None
     }

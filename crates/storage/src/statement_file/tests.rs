@@ -270,3 +270,62 @@ fn a_panic_of_the_caller_sets_no_file_aside() {
     assert!(catch_unwind(AssertUnwindSafe(run)).is_err());
     assert_eq!(store.list_keys(), [0]);
 }
+
+#[test]
+fn repeated_searches_skip_removed_keys_once() {
+    let (mut store, keys) = (Store::new(), Vec::from_iter((0..2000u16).map(u16::to_be_bytes)));
+    // These values exceed redb's cache, so each scan reads the file.
+    let set_values =
+        |table: &mut StatementTable, value| keys.iter().for_each(|key| table.set_value(key, value));
+    store.file.run_transaction(|table| set_values(table, Some(&[1; 3000]))).unwrap();
+    store.file.run_transaction(|table| set_values(table, None)).unwrap();
+    let find_ends = |table: &mut StatementTable| {
+        [End::First, End::Last].map(|end| Some(table.find_entry(&[][..]..&[u8::MAX], end)?.0))
+    };
+    assert_eq!(store.file.run_transaction(find_ends).unwrap(), [None, None]);
+    assert!(count_io_bytes(|| drop(store.file.run_transaction(find_ends))) < 4096);
+    [700, 1200].into_iter().for_each(|index| store.set_value(&keys[index], Some(VALUE)));
+    let expected = [700, 1200].map(|index| Some(keys[index].to_vec()));
+    assert_eq!(store.file.run_transaction(find_ends).unwrap(), expected);
+}
+
+#[test]
+fn the_records_from_a_damaged_one_on_are_kept_in_a_file() {
+    let mut store = Store::new();
+    (0..3).for_each(|key| store.set_value(&[key], Some(VALUE)));
+    store.close_files();
+    let path = store.file.active_path.with_extension("journal");
+    let mut bytes = fs::read(&path).unwrap();
+    let record_length = bytes.len() / 3;
+    bytes[record_length + 30] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    assert_eq!(store.list_keys(), [0]);
+    assert_eq!(fs::read(path.with_added_extension("damaged")).unwrap(), bytes[record_length..]);
+}
+
+#[test]
+fn a_page_that_is_its_own_child_counts_as_damage() {
+    const BRANCH_PAGE_TYPE: u8 = 2;
+    let mut store = Store::new();
+    let insert_values =
+        |table: &mut StatementTable| (0..200).for_each(|key| table.set_value(&[key], Some(VALUE)));
+    store.file.run_transaction(insert_values).unwrap();
+    store.merge_journal();
+    store.set_value(&[0], Some(VALUE));
+    store.close_files();
+    let mut bytes = fs::read(&store.file.active_path).unwrap();
+    let find_page = |number: usize| bytes.chunks(4096).nth(number + 1);
+    // A branch page has a header of 8 bytes, a checksum of 16 per child, and then their page numbers.
+    let find_pointer = |number: usize| {
+        let page = find_page(number).filter(|page| page[0] == BRANCH_PAGE_TYPE)?;
+        let offset = 8 + 16 * (usize::from(page[2]) + 1);
+        let has_entries =
+            find_page(page[offset].into())?.windows(VALUE.len()).any(|it| it == VALUE);
+        has_entries.then_some((4096 * (number + 1) + offset, number as u8))
+    };
+    let (offset, page_number) = (0..256).find_map(find_pointer).unwrap();
+    bytes[offset] = page_number;
+    fs::write(&store.file.active_path, bytes).unwrap();
+    let merged = store.file.run_transaction(|table| table.merge_journal()).unwrap();
+    assert!(is_damage(&merged.unwrap_err()));
+}

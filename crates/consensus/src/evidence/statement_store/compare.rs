@@ -248,7 +248,9 @@ impl StatementStore<'_> {
         let awaiting: Vec<_> = self.tables.iter_range::<AwaitedHeader>(keys).collect();
         for (key, (_, signed)) in awaiting {
             self.tables.remove_value(&key);
-            if let Some(stored) = self.find_statement(&get_statement_key(epoch, &signed)) {
+            if !self.has_allowance(&signed) {
+                self.defer_comparison(epoch, signed);
+            } else if let Some(stored) = self.find_statement(&get_statement_key(epoch, &signed)) {
                 self.compare_statement(epoch, stored, true);
             }
         }

@@ -13,7 +13,7 @@ use super::{StatementStore, StoredStatement, get_statement_key};
 /// The steps per signer for a request's new comparisons, and again for its deferred ones. A step reads
 /// one header or one neighbor. The comparison that exceeds it is completed.
 const STEPS_PER_SIGNER: usize = 8192;
-/// A comparison of at most this many steps is never deferred.
+/// A new statement's comparison of at most this many steps is never deferred.
 const MAX_SHORT_STEP_COUNT: usize = 8;
 
 pub(super) struct StepLimitReached;
@@ -34,7 +34,7 @@ impl StatementStore<'_> {
         Ok(())
     }
 
-    fn has_allowance(&self, signed: &SignedStatement) -> bool {
+    pub(super) fn has_allowance(&self, signed: &SignedStatement) -> bool {
         self.step_counts.get(&signed.node_id).is_none_or(|count| *count < STEPS_PER_SIGNER)
     }
 
@@ -49,10 +49,13 @@ impl StatementStore<'_> {
                 limit - self.remaining_step_count;
         }
         if !is_complete && is_stored {
-            let key =
-                get_signer_key(&new.signed).with_bytes(&get_statement_key(epoch, &new.signed).0);
-            self.tables.insert_value(&key, &(epoch, new.signed));
+            self.defer_comparison(epoch, new.signed);
         }
+    }
+
+    pub(super) fn defer_comparison(&mut self, epoch: Epoch, signed: SignedStatement) {
+        let key = get_signer_key(&signed).with_bytes(&get_statement_key(epoch, &signed).0);
+        self.tables.insert_value(&key, &(epoch, signed));
     }
 
     pub(super) fn run_deferred_comparisons(&mut self) {
