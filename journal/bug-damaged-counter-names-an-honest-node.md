@@ -16,8 +16,8 @@ gives the true counter afterward. The other slot is still untouched, so a torn w
 | Two copies in one page | A disk usually loses a whole page |
 | Two copies in consecutive writes | A third synchronous write per vote, to cover only simultaneous damage to both pages |
 
-**What remains.** Damage to both pages of the newest slot, and not to the other slot, looks like a torn write. So does damage to the
-newest record of a file that this release has not yet written.
+**What remains.** Damage to both pages of the newest slot, and not to the other slot, looked like a torn write until the
+[mirror](bug-adjacent-damage-restored-an-old-counter.md). So does damage to the newest record of a file that this release has not yet written.
 
 **Cost.** A write has 8 KiB in place of 4. The format is `nuvcnt03`, whose slots follow the ring of release 0.3.0 so that its blocks stay readable.
 

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use crate::counter_record::{
-    MAGIC, PAGE_BYTES, RING_MAGIC, RING_START, Record, SLOT_BYTES, SLOT_COUNT, SLOTS_START,
+    MAGIC, MIRROR_START, PAGE_BYTES, RING_MAGIC, RING_START, Record, SLOT_BYTES, SLOT_COUNT,
+    SLOTS_START,
 };
 
 /// What a file with at least one intact slot holds.
@@ -36,6 +37,13 @@ pub(crate) fn has_downgrade_guards(file: &[u8]) -> bool {
     records.iter().map(|it| it.record).eq([Record::build_downgrade_guard(); SLOT_COUNT])
 }
 
+/// Whether no other page of `file` can have a newer counter than its slots.
+pub(crate) fn has_record_in_each_slot(file: &[u8]) -> bool {
+    let mut starts = (SLOTS_START..).step_by(SLOT_BYTES).take(SLOT_COUNT);
+    has_downgrade_guards(file)
+        && starts.all(|start| !list_records(file, start..start + SLOT_BYTES).is_empty())
+}
+
 impl<'file> Content<'file> {
     pub fn decode(file: &'file [u8]) -> Option<Self> {
         let mut slots = list_records(file, SLOTS_START..SLOTS_START + SLOT_COUNT * SLOT_BYTES);
@@ -54,7 +62,15 @@ impl<'file> Content<'file> {
             }
             _ => slot.record,
         });
-        let mut newest = slots.last().map(|it| it.record).or(legacy)?;
+        // The mirror may lag after a power loss, so it counts only if it is newer than an intact slot.
+        let mirror =
+            list_records(file, MIRROR_START..MIRROR_START + PAGE_BYTES).pop().filter(|it| {
+                (it.record.magic, it.record.secret) == (MAGIC, secret)
+                    && slots
+                        .last()
+                        .is_some_and(|slot| it.record.write_count > slot.record.write_count)
+            });
+        let mut newest = mirror.as_ref().or(slots.last()).map(|it| it.record).or(legacy)?;
         // R2: a conversion first copies the counter unchanged, so two formats differ only if an earlier
         // release has run on the file afterward. Neither has all that the key has signed then.
         newest.counter.has_lost_state |= legacy.is_some_and(|it| it.counter != newest.counter)

@@ -1,8 +1,9 @@
 //! The counter on disk: two slots that are overwritten in turn. No write touches the newest counter, so a
 //! torn one leaves it intact. A slot has two copies, so a damaged page does not bring an old counter back.
+//! A distant mirror covers damage to both.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -13,9 +14,10 @@ use rustix::io::Errno;
 
 use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
+use crate::counter_pages::{is_media_error, read_pages};
 use crate::counter_record::{
-    FIRST_MAGIC, HEADER_BYTES, MAGIC, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT,
-    SLOTS_START,
+    FIRST_MAGIC, HEADER_BYTES, MAGIC, MIRROR_START, Owner, PAGE_BYTES, Record, SLOT_BYTES,
+    SLOT_COUNT, SLOTS_START,
 };
 
 pub(crate) const FILE_NAME: &str = "counter";
@@ -27,7 +29,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Returns the newest intact counter in `directory` and the attachments, oldest first. It neither
 /// locks nor changes the file.
 pub fn read_counter(directory: &Path) -> io::Result<Option<(Counter, Vec<Vec<u8>>)>> {
-    let bytes = fs::read(directory.join(FILE_NAME))?;
+    let bytes = read_pages(&File::open(directory.join(FILE_NAME))?)?;
     Ok(Content::decode(&bytes).map(|content| (content.newest.counter, content.copy_attachments())))
 }
 
@@ -114,7 +116,7 @@ impl CounterFile {
     pub(crate) fn open(directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let path = directory.join(FILE_NAME);
-        let mut lock = OpenOptions::new()
+        let lock = OpenOptions::new()
             .read(true)
             .write(true)
             .create(true)
@@ -126,14 +128,15 @@ impl CounterFile {
         let sync_result = lock.sync_all();
         // The pages of a failed write stay in the cache too, where no sync writes them again.
         fadvise(&lock, 0, None, Advice::DontNeed).ok();
-        let mut bytes = Vec::new();
-        if let Err(error) = lock.read_to_end(&mut bytes).or_else(|_| lock.read_to_end(&mut bytes)) {
-            return Self::replace_unreadable(directory, lock, error);
-        }
+        let bytes = match read_pages(&lock) {
+            Ok(bytes) => bytes,
+            Err(error) => return Self::replace_unreadable(directory, lock, error),
+        };
         sync_result?;
         // Reserves the slots' space, so that a full disk delays no vote. Not every file system can.
         let slots_bytes = (SLOT_COUNT * SLOT_BYTES) as u64;
         fallocate(&lock, FallocateFlags::KEEP_SIZE, SLOTS_START as u64, slots_bytes).ok();
+        fallocate(&lock, FallocateFlags::KEEP_SIZE, MIRROR_START as u64, PAGE_BYTES as u64).ok();
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
@@ -162,7 +165,7 @@ impl CounterFile {
 
     /// R2: the unreadable page may have the newest record, so the counter is lost as a whole.
     fn replace_unreadable(directory: &Path, lock: File, error: io::Error) -> io::Result<Self> {
-        if !matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) {
+        if !is_media_error(&error) {
             return Err(error);
         }
         let path = directory.join(FILE_NAME);
@@ -219,7 +222,10 @@ impl CounterFile {
             secret: self.secret,
         };
         let offset = SLOTS_START + self.next_slot_index * SLOT_BYTES;
-        self.write_durably(&Slot::from_record(&record).0, offset)?;
+        let slot = Slot::from_record(&record);
+        self.write_durably(&slot.0, offset)?;
+        // The slot is durable, so the mirror needs no sync, and its failure loses only redundancy.
+        self.locks[0].write_all_at(&slot.0[..PAGE_BYTES], MIRROR_START as u64).ok();
         self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
         (self.stored, self.written_at) = (Some((counter, owner)), Some(Instant::now()));
         Ok(())
@@ -245,8 +251,7 @@ impl CounterFile {
     }
 
     pub(crate) fn read_attachments(&self) -> io::Result<Vec<Vec<u8>>> {
-        let mut bytes = vec![0; self.locks[0].metadata()?.len() as usize];
-        self.locks[0].read_exact_at(&mut bytes, 0)?;
+        let bytes = read_pages(&self.locks[0])?;
         Ok(Content::decode(&bytes).map_or_else(Vec::new, |content| content.copy_attachments()))
     }
 }

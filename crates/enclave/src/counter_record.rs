@@ -22,6 +22,8 @@ pub(crate) const SLOT_BYTES: usize = 2 * PAGE_BYTES;
 pub(crate) const RING_START: usize = SLOT_COUNT * PAGE_BYTES;
 /// The end of the ring. Release 0.3.0 has reserved the space after it too.
 pub(crate) const SLOTS_START: usize = RING_START + (6 << 20) + 2 * PAGE_BYTES;
+/// Of a third copy of the newest record, apart from the slots so that one fault does not damage both.
+pub(crate) const MIRROR_START: usize = SLOTS_START + (256 << 10);
 
 /// The public key and the ledger that a counter belongs to. Each is zero until it is known, which in
 /// a file of version 0.1.0 is when the counter next moves.

@@ -7,6 +7,7 @@
 mod command_line;
 mod counter_content;
 mod counter_file;
+mod counter_pages;
 mod counter_record;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

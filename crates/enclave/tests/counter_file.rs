@@ -54,7 +54,7 @@ fn build_counter(last_view: u64) -> TempDir {
     directory
 }
 
-/// The file before and after the write of `view`, and the pages that the write has changed.
+/// The file before and after the write of `view`, and the slot that the write has changed.
 fn record_write(view: u64) -> (Vec<u8>, Vec<u8>, Range<usize>) {
     let directory = build_counter(view - 1);
     let read_file = || fs::read(directory.path().join("counter")).unwrap();
@@ -63,8 +63,8 @@ fn record_write(view: u64) -> (Vec<u8>, Vec<u8>, Range<usize>) {
     let after = read_file();
     let pages = || before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES));
     let first_page = pages().position(|(old, new)| old != new).unwrap();
-    let last_page = pages().rposition(|(old, new)| old != new).unwrap();
-    (before, after, first_page * PAGE_BYTES..(last_page + 1) * PAGE_BYTES)
+    let page_count = pages().skip(first_page).take_while(|(old, new)| old != new).count();
+    (before, after, first_page * PAGE_BYTES..(first_page + page_count) * PAGE_BYTES)
 }
 
 /// The view of the counter in `bytes`, and whether it has lost state.
@@ -107,6 +107,25 @@ fn damage_to_any_page_of_a_completed_write_leaves_the_newest_counter() {
             assert_eq!(decode_file(&bytes), (view, false));
         }
     }
+}
+
+#[test]
+fn damage_to_a_whole_slot_leaves_the_newest_counter() {
+    for view in [2, 3] {
+        let (_, mut bytes, written) = record_write(view);
+        bytes[written].fill(0);
+        assert_eq!(decode_file(&bytes), (view, false));
+    }
+}
+
+#[test]
+fn a_refused_request_leaves_the_stored_counter_unchanged() {
+    let directory = build_counter(2);
+    let expected = read_counter(directory.path());
+    let request = Request::Report { epoch: Epoch(0), view: View(1) };
+    let response = call_enclave(directory.path(), request);
+    assert!(matches!(response, Response::Refused(_)), "{response:?}");
+    assert_eq!(read_counter(directory.path()), expected);
 }
 
 /// The file reverts after the start, as the cached pages of a failed write do at a power loss.

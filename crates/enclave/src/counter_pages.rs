@@ -1,0 +1,92 @@
+//! Reads a counter file that may have unreadable pages.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rustix::io::Errno;
+
+use crate::counter_content::has_record_in_each_slot;
+use crate::counter_record::{MIRROR_START, PAGE_BYTES};
+
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Returns zeros for an unreadable page, or its error if it may have the newest record (R2).
+pub(crate) fn read_pages(file: &impl FileExt) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut media_error) = (vec![0; MIRROR_START + PAGE_BYTES], None);
+    for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+        match read_page(file, page, offset).or_else(|_| read_page(file, page, offset)) {
+            Err(error) if is_media_error(&error) => {
+                page.fill(0);
+                media_error = Some(error);
+            }
+            result => result?,
+        }
+    }
+    media_error.filter(|_| !has_record_in_each_slot(&bytes)).map_or(Ok(bytes), Err)
+}
+
+/// Fills `page` up to the end of `file`.
+fn read_page(file: &impl FileExt, page: &mut [u8], offset: u64) -> io::Result<()> {
+    let mut filled_bytes = 0;
+    while filled_bytes < page.len() {
+        match file.read_at(&mut page[filled_bytes..], offset + filled_bytes as u64)? {
+            0 => break,
+            byte_count => filled_bytes += byte_count,
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::ops::Range;
+
+    use nuvale_types::{Digest, View};
+
+    use super::*;
+    use crate::Counter;
+    use crate::counter_content::Content;
+    use crate::counter_file::{CounterFile, FILE_NAME};
+    use crate::counter_record::{Owner, RING_START, SLOT_BYTES, SLOTS_START};
+
+    /// Fails the reads that start in the range.
+    struct FaultyFile(File, Range<usize>);
+
+    impl FileExt for FaultyFile {
+        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+            match self.1.contains(&(offset as usize)) {
+                true => Err(Errno::IO.into()),
+                false => self.0.read_at(bytes, offset),
+            }
+        }
+
+        fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+            self.0.write_at(bytes, offset)
+        }
+    }
+
+    #[test]
+    fn unreadable_pages_lose_the_counter_only_if_they_may_hide_the_newest_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = CounterFile::open(directory.path()).unwrap();
+        let owner = Owner { key: Digest::ZERO, ledger_id: Digest::ZERO };
+        for view in (1..=3).map(View) {
+            file.write_slot((Counter { view, ..Counter::default() }, owner)).unwrap();
+        }
+        let read_view = |start: usize, length: usize| {
+            let file = File::open(directory.path().join(FILE_NAME)).unwrap();
+            let bytes = read_pages(&FaultyFile(file, start..start + length)).ok()?;
+            Some(Content::decode(&bytes).unwrap().newest.counter.view)
+        };
+        let slot_pages = (SLOTS_START..SLOTS_START + 2 * SLOT_BYTES).step_by(PAGE_BYTES);
+        for start in slot_pages.chain([RING_START, MIRROR_START]) {
+            assert_eq!(read_view(start, PAGE_BYTES), Some(View(3)), "start is {start}");
+        }
+        for start in [0, SLOTS_START, SLOTS_START + SLOT_BYTES] {
+            assert_eq!(read_view(start, SLOT_BYTES), None, "start is {start}");
+        }
+    }
+}
