@@ -12,7 +12,7 @@ An append would give a truncated last segment its length back, so the writer che
 
 Altered bytes still need a read, the scrubber or an audit. Finding them means reading the whole copy.
 
-**Cost.** One `stat` per local file and search, and one per write of the log. The pause between searches is ten times their duration, up to 16 s.
+**Cost.** One `stat` per local file and search, and one per write of the log. A [later fix](bug-truncated-segment-permitted-a-wipe.md) bounds each round.
 
 **Tests.** `missing_and_truncated_files_are_found_without_a_read_or_the_scrubber` and
 `truncation_of_the_last_segment_is_found_although_an_append_extends_it_again` in `crates/storage/tests/storage/known_damage.rs`.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
@@ -96,6 +97,8 @@ pub(crate) enum MediaErrorPolicy {
 pub(crate) struct PagedFile {
     file: File,
     pub path: PathBuf,
+    /// Of a segment that gets appends, at the last check for a truncation.
+    pub checked_length: Mutex<u64>,
     disk: Arc<Disk>,
 }
 
@@ -108,7 +111,8 @@ impl PagedFile {
             Err(Errno::INVAL) => open(flags),
             result => result,
         };
-        Ok(Self { file: descriptor.context("open", &path)?.into(), path, disk: disk.clone() })
+        let file = descriptor.context("open", &path)?.into();
+        Ok(Self { file, path, checked_length: Mutex::new(0), disk: disk.clone() })
     }
 
     /// Reads `length` bytes at any offset, or fewer at the end of the file.

@@ -31,7 +31,8 @@ pub struct StorageOptions {
     pub archive: Option<ArchiveOptions>,
     pub replay_progress: Arc<ReplayProgress>,
     /// Opening a log that has lost records fails with [`StorageError::LostRecords`], and changes neither
-    /// the log nor what shows the loss. It is off because a node fetches those records from its peers.
+    /// the log nor what shows the loss. Any other log keeps its torn tail and its recorded end, because the
+    /// caller may still refuse it, and takes no appends. It is off because a node fetches lost records from peers.
     pub refuses_lost_records: bool,
 }
 

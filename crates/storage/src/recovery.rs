@@ -87,12 +87,17 @@ pub(crate) fn recover(
         share.cancel_replay();
         has_lost_records = true;
     };
-    if let Some(cause) = find_truncation(segments, log_end, options)? {
+    if let Some(cause) = find_truncation(segments, log_end)? {
         record_loss(segments, options, &cause)?;
         segments.save_damaged_bytes(log_end, None)?;
-        has_lost_records = true;
+        // A log without a recorded end may be a restored backup, which is no survivor either.
+        has_lost_records |= read_end_file(&segments.tiers)?.is_some();
     }
-    segments.rewrite_records(&last_write)?;
+    match segments.rewrite_records(&last_write) {
+        // No vote or append follows, and the next start repeats the write.
+        result if options.refuses_lost_records => ignore_full_disk(result)?,
+        result => result?,
+    }
     let Replayer { replay, index, catalog, replay_cost } = replayer;
     let mut recovered = replay.finish();
     remove_orphans(&mut recovered);
@@ -126,13 +131,10 @@ fn record_loss(
 fn find_truncation(
     segments: &SegmentDirectory,
     log_end: LogOffset,
-    options: &StorageOptions,
 ) -> Result<Option<String>, StorageError> {
     let recorded = read_end_file(&segments.tiers)?;
-    // A new log and a backup have no recorded end, and may lack the segment after their last record.
-    if (recorded.is_some() || options.refuses_lost_records && log_end != LogOffset::START)
-        && !segments.is_local(log_end.segment)?
-    {
+    // Only a new log, which has no recorded end, lacks the segment in which it ends.
+    if (recorded.is_some() || log_end != LogOffset::START) && !segments.is_local(log_end.segment)? {
         return Ok(Some(format!("{} is missing", segments.get_path(log_end.segment).display())));
     }
     Ok(recorded.and_then(|RecordedEnd { log_id, offset }| match log_id == segments.log_id {

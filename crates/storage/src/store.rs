@@ -63,7 +63,8 @@ impl ReplayedStore {
         if let Some(History { snapshot, .. }) = &history {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
-        let log = Arc::new(Log::open(segments, recovery.log_end, recovery.catalog, space, lock)?);
+        let (end, is_read_only) = (recovery.log_end, options.refuses_lost_records);
+        let log = Arc::new(Log::open(segments, end, recovery.catalog, space, lock, is_read_only)?);
         let ledger = Arc::new(Ledger::new(
             log.clone(),
             history,

@@ -46,10 +46,7 @@ impl PageIo for OperationCounts {
     }
 
     fn record_lookups(&self, file_count: usize) {
-        // That thread repeats its search for missing files, so its count depends on the elapsed time.
-        if std::thread::current().name() != Some("repair-files") {
-            self.lookup_count.fetch_add(file_count, Ordering::Relaxed);
-        }
+        self.lookup_count.fetch_add(file_count, Ordering::Relaxed);
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nuvale_execution::{FullBlock, LogRecord, verify_block_signatures};
 use nuvale_types::{Epoch, Height, VerifyError};
 
-use super::Ledger;
+use super::{Ledger, PendingRepair};
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::{BlockRow, TableId};
 use crate::log::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent};
@@ -121,9 +121,7 @@ impl Ledger {
     /// Restores the last segment if it was deleted or replaced, and counts its blocks as repaired.
     /// Lists it as damaged if it was truncated.
     pub(super) fn restore_last_segment(&self) -> Result<(), StorageError> {
-        while let Some(index) = self.log.take_truncated_segment() {
-            self.store_damaged_segment(index)?;
-        }
+        self.store_truncated_segments()?;
         for index in self.log.relink_last_segment()? {
             self.status.lock().found_damage_total += 1;
             // The open file may have been damaged too.
@@ -132,6 +130,17 @@ impl Ledger {
             self.status.lock().repaired_block_total += rows.end - rows.start;
         }
         Ok(())
+    }
+
+    /// Lists the segments that were truncated while they got appends.
+    pub(super) fn store_truncated_segments(&self) -> Result<(), StorageError> {
+        let indexes = self.log.take_truncated_segments(self.get_checkable_end());
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        self.store_pending_repairs(
+            indexes.into_iter().map(FileId::Segment).map(PendingRepair::File),
+        )
     }
 
     /// The rows of the committed blocks in segment `index`.

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,14 +12,13 @@ use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
 use super::{Ledger, PendingRepair};
 use crate::file::PAGE_BYTES;
 use crate::file_id::{FileId, get_file_pages};
-use crate::log::RECORD_HEADER_BYTES;
 use crate::worker::Worker;
 use crate::{LogOffset, StorageError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
-/// A search for missing files is followed by a pause of this many times its duration.
-const SEARCH_PAUSE_FACTOR: u32 = 10;
+/// Bounds the work of the search for missing files, whatever the size of the ledger.
+const MAX_INSPECTED_FILES_PER_ROUND: usize = 1024;
 
 pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Worker<Infallible> {
     Worker::spawn("repair-files", crossbeam_channel::bounded(0), move |stop| {
@@ -26,6 +26,9 @@ pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Worker<Infallible> {
         let mut repairer = Repairer::default();
         while stop.sleep(POLL_INTERVAL).is_ok() {
             repairer.run_round(&ledger, &stop);
+        }
+        if let Err(error) = ledger.store_truncated_segments() {
+            tracing::error!(%error, "cannot list a truncated segment for the next start");
         }
     })
 }
@@ -57,8 +60,9 @@ impl Backoff {
 
 #[derive(Default)]
 struct Repairer {
-    next_search_time: Option<Instant>,
-    /// Of the sealed segments, at the last search.
+    /// The files that the current search has yet to inspect.
+    remaining_files: Option<Peekable<Box<dyn Iterator<Item = FileId>>>>,
+    /// Of the sealed segments, when their seals were checked.
     segment_lengths: HashMap<FileId, u64>,
     /// Whether a replay has failed, and the rows of blocks await summaries from peers.
     is_rebuilding_rows: bool,
@@ -71,13 +75,7 @@ struct Repairer {
 impl Repairer {
     fn run_round(&mut self, ledger: &Ledger, stop: &StopSignal) {
         self.restore_backoff.run_step(|| Ok(ledger.restore_last_segment().map(|()| true)?));
-        let start = Instant::now();
-        if self.next_search_time.is_none_or(|time| start >= time) {
-            let files = self.find_missing_files(ledger);
-            let pause = (SEARCH_PAUSE_FACTOR * start.elapsed()).min(MAX_RETRY_INTERVAL);
-            self.next_search_time = Some(Instant::now() + pause);
-            ledger.repair_list.lock().insert_reports(files.into_iter().map(PendingRepair::File));
-        }
+        self.continue_search(ledger, stop);
         self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
         self.check_listed_files(ledger, stop);
         let rebuilt_count = ledger.status.lock().rebuilt_page_total;
@@ -100,31 +98,69 @@ impl Repairer {
         }
     }
 
-    /// Includes files that are too short, or cannot be inspected.
-    fn find_missing_files(&mut self, ledger: &Ledger) -> Vec<FileId> {
-        let previous_lengths = std::mem::take(&mut self.segment_lengths);
-        let (files, end) = (ledger.list_unarchived_files(), ledger.get_checkable_end());
-        let is_missing = |file: &FileId| {
-            let min_bytes = match *file {
-                FileId::Segment(index) if index == end.segment => end.byte.into(),
-                FileId::Table { id, first_page } => {
-                    let page_count = ledger.index.read().get_table(id).written_page_count;
-                    let end_page = page_count.min(get_file_pages(first_page).end);
-                    let is_unsplit =
-                        end_page <= ledger.files.get_unsplit_table(id).get_page_count();
-                    if is_unsplit { 0 } else { (end_page - first_page) * PAGE_BYTES as u64 }
-                }
-                _ => (previous_lengths.get(file).copied())
-                    .unwrap_or(0)
-                    .max(LogOffset::START.advance(RECORD_HEADER_BYTES).byte.into()),
-            };
-            let bytes = ledger.tiers().find_local_bytes(*file).ok().flatten().unwrap_or(0);
-            if file.as_segment().is_some_and(|index| index < end.segment) {
-                self.segment_lengths.insert(*file, bytes);
+    /// Lists those of the next files that are missing or too short, or cannot be inspected.
+    fn continue_search(&mut self, ledger: &Ledger, stop: &StopSignal) {
+        let mut files = self.remaining_files.take().unwrap_or_else(|| {
+            let files = ledger.list_unarchived_files();
+            self.segment_lengths.retain(|file, _| files.contains(*file));
+            (Box::new(files.iter_files_from_random()) as Box<dyn Iterator<Item = _>>).peekable()
+        });
+        for file in files.by_ref().take(MAX_INSPECTED_FILES_PER_ROUND) {
+            match self.has_full_length(ledger, file, stop) {
+                Ok(true) => {}
+                Err(Interruption::Stopped) => return,
+                _ if ledger.tiers().is_evicted(file) => {}
+                _ => ledger.repair_list.lock().insert_reports([PendingRepair::File(file)]),
             }
-            bytes < min_bytes && !ledger.tiers().is_evicted(*file)
+        }
+        self.remaining_files = files.peek().is_some().then_some(files);
+    }
+
+    fn has_full_length(
+        &mut self,
+        ledger: &Ledger,
+        file: FileId,
+        stop: &StopSignal,
+    ) -> Result<bool, Interruption> {
+        let end = ledger.get_checkable_end();
+        let min_bytes = match file {
+            FileId::Segment(index) if index < end.segment => {
+                return self.check_seal(ledger, index, stop);
+            }
+            FileId::Table { id, first_page } => {
+                let page_count = ledger.index.read().get_table(id).written_page_count;
+                let end_page = page_count.min(get_file_pages(first_page).end);
+                let is_unsplit = end_page <= ledger.files.get_unsplit_table(id).get_page_count();
+                if is_unsplit { 0 } else { (end_page - first_page) * PAGE_BYTES as u64 }
+            }
+            _ => end.byte.into(),
         };
-        files.iter_files().filter(is_missing).collect()
+        Ok(ledger.tiers().find_local_bytes(file)?.unwrap_or(0) >= min_bytes)
+    }
+
+    /// Returns whether the sealed segment `index` reaches its seal. Reads it only if its length is new.
+    fn check_seal(
+        &mut self,
+        ledger: &Ledger,
+        index: u32,
+        stop: &StopSignal,
+    ) -> Result<bool, Interruption> {
+        let file = FileId::Segment(index);
+        let Some(length) = ledger.tiers().find_local_bytes(file)? else { return Ok(false) };
+        // A listed file gets a check of all its bytes anyway.
+        if self.segment_lengths.get(&file) == Some(&length)
+            || ledger.repair_list.lock().contains_file(file)
+        {
+            return Ok(true);
+        }
+        stop.sleep(Duration::ZERO)?;
+        let file_end = LogOffset { segment: index, byte: length.try_into().unwrap_or(0) };
+        let mut pacer = Pacer::new(MAX_DEFAULT_BYTES_PER_SECOND, Instant::now());
+        // A repair or the end of a history can seal a segment before its last page.
+        let is_sealed = ledger.log.segments.has_final_seal(file_end)?
+            || ledger.check_file(file, &mut |bytes| pacer.limit_rate(bytes.len(), stop))?;
+        self.segment_lengths.extend(is_sealed.then_some((file, length)));
+        Ok(is_sealed)
     }
 
     /// Queues the damage of each listed file, or unlists that file.

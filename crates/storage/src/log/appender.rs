@@ -63,10 +63,7 @@ impl Appender {
     pub fn flush(&mut self) -> Result<LogOffset, StorageError> {
         let (start, length) = (self.get_buffer_start(), self.buffer.len());
         if start.advance(length) > self.durable_end {
-            // The write would leave a hole, which only a read finds.
-            if self.segment.get_length()? < self.durable_end.byte.into() {
-                self.segments.truncated_indexes.lock().insert(start.segment);
-            }
+            self.segments.check_length(&self.segment, self.durable_end)?;
             self.buffer.resize(length.next_multiple_of(PAGE_BYTES));
             let result = self.segment.write_pages(start.byte.into(), &self.buffer);
             let result = result.and_then(|()| self.relink_up_to(start.advance(length)));

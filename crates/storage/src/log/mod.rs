@@ -48,20 +48,24 @@ pub(crate) struct Log {
     appender: Mutex<Appender>,
     durable_end: Mutex<LogOffset>,
     durable_end_changed: Condvar,
+    is_read_only: bool,
     _directory_lock: Arc<DirectoryLock>,
 }
 
 impl Log {
-    /// Discards everything from `end` on, and continues there.
+    /// Discards everything from `end` on, and continues there, unless `is_read_only`.
     pub fn open(
         segments: SegmentDirectory,
         end: LogOffset,
         catalog: Catalog,
         space: DiskSpace,
         directory_lock: Arc<DirectoryLock>,
+        is_read_only: bool,
     ) -> Result<Self, StorageError> {
-        segments.truncate(end)?;
-        ignore_full_disk(write_end_file(&segments, end))?;
+        if !is_read_only {
+            segments.truncate(end)?;
+            ignore_full_disk(write_end_file(&segments, end))?;
+        }
         let open_segments = Arc::new(OpenSegments::new(segments.clone()));
         Ok(Self {
             segments,
@@ -71,6 +75,7 @@ impl Log {
             open_segments,
             durable_end: Mutex::new(end),
             durable_end_changed: Condvar::new(),
+            is_read_only,
             _directory_lock: directory_lock,
         })
     }
@@ -148,13 +153,25 @@ impl Log {
         Ok(std::mem::take(&mut self.open_segments.restored_indexes.lock()))
     }
 
-    /// Removes and returns a segment that was truncated while it got appends.
-    pub fn take_truncated_segment(&self) -> Option<u32> {
-        self.open_segments.truncated_indexes.lock().pop_first()
+    /// The segments that were truncated while they got appends, and need a check up to `checkable_end`.
+    /// A lost record may commit later, so each is returned again as `checkable_end` passes its records.
+    pub fn take_truncated_segments(&self, checkable_end: LogOffset) -> Vec<u32> {
+        let mut indexes = Vec::new();
+        self.open_segments.truncated_segments.lock().retain(|index, unchecked| {
+            if unchecked.as_ref().is_none_or(|range| range.start < checkable_end) {
+                indexes.push(*index);
+            }
+            let end = unchecked.as_ref().map_or_else(|| self.get_durable_end(), |range| range.end);
+            !unchecked.insert(checkable_end..end).is_empty()
+        });
+        indexes
     }
 
     /// Records the end of a log that gets no more appends.
     fn record_clean_stop(&self) -> Result<(), StorageError> {
+        if self.is_read_only {
+            return Ok(());
+        }
         self.appender.lock().relink_segment()?;
         // Without the file, the next start knows as much as after a crash.
         ignore_full_disk(write_end_file(&self.segments, self.get_durable_end()))

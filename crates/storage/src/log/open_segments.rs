@@ -1,8 +1,9 @@
 //! The descriptors of the segments that get appends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -21,8 +22,9 @@ pub(super) struct OpenSegments {
     segments: Mutex<BTreeMap<u32, Arc<PagedFile>>>,
     /// The segments that were restored, until the ledger has counted them.
     pub restored_indexes: Mutex<Vec<u32>>,
-    /// The segments that an append found too short, until the ledger has listed them as damaged.
-    pub truncated_indexes: Mutex<BTreeSet<u32>>,
+    /// The segments that were found too short. Once the ledger has listed one as damaged, it has the
+    /// records that were durable and not yet committed.
+    pub truncated_segments: Mutex<BTreeMap<u32, Option<Range<LogOffset>>>>,
 }
 
 impl OpenSegments {
@@ -31,8 +33,23 @@ impl OpenSegments {
             directory,
             segments: Mutex::default(),
             restored_indexes: Mutex::default(),
-            truncated_indexes: Mutex::default(),
+            truncated_segments: Mutex::default(),
         }
+    }
+
+    /// Returns the length of `segment`, and notes a truncation if it has shrunk or lacks bytes below
+    /// `durable_end`. Must precede each extension, which would leave a hole that only a read finds.
+    pub fn check_length(
+        &self,
+        segment: &PagedFile,
+        durable_end: LogOffset,
+    ) -> Result<u64, StorageError> {
+        let mut checked_length = segment.checked_length.lock();
+        let length = segment.get_length()?;
+        if length < std::mem::replace(&mut *checked_length, length).max(durable_end.byte.into()) {
+            self.truncated_segments.lock().insert(durable_end.segment, None);
+        }
+        Ok(length)
     }
 
     pub fn get_or_open(&self, index: u32) -> Result<Arc<PagedFile>, StorageError> {

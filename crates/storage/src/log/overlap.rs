@@ -2,11 +2,25 @@
 
 use super::record::RecordHeader;
 use super::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, SegmentDirectory};
+use crate::file::PAGE_BYTES;
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError};
 
 const SEARCH_WINDOW_BYTES: u32 = 64 << 10;
 
 impl SegmentDirectory {
+    /// Whether a seal ends within the last page before `file_end`.
+    pub fn has_final_seal(&self, file_end: LogOffset) -> Result<bool, StorageError> {
+        let length = PAGE_BYTES + RECORD_HEADER_BYTES;
+        let start = LogOffset { byte: file_end.byte.saturating_sub(length as u32), ..file_end };
+        let bytes = self.read(start, length)?;
+        let parse_record =
+            |index| RawRecord::parse(self.log_id, start.advance(index), &bytes.slice(index..));
+        Ok((0..bytes.len())
+            .rev()
+            .find_map(parse_record)
+            .is_some_and(|it| it.kind == RecordKind::Seal))
+    }
+
     /// The last intact record, other than padding, that has a byte within `extent`. It searches
     /// backward up to the nearest valid record header that precedes `extent`.
     pub fn find_intact_record(&self, extent: Extent) -> Result<Option<RawRecord>, StorageError> {

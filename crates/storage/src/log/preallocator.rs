@@ -71,15 +71,42 @@ fn prepare_space(
 ) -> Result<(), StorageError> {
     let LogOffset { segment: index, byte } = request.log_end;
     let end = u64::from(byte) + request.distance_bytes;
-    for (index, end) in [(index, end), (index + 1, end.saturating_sub(segment_bytes))] {
+    let next = (LogOffset::from_segment(index + 1), end.saturating_sub(segment_bytes));
+    for (start, end) in [(request.log_end, end), next] {
         if end == 0 {
             continue;
         }
-        let Some(segment) = segments.open_unless_sealed(index)? else { continue };
-        let (length, end) = (segment.get_length()?, align_up(end.min(segment_bytes)));
+        let Some(segment) = segments.open_unless_sealed(start.segment)? else { continue };
+        let length = segments.check_length(&segment, start)?;
+        let end = align_up(end.min(segment_bytes));
         if length < end {
             segment.allocate(length, end - length)?;
+            // Records the new length for the next check.
+            segments.check_length(&segment, start)?;
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::LedgerId;
+
+    use super::*;
+    use crate::layout::LogPart;
+    use crate::log::SegmentDirectory;
+
+    #[test]
+    fn preallocation_does_not_hide_a_truncation() {
+        let (root, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+        let (directory, _) =
+            SegmentDirectory::open(root.path(), LogPart::First, LedgerId::ZERO, &options).unwrap();
+        let segments = OpenSegments::new(directory);
+        let request = Request { log_end: LogOffset::START, distance_bytes: 64 << 10 };
+        prepare_space(&segments, 1 << 20, &request).unwrap();
+        assert!(segments.truncated_segments.lock().is_empty());
+        segments.get_or_open(0).unwrap().truncate(4096).unwrap();
+        prepare_space(&segments, 1 << 20, &request).unwrap();
+        assert!(segments.truncated_segments.lock().contains_key(&0));
+    }
 }

@@ -117,3 +117,24 @@ fn an_idle_node_reports_a_disk_without_the_reserve() {
     fs::remove_file(&filler).unwrap();
     assert!(!is_disk_full());
 }
+
+/// Fails overwrites too, like a full copy-on-write file system.
+#[derive(Debug)]
+struct FullCopyOnWriteDisk;
+
+impl PageIo for FullCopyOnWriteDisk {
+    fn write_all_at(&self, _: &File, _: &Path, _: &[u8], _: u64) -> io::Result<()> {
+        Err(rustix::io::Errno::NOSPC.into())
+    }
+}
+
+#[test]
+fn opening_for_an_export_needs_no_space() {
+    let (history, directory) = (History::with_blocks(40), tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    remove_clean_stop_record(directory.path());
+    let page_io = Arc::new(FullCopyOnWriteDisk);
+    let options = StorageOptions { page_io, refuses_lost_records: true, ..build_options() };
+    history.assert_matches(&TestNode::open(directory.path(), options).storage.ledger);
+    assert!(!directory.path().join("log.end").exists());
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use nuvale_storage::{RecordKind, StorageOptions};
+use nuvale_storage::{LogOffset, RecordKind, StorageOptions};
 use nuvale_types::{Epoch, Height};
 use tempfile::tempdir;
 
@@ -190,5 +190,47 @@ fn truncation_of_the_last_segment_is_found_although_an_append_extends_it_again()
     fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
     node.commit(&history.commits[10..]);
     wait_until("the damage is found", || node.storage.ledger.get_status().has_local_damage());
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+fn truncate_segment(directory: &Path, end: LogOffset) {
+    let path = get_segment_path(directory, end.segment);
+    fs::File::options().write(true).open(path).unwrap().set_len(end.byte.into()).unwrap();
+}
+
+#[test]
+fn sealed_segment_that_was_truncated_before_the_start_is_found() {
+    let (history, directory) = write_long_history();
+    let offset = find_records(directory.path(), RecordKind::Block)[5].extent.offset;
+    truncate_segment(directory.path(), offset);
+    let node = TestNode::open(directory.path(), build_options());
+    assert!(!node.storage.has_lost_records, "the start must not replay segment 0");
+    wait_until("the damage is found", || node.storage.ledger.get_status().has_local_damage());
+    repair_known_damage(directory.path(), &node, &history);
+}
+
+#[test]
+fn truncation_of_an_uncommitted_block_is_found_once_it_commits() {
+    let (mut history, directory) = (History::with_blocks(10), tempdir().unwrap());
+    // Block 11 exceeds the last partial page, which the next append writes again.
+    history.add_entries(build_stream(0, 0), &["entry".repeat(2000)]);
+    history.add_blocks(1);
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&history.commits[..10]);
+    node.append(build_records(&history.commits[10])).unwrap();
+    wait_until("segment 0 is preallocated", || get_segment_path(directory.path(), 1).exists());
+    let offset = find_records(directory.path(), RecordKind::Block)[9].extent.offset;
+    truncate_segment(directory.path(), offset);
+    node.append(build_records(&history.commits[11])).unwrap();
+    let ledger = node.storage.ledger.clone();
+    wait_until("block 10 is repaired", || {
+        node.repair_from(&history);
+        let status = ledger.get_status();
+        status.repaired_block_total > 0 && !status.has_local_damage()
+    });
+    for commit in &history.commits[10..] {
+        node.storage.ledger_writer.apply_commit(commit).unwrap();
+    }
+    wait_until("the damage of block 11 is found", || ledger.get_status().has_local_damage());
     repair_known_damage(directory.path(), &node, &history);
 }

@@ -140,6 +140,31 @@ fn refusal_of_a_truncated_log_is_repeatable_and_changes_no_segment() {
 }
 
 #[test]
+fn first_start_without_an_end_file_leaves_a_sign_of_lost_segments() {
+    let directory = tempdir().unwrap();
+    History::with_blocks(80).write_to(directory.path(), 0);
+    remove_clean_stop_record(directory.path());
+    delete_segments_from(directory.path(), 2);
+    drop(TestNode::open(directory.path(), build_options()));
+    assert!(directory.path().join("damaged/lost-records.txt").exists());
+}
+
+#[test]
+fn opening_for_an_export_keeps_a_partial_record_and_records_no_end() {
+    let directory = tempdir().unwrap();
+    History::with_blocks(5).write_to(directory.path(), 0);
+    remove_clean_stop_record(directory.path());
+    let end = find_records(directory.path(), RecordKind::Block).pop().unwrap().extent.get_end();
+    let path = get_segment_path(directory.path(), end.segment);
+    let expected_bytes = &fs::read(&path).unwrap()[..end.byte as usize - 1];
+    fs::write(&path, expected_bytes).unwrap();
+    let options = StorageOptions { refuses_lost_records: true, ..build_options() };
+    drop(TestNode::open(directory.path(), options));
+    assert!(fs::read(&path).unwrap().starts_with(expected_bytes));
+    assert!(!directory.path().join("log.end").exists());
+}
+
+#[test]
 fn snapshot_shows_a_truncated_log_although_its_tables_are_lost() {
     let (_, directory) = write_long_history();
     remove_clean_stop_record(directory.path());
