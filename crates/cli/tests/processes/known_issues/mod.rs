@@ -3,6 +3,7 @@
 mod audit;
 mod evidence;
 mod operations;
+mod storage;
 
 use std::io::Write;
 use std::panic::AssertUnwindSafe;
