@@ -1,14 +1,20 @@
 //! Catch-up, joins and repairs over a slow link with a round trip of 60 ms.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use nuvale_testkit::local_cluster::{LinkShape, StatePart};
 use nuvale_types::NodeId;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{
+    TestCluster, UnmetPrecondition, decode_payload, establish_scenario, get_numbers, wait_until,
+};
 
 const LAGGING_ID: NodeId = NodeId(3);
 const ENTRY_BYTES: usize = 50_000;
+const MIN_LINK_UTILIZATION: f64 = 0.7;
+/// A node asks a second peer for a batch if the first has not begun its response after this time.
+const RESPONSE_DELAY: Duration = Duration::from_millis(15);
 
 /// Stops `LAGGING_ID` after its first vote, and commits `lag_bytes` in blocks of megabytes.
 async fn start_with_lag(node_count: u16, lag_bytes: usize) -> TestCluster {
@@ -65,7 +71,7 @@ async fn measure_transfer(
 fn assert_mostly_stored(stored_bytes: usize, carried_bytes: f64) {
     println!("stored {stored_bytes} of {carried_bytes} bytes");
     assert!(
-        stored_bytes as f64 >= 0.7 * carried_bytes,
+        stored_bytes as f64 >= MIN_LINK_UTILIZATION * carried_bytes,
         "stored {stored_bytes} of {carried_bytes} bytes"
     );
 }
@@ -96,7 +102,7 @@ async fn check_catch_up(
     bytes_per_second: f64,
     lag_bytes: usize,
     fault: PeerFault,
-) {
+) -> TestCluster {
     let mut cluster = start_with_lag(node_count, lag_bytes).await;
     apply_fault(&mut cluster, fault);
     let append = tokio::spawn(append_bytes(&cluster, 4 * ENTRY_BYTES));
@@ -111,29 +117,43 @@ async fn check_catch_up(
         started_at.elapsed()
     );
     append_bytes_with_options(&cluster, ENTRY_BYTES, "").await;
+    cluster
 }
 
 #[tokio::test]
 async fn a_node_that_the_quorum_needs_catches_up() {
-    check_catch_up(4, 1e6, 6_000_000, PeerFault::Killed).await;
+    const LAG_BYTES: usize = 6_000_000;
+    let cluster = check_catch_up(4, 1e6, LAG_BYTES, PeerFault::Killed).await;
+    let receipt = cluster.append_lines(0, "last\n").await.remove(0);
+    let votes = receipt["certificate"]["votes"].as_array().unwrap();
+    assert!(get_numbers(votes, "node_id").contains(&LAGGING_ID.0.into()), "{votes:?}");
+
+    cluster.get_links().unwrap().restore_links();
+    let mut expected = vec![b"first".to_vec()];
+    expected.extend(vec![vec![b'x'; ENTRY_BYTES]; LAG_BYTES / ENTRY_BYTES + 5]);
+    expected.push(b"last".to_vec());
+    let read = format!("read --node {LAGGING_ID} --min-size {} --timeout 60s", expected.len());
+    let mut lines = cluster.invoke_as_auditor(&read).read_json().await;
+    assert_eq!(lines.pop().unwrap()["checkpoint"]["size"], expected.len());
+    assert!(lines.iter().map(decode_payload).eq(expected), "node {LAGGING_ID} has other payloads");
 }
 
 async fn check_every_rate(fault: PeerFault) {
     for (bytes_per_second, lag_bytes) in
-        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 250_000_000)]
+        [(1e6, 20_000_000), (15e6, 150_000_000), (250e6, 400_000_000)]
     {
         check_catch_up(7, bytes_per_second, lag_bytes, fault).await;
     }
 }
 
 #[tokio::test]
-#[ignore = "writes 2 GB"]
+#[ignore = "writes 3 GB"]
 async fn catch_up_uses_links_of_every_rate_despite_killed_peers() {
     check_every_rate(PeerFault::Killed).await;
 }
 
 #[tokio::test]
-#[ignore = "writes 2 GB"]
+#[ignore = "writes 3 GB"]
 async fn catch_up_uses_links_of_every_rate_despite_slow_peers() {
     check_every_rate(PeerFault::Slow).await;
 }
@@ -148,8 +168,33 @@ async fn a_wiped_node_fetches_a_snapshot_and_the_history() {
     assert_mostly_stored(6_000_000, measure_transfer(&mut cluster, 1e6, metric, 6e6).await);
 }
 
+/// Runs `task`, and returns the longest time for which the machine did not schedule this thread meanwhile.
+async fn measure_scheduling_delay(task: impl Future<Output = ()>) -> Duration {
+    const INTERVAL: Duration = Duration::from_millis(2);
+    let (mut task, mut max_delay) = (pin!(task), Duration::ZERO);
+    loop {
+        let started_at = Instant::now();
+        if tokio::time::timeout(INTERVAL, &mut task).await.is_ok() {
+            return max_delay;
+        }
+        max_delay = max_delay.max(started_at.elapsed().saturating_sub(INTERVAL));
+    }
+}
+
 /// No certificate is ahead of the node, so it gets batches instead of transferring blocks.
 async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize, fault: PeerFault) {
+    establish_scenario(async || {
+        attempt_burst(node_count, bytes_per_second, burst_bytes, fault).await
+    })
+    .await;
+}
+
+async fn attempt_burst(
+    node_count: u16,
+    bytes_per_second: f64,
+    burst_bytes: usize,
+    fault: PeerFault,
+) -> Result<(), UnmetPrecondition> {
     let mut cluster = TestCluster::start_with_shaped_links(node_count).await;
     apply_fault(&mut cluster, fault);
     cluster.append_lines(0, "first\n").await;
@@ -157,7 +202,7 @@ async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize,
     links.set_shape(LAGGING_ID, build_shape(bytes_per_second));
     let (initial_bytes, started_at) = (links.get_received_bytes(LAGGING_ID), Instant::now());
     let initial_view = cluster.read_metric(LAGGING_ID, "nuvale_view").await;
-    append_bytes(&cluster, burst_bytes).await;
+    let scheduling_delay = measure_scheduling_delay(append_bytes(&cluster, burst_bytes)).await;
     let view_count = cluster.read_metric(LAGGING_ID, "nuvale_view").await - initial_view;
     println!(
         "{bytes_per_second} B/s, {fault:?}: committed after {:?} and {view_count} views",
@@ -165,10 +210,17 @@ async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize,
     );
     // This entry follows all copies that are still queued.
     append_bytes(&cluster, ENTRY_BYTES).await;
-    assert_mostly_stored(
-        burst_bytes,
-        (links.get_received_bytes(LAGGING_ID) - initial_bytes) as f64,
-    );
+    let carried_bytes = (links.get_received_bytes(LAGGING_ID) - initial_bytes) as f64;
+    if scheduling_delay > RESPONSE_DELAY
+        && MIN_LINK_UTILIZATION * carried_bytes > burst_bytes as f64
+    {
+        let cause = format!(
+            "carried {carried_bytes} bytes with a scheduling delay of {scheduling_delay:?}"
+        );
+        return Err(UnmetPrecondition(cause));
+    }
+    assert_mostly_stored(burst_bytes, carried_bytes);
+    Ok(())
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use nuvale_testkit::local_cluster::{StatePart, copy_directory};
 use nuvale_types::NodeId;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::sync::Mutex;
 
 use crate::support::{EXECUTABLE, Invocation, Load, TIMEOUT, TestCluster, wait_until};
 
@@ -22,6 +23,9 @@ const LAGGING_ID: NodeId = NodeId(2);
 
 /// The cluster must be dropped before the guard.
 async fn open_fixture() -> (impl Sized, TestCluster) {
+    // The tests of this process queue without a timeout, so only another process can exhaust one.
+    static FIXTURE_LOCK: Mutex<()> = Mutex::const_new(());
+    let fixture_guard = FIXTURE_LOCK.lock().await;
     let mut port_lock = None;
     let try_lock = async || {
         port_lock = UdpSocket::bind(PORT_LOCK_ADDRESS).ok();
@@ -32,7 +36,7 @@ async fn open_fixture() -> (impl Sized, TestCluster) {
     copy_directory(Path::new(FIXTURE_DIRECTORY), directory.path()).unwrap();
     let cluster = TestCluster::open(directory.path()).await;
     wait_until("the fixture's ports are free", try_lock).await;
-    ((directory, port_lock), cluster)
+    ((directory, port_lock, fixture_guard), cluster)
 }
 
 fn read_fixture_lines(name: &str) -> Vec<Value> {

@@ -4,8 +4,10 @@ use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, set_behavior, start_cluster, wait_until_replaced};
-use crate::support::TestCluster;
+use super::{
+    get_successor, require_equivocation, set_behavior, start_cluster, wait_until_replaced,
+};
+use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
 
 /// Nodes are selected by how many views after the current leader they lead.
 const LEADER: u16 = 0;
@@ -51,7 +53,7 @@ async fn check_recovery(cluster: &mut TestCluster, expected: &ExpectedEvidence) 
     }
 }
 
-async fn check_faults(faults: &[(u16, &str)]) {
+async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
     let mut cluster = start_cluster(CommitRule::Hybrid, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
     let leader = cluster.find_leader().await.unwrap();
@@ -67,13 +69,18 @@ async fn check_faults(faults: &[(u16, &str)]) {
         wait_until_replaced(&cluster, leader).await;
         cluster.resume_node(leader).unwrap();
     }
-    load.finish_and_check(&cluster).await;
-    // A withholding leader harms nobody unless clients send to it. Whether a fixed delay is slow
-    // depends on this machine's speed, so the simulator checks that leader's replacement.
+    // The load may have ended before the faults began. `censor` omits the entries of member 0.
+    cluster.append_lines(0, "during the fault").await;
+    // A withholding leader harms nobody unless clients send to it. Whether the default delay is slow
+    // depends on this machine's speed, so `slow_leaders` checks that replacement with a longer one.
     if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
         wait_until_replaced(&cluster, leader).await;
     }
+    load.finish_and_check(&cluster).await;
     let expected = predict_evidence(leader, &faults);
+    if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
+        require_equivocation(&cluster, leader)?;
+    }
     let lines = expected.wait_for_evidence(&cluster).await;
     check_recovery(&mut cluster, &expected).await;
     assert!(cluster.poll_exit().is_none());
@@ -85,13 +92,14 @@ async fn check_faults(faults: &[(u16, &str)]) {
         cluster.start_and_wait().await;
         expected.wait_for_evidence(&cluster).await;
     }
+    Ok(())
 }
 
 macro_rules! define_tests {
     ($($name:ident: $faults:expr;)*) => {$(
         #[tokio::test]
         async fn $name() {
-            check_faults(&$faults).await;
+            establish_scenario(async || check_faults(&$faults).await).await;
         }
     )*};
 }

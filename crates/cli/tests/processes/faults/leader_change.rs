@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use nuvale_client::{CommittedEntry, StreamWriter, find_newest_status};
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, open_writer, set_behavior, start_tuned_cluster};
-use crate::support::TestCluster;
+use super::{get_successor, open_writer, require_equivocation, start_tuned_cluster};
+use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
 
@@ -56,24 +56,33 @@ fn find_highest_uncommitted_count(cluster: &TestCluster, node_ids: &[NodeId]) ->
 }
 
 async fn run_scenario(scenario: Scenario) {
+    establish_scenario(async || attempt_scenario(&scenario).await).await;
+}
+
+async fn attempt_scenario(scenario: &Scenario) -> Result<(), UnmetPrecondition> {
     let cluster =
         start_tuned_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms)
             .await;
+    // The view may end at any time, so no connection is opened between the status and the fault.
+    let open_writers = |node_id| {
+        let member_ids = 0..scenario.burst.member_count;
+        join_all(member_ids.map(|member_id| open_writer(&cluster, member_id, node_id)))
+    };
+    let writers_by_node = join_all(cluster.list_nodes().into_iter().map(open_writers)).await;
     let load = RecordedLoad::start(&cluster, scenario.load).await;
     if !scenario.is_load_concurrent {
         load.wait_until_sent().await;
     }
-    let reports = cluster.get_operator_client().get_status().await;
+    let operator = cluster.get_operator_client();
+    let reports = operator.get_status().await;
     let before = find_newest_status(&reports).unwrap();
     let [leader, vote_hider, honest_node] =
         [0, 2, 3].map(|rank| get_successor(before.leader_id, rank));
-    let openings = (0..scenario.burst.member_count)
-        .map(|member_id| open_writer(&cluster, member_id, honest_node));
-    let writers = futures::future::join_all(openings).await;
+    let writers = &writers_by_node[usize::from(honest_node.0)];
 
-    set_behavior(&cluster, vote_hider, "hide-votes").await;
-    set_behavior(&cluster, leader, "slow-leader,equivocate").await;
-    let burst = append_burst(&writers, scenario.burst).await;
+    operator.set_fault(vote_hider, "hide-votes").await.unwrap();
+    operator.set_fault(leader, "slow-leader,equivocate").await.unwrap();
+    let burst = append_burst(writers, scenario.burst).await;
 
     // P1 in the history shows the committed prefix: no acknowledged entry moved or disappeared.
     load.finish_and_check(&cluster).await;
@@ -81,6 +90,7 @@ async fn run_scenario(scenario: Scenario) {
     assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
     assert!(burst.iter().all(|entry| entry.certificate().header.view > before.view));
 
+    require_equivocation(&cluster, leader)?;
     let expected = ExpectedEvidence::from_required(&[
         (leader, EvidenceKind::ConflictingProposals),
         (vote_hider, EvidenceKind::HiddenVote),
@@ -88,7 +98,10 @@ async fn run_scenario(scenario: Scenario) {
     check_offline_verification(&cluster, &expected.wait_for_evidence(&cluster).await).await;
     let count = find_highest_uncommitted_count(&cluster, &expected.list_honest_nodes(&cluster));
     eprintln!("the leader changed with {count} uncommitted entries");
-    assert!(count >= MIN_UNCOMMITTED_ENTRY_COUNT, "only {count} entries were uncommitted");
+    match count >= MIN_UNCOMMITTED_ENTRY_COUNT {
+        true => Ok(()),
+        false => Err(UnmetPrecondition(format!("only {count} entries were uncommitted"))),
+    }
 }
 
 #[tokio::test]
@@ -112,6 +125,18 @@ async fn committed_prefix_is_rebuilt_after_a_burst_at_the_default_timers() {
         view_timeout_ms: None,
         // Short, so that all reach the leader within its delay on a machine with 2 cores.
         burst: Burst { member_count: 4, entries_per_member: 2000, entry_bytes: 4 },
+        is_load_concurrent: false,
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn committed_prefix_is_rebuilt_after_a_burst_of_real_entries_at_the_default_timers() {
+    run_scenario(Scenario {
+        member_count: 8,
+        load: LoadShape::LIGHT,
+        view_timeout_ms: None,
+        burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
         is_load_concurrent: false,
     })
     .await;

@@ -6,12 +6,13 @@ mod evidence;
 mod late_vote;
 mod leader_change;
 pub mod recorded_load;
+mod slow_leaders;
 
 use nuvale_client::{ClientOptions, StreamWriter};
 use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::{CommitRule, MemberId, NodeId, StreamId};
 
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, UnmetPrecondition, wait_until};
 
 const NODE_COUNT: u16 = 7;
 
@@ -60,6 +61,15 @@ async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> 
 async fn set_behavior(cluster: &TestCluster, node_id: NodeId, behavior: &str) {
     let fault = cluster.invoke_in_directory(&format!("fault --node {node_id} {behavior}"));
     fault.run().await.expect_exit_code(0);
+}
+
+/// Reads the log of `leader` itself, so the result is independent of the nodes' evidence.
+fn require_equivocation(cluster: &TestCluster, leader: NodeId) -> Result<(), UnmetPrecondition> {
+    let log = std::fs::read_to_string(cluster.get_log_file(leader)).unwrap();
+    match log.contains("sent conflicting proposals") {
+        true => Ok(()),
+        false => Err(UnmetPrecondition(format!("node {leader} sent no conflicting proposals"))),
+    }
 }
 
 async fn wait_until_replaced(cluster: &TestCluster, leader: NodeId) {

@@ -65,6 +65,7 @@ pub(super) struct Fork {
     twin_branch: Branch,
     delayed: Option<DelayedBatches>,
     remaining_swap_count: usize,
+    has_logged_conflict: bool,
 }
 
 impl Fork {
@@ -80,6 +81,7 @@ impl Fork {
             twin_branch: Branch::new(upper_half.into_iter()),
             delayed: None,
             remaining_swap_count: SWAP_COUNT,
+            has_logged_conflict: false,
         }
     }
 
@@ -147,6 +149,7 @@ impl Fork {
         match output {
             Output::Send(recipients, Envelope { message, .. }) if reveals_chain(&message) => {
                 self.replica_branch.send_message(context, recipients, message);
+                self.log_first_conflict();
             }
             _ => context.emit_output(output),
         }
@@ -159,7 +162,20 @@ impl Fork {
         for (recipients, message) in self.twin.advance(context) {
             if reveals_chain(&message) {
                 self.twin_branch.send_message(context, recipients, message);
+                self.log_first_conflict();
             }
+        }
+    }
+
+    /// Tests read this line to distinguish missing evidence from a view that ended before the fork.
+    fn log_first_conflict(&mut self) {
+        let (first, second) = (&self.replica_branch.proposals, &self.twin_branch.proposals);
+        let has_conflict = |block: &BlockId| {
+            second.iter().any(|other| other.height == block.height && other != block)
+        };
+        if !self.has_logged_conflict && first.iter().any(has_conflict) {
+            self.has_logged_conflict = true;
+            tracing::info!("sent conflicting proposals");
         }
     }
 

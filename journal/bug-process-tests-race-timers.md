@@ -1,0 +1,34 @@
+# Process tests that raced a timer
+
+**Found by** a model reviewer who read the tests, and by the developers: on 32 cores with a load average of 150 to 230,
+`committed_prefix_is_rebuilt_after_a_burst_under_load` failed 5 of 9 runs, with too few uncommitted entries or without evidence.
+
+## Causes
+
+| Test | Cause |
+|---|---|
+| `faults::leader_change` | Followers replaced the still honest leader for `SlowCommits` between the test's status query and the fault. The node that the test broke then never proposed, so no entry was uncommitted and no conflict existed |
+| `faults::behaviors`, `faults::equivocation` | The same window. Also, the load could end before the fault, and a fork needs two submissions within 50 ms |
+| `a_burst_commits_although_the_quorum_needs_a_node_on_a_slow_link` | It stored 56% to 64% of the carried bytes in 3 of about 55 runs, one of them with 0.3.0. From reading: a peer that is not scheduled for 15 ms counts as failed, and its batches are fetched again |
+| `a_vote_that_arrives_while_its_sender_is_paused_becomes_evidence` | The node disconnected the flooding peer in 2 of 56 runs, and still formed the evidence. From reading: the pause outlasted the idle timeout of 2.5 s |
+
+Release builds ran side by side. The leader change missed its burst in 5 of 43 runs with 0.3.0, and in 19 of 44 with the fixes of voting and of
+the view timers. The difference was not bisected. Ten seconds of healthy load had similar numbers of views: 2.8 and 3.2 on average.
+
+## Fix
+
+The leader change test opens its connections before it reads the status. No test can close the remaining window without changing the timers under test.
+The equivocating leader therefore logs its first conflict, and `establish_scenario` starts again if an attempt lacks a precondition. A failed assertion is never repeated.
+The tests of ports, logged certificates and time ranges wait for a lock or a condition.
+
+**Failed attempt:** a timeout of 60 s for the revoked member's `append`. That command fails only at its timeout, so the test took 73 s.
+
+**Cost:** a few seconds for each inconclusive attempt. On a busy machine, the burst test detects only a loss of link utilization that occurs in every attempt.
+The simulator's `slow_links` checks that figure without real timers.
+
+## Restored checks
+
+- `appends_continue_until_two_slow_leaders_are_replaced` waits for both replacements on real processes.
+- The leader change also runs with entries of 200 bytes at the default timers, and the longest transfer has 400 MB again.
+- The simulator accepts a refused recovery only with a survivor beyond the minimum, and excuses only the early votes above the limit.
+- `slow_links` runs three cases that miss the target, as expected failures.
