@@ -10,7 +10,7 @@ use crate::cause::{CauseKind, IMPAIRMENTS};
 use crate::measurements::Measurements;
 
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
-/// It has the same peer protocol, and drops a report that ends with an archive ID.
+/// It has the same peer protocol, and drops a report that has an extension.
 const VERSION_WITHOUT_ARCHIVE_ID: &str = "0.3.0";
 
 /// The sender's own claims. No rule of the protocol reads them.
@@ -26,9 +26,12 @@ pub struct HealthReport {
     pub missing_voter_ids: BTreeSet<NodeId>,
     /// False for a follower that sees only the votes in certificates.
     pub receives_all_votes: bool,
-    /// Equal for nodes that share an archive. If it is set, it follows the other fields.
+    /// Equal for nodes that share an archive.
     #[borsh(skip)]
     pub archive_id: Option<Digest>,
+    /// The part of `committed_size` that the sender could lose by a restart.
+    #[borsh(skip)]
+    pub unwritten_entry_count: u64,
 }
 
 impl HealthReport {
@@ -43,18 +46,27 @@ impl HealthReport {
         }
     }
 
+    /// The skipped fields follow as an extension, unless they have their defaults.
     /// `peer_report` is the last report of the recipient.
     pub fn encode_for_peer(&self, peer_report: Option<&Self>) -> Vec<u8> {
         let is_supported = peer_report.is_none_or(|it| it.version != VERSION_WITHOUT_ARCHIVE_ID);
-        self.archive_id
-            .filter(|_| is_supported)
-            .map_or_else(|| encode(self), |id| encode(&(self, id)))
+        let extension = (self.archive_id, self.unwritten_entry_count);
+        if is_supported && extension != (None, 0) {
+            encode(&(self, extension))
+        } else {
+            encode(self)
+        }
     }
 
     pub fn decode_from_peer(mut bytes: &[u8]) -> Option<Self> {
         let report = decode_prefix(&mut bytes).ok()?;
-        let archive_id = if bytes.is_empty() { None } else { Some(decode(bytes).ok()?) };
-        Some(Self { archive_id, ..report })
+        let (archive_id, unwritten_entry_count) =
+            if bytes.is_empty() { (None, 0) } else { decode(bytes).ok()? };
+        Some(Self { archive_id, unwritten_entry_count, ..report })
+    }
+
+    pub fn get_durable_size(&self) -> u64 {
+        self.committed_size.saturating_sub(self.unwritten_entry_count)
     }
 
     /// The first cause that keeps the sender from voting.

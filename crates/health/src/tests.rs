@@ -185,7 +185,11 @@ fn nodes_that_share_an_archive_are_one_copy() {
 
 #[test]
 fn a_report_has_the_archive_id_unless_its_recipient_cannot_decode_that() {
-    let report = HealthReport { archive_id: Some(Digest::ZERO), ..Default::default() };
+    let report = HealthReport {
+        archive_id: Some(Digest::ZERO),
+        unwritten_entry_count: 7,
+        ..Default::default()
+    };
     let [old_bytes, new_bytes] = ["0.3.0", "0.4.0"].map(|version| {
         report.encode_for_peer(Some(&HealthReport { version: version.into(), ..report.clone() }))
     });

@@ -48,7 +48,7 @@ struct Sampler {
     own_growth: GrowthMeter,
     cluster_size: u64,
     votes: VoteTally,
-    /// The last size that each node has reported, also of one that is down.
+    /// The last durable size that each node has reported, also of one that is down.
     reported_sizes: BTreeMap<NodeId, u64>,
     sent_report: HealthReport,
     sent_at: Timestamp,
@@ -91,7 +91,10 @@ impl Sampler {
         let measurements = self.measure_node(sources, &view, &status, &activity, now);
         let routing = sources.settings.derive_consensus_settings(&committee).vote_routing;
         let receives_all_votes = routing == VoteRouting::All || status.leader_id == node_id;
-        let report = self.build_report(&view, &measurements, &activity, receives_all_votes, now);
+        let mut report =
+            self.build_report(&view, &measurements, &activity, receives_all_votes, now);
+        report.unwritten_entry_count =
+            report.committed_size.saturating_sub(sources.ledger.sample_durable_size());
         self.send_report(peers, &view, &report, now);
         view.reports.insert(node_id, report);
         sources.ledger.retain_blocks_after(self.find_min_voter_size(&view));
@@ -100,7 +103,8 @@ impl Sampler {
 
     /// A voter that has not reported since this node's start may lack any block.
     fn find_min_voter_size(&mut self, view: &ClusterView) -> u64 {
-        self.reported_sizes.extend(view.reports.iter().map(|(id, it)| (*id, it.committed_size)));
+        self.reported_sizes
+            .extend(view.reports.iter().map(|(id, it)| (*id, it.get_durable_size())));
         let voters = view.committee.configuration().nodes.iter();
         voters.map(|voter| self.reported_sizes.get(&voter.id)).min().flatten().map_or(0, |it| *it)
     }

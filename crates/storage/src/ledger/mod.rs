@@ -7,6 +7,7 @@ mod blocks;
 mod certificates;
 mod challenge;
 mod check;
+mod durable_size;
 mod entries;
 mod history;
 mod pacer;
@@ -38,6 +39,7 @@ use quick_cache::sync::Cache;
 use block_rows::BlockSummaries;
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use certificates::CertifiedGroup;
+use durable_size::DurableSize;
 pub use entries::Leaf;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
@@ -71,6 +73,7 @@ pub struct Ledger {
     files: IndexFiles,
     /// Of the snapshot from which a restart would replay.
     snapshot_bounds: Mutex<SnapshotBounds>,
+    durable_size: Mutex<DurableSize>,
     /// Pages that were read and checked. A page never changes.
     page_cache: Cache<(TableId, u64), Arc<[u8]>>,
     /// By epoch and height.
@@ -103,6 +106,7 @@ impl Ledger {
         Self {
             log,
             history,
+            durable_size: Mutex::new(DurableSize::new(index.size())),
             index: RwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),
