@@ -6,7 +6,7 @@ from pathlib import Path
 
 from playwright.sync_api import Page, expect
 
-from support import LocalCluster, wait_until
+from support import BINARY, LocalCluster, wait_until
 
 COUNT_OVERFLOWING_ELEMENTS = """() => [...document.querySelectorAll("body *")].filter(
     (element) => element.getBoundingClientRect().right > innerWidth).length"""
@@ -97,7 +97,7 @@ def test_page_shows_activity_and_keeps_it_while_the_node_is_down(
             "Appends are committing, and survive 1 more failure. No action is needed."
         )
         expect(page.locator("#rate")).to_have_text(re.compile(r"^[1-9][\d,]*$"))
-        expect(page.locator("#latency")).to_have_text(re.compile(r"^[\d.]+ m?s$"))
+        expect(page.locator("#latency")).to_have_text(re.compile(r"^[\d.]+( ms)?\u2013[\d.]+ m?s$"))
         expect(page.locator("#path")).to_have_text(re.compile("One round|Two rounds"))
         expect(page.locator("#chart")).to_be_visible()
     check_contrast(page)
@@ -199,7 +199,24 @@ def test_long_commit_latency_is_shown_in_full(shared_cluster: LocalCluster, page
     bodies = iter([before])
     page.route("**/metrics", lambda route: route.fulfill(body=next(bodies, after)))
     page.goto(shared_cluster.get_monitor_url(0))
-    expect(page.locator("#latency")).to_have_text(re.compile(r"^[78]\d s$"))
+    expect(page.locator("#latency")).to_have_text("55\N{EN DASH}82 s")
+
+
+def test_node_with_a_paused_enclave_shows_its_commits(
+    stopped_cluster: LocalCluster, page: Page
+) -> None:
+    cluster, socket_path = stopped_cluster, stopped_cluster.directory / "3.sock"
+    command = [BINARY, "enclave", "--cluster-dir", cluster.directory, "--node", 3]
+    enclave = cluster.start_process("enclave", [*command, "--socket", socket_path])
+    cluster.start_nodes([3], "--enclave-socket", socket_path)
+    cluster.start_nodes([0, 1, 2])
+    cluster.wait_until_ready(cluster.node_ids)
+    enclave.send_signal(signal.SIGSTOP)
+    page.goto(cluster.get_monitor_url(3))
+    expect(page.locator("#state")).to_have_text("enclave unavailable")
+    with cluster.run_load(node_id=3):
+        expect(page.locator("#latency-detail")).to_contain_text("Median")
+        expect(page.locator("#path-detail")).to_contain_text("% of commits")
 
 
 def test_configuration_text_stays_text(shared_cluster: LocalCluster, page: Page) -> None:

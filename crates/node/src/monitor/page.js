@@ -26,6 +26,11 @@ const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 const formatName = (name) => name.replaceAll(/[_-]/g, " ");
 const canCommit = (cluster) => ["committing", "idle"].includes(cluster?.append_state);
 const findOwnCause = ({ node_id, health }) => health.cluster?.unavailable_nodes[node_id];
+/** A node without its enclave or its disk cannot vote, but still follows the commits. */
+const mayBeCatchingUp = (status) =>
+  !status.health.cluster ||
+  status.state === "catching_up" ||
+  ["catching_up", "awaiting_quorum", "lagging", "consensus_blocked"].includes(findOwnCause(status));
 const hasWaitingEntries = (cluster) => cluster.wait_seconds >= 1;
 
 function formatDuration(seconds) {
@@ -71,14 +76,15 @@ function parseMetrics(text) {
   return new Map(lines.map((line) => line.split(" ")).map(([series, value]) => [series, +value]));
 }
 
-/** Interpolates within cumulative `{bound, count}` buckets, as `histogram_quantile` does. */
+/** Cumulative `{bound, count}` buckets tell only the bounds between which a quantile lies. */
 function formatQuantile(buckets, quantile) {
   const rank = quantile * buckets.at(-1).count;
   const index = buckets.findIndex(({ count }) => count >= rank);
-  const [lower = { bound: 0, count: 0 }, upper] = [buckets[index - 1], buckets[index]];
+  const [lower = { bound: 0 }, upper] = [buckets[index - 1], buckets[index]];
   if (!Number.isFinite(upper.bound)) return `over ${formatDuration(lower.bound)}`;
-  const fraction = (rank - lower.count) / (upper.count - lower.count);
-  return formatDuration(lower.bound + fraction * (upper.bound - lower.bound));
+  const [lowerText, upperText] = [lower.bound, upper.bound].map(formatDuration);
+  const [lowerNumber, lowerUnit] = lowerText.split(" ");
+  return `${upperText.endsWith(` ${lowerUnit}`) ? lowerNumber : lowerText}–${upperText}`;
 }
 
 /** The tab's title shows the severity while the page is in the background. */
@@ -170,9 +176,10 @@ function renderEvidence({ evidence, health }) {
   getElement("no-evidence").hidden = evidence.length > 0;
 }
 
-function describeLatency(cluster, buckets) {
+function describeLatency(cluster, buckets, hasInterval) {
   // The histogram learns of a wait only when it ends.
   if (hasWaitingEntries(cluster)) return [`over ${formatDuration(cluster.wait_seconds)}`, "Entries are waiting"];
+  if (!hasInterval) return ["–", "Not measured yet"];
   if (buckets.at(-1).count === 0) return ["–", "No commits via this node"];
   return [formatQuantile(buckets, 0.99), `Median ${formatQuantile(buckets, 0.5)}`];
 }
@@ -183,7 +190,8 @@ function renderActivity(first, last) {
     const bound = COMMIT_BUCKET.exec(series)?.[1];
     return bound ? [{ bound: +bound, count: getIncrease(series) }] : [];
   });
-  const [latency, latencyDetail] = describeLatency(last.status.health.cluster, buckets);
+  const hasInterval = first !== last;
+  const [latency, latencyDetail] = describeLatency(last.status.health.cluster, buckets, hasInterval);
   setText("latency", latency);
   setText("latency-detail", latencyDetail);
 
@@ -192,7 +200,8 @@ function renderActivity(first, last) {
   const percentage = Math.floor((100 * oneRoundCount) / commitCount);
   const [path, share] = percentage >= 50 ? ["One round", percentage] : ["Two rounds", 100 - percentage];
   setText("path", commitCount > 0 ? path : "–");
-  setText("path-detail", commitCount > 0 ? `${share}% of commits` : "No recent commits");
+  const emptyDetail = hasInterval ? "No recent commits" : "Not measured yet";
+  setText("path-detail", commitCount > 0 ? `${share}% of commits` : emptyDetail);
 }
 
 function renderChart() {
@@ -214,8 +223,8 @@ function renderSample(sample) {
   const { cluster } = status.health;
   const hasRestarted = status.uptime_seconds < samples.at(-1)?.status.uptime_seconds;
   // The commits since the previous sample may be catch-up.
-  const wasUnavailable = samples.length > 0 && (!samples.at(-1).status.health.cluster || findOwnCause(samples.at(-1).status));
-  samples = hasRestarted || wasUnavailable ? [sample] : [...samples.slice(-WINDOW_POLL_COUNT), sample];
+  const wasBehind = samples.length > 0 && mayBeCatchingUp(samples.at(-1).status);
+  samples = hasRestarted || wasBehind ? [sample] : [...samples.slice(-WINDOW_POLL_COUNT), sample];
   lastResponseTime = new Date();
   const isUnknown = !cluster || cluster.append_state === "unknown";
   Object.assign(document.querySelector("main"), { hidden: isUnknown, className: "" });
