@@ -2,19 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use nuvale_api::{decode_hashes, proto};
 use nuvale_flow::{SaltSource, StreamQuery};
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
 use nuvale_types::{
-    Digest, Entry, Epoch, MemberId, NodeId, Position, Receipt, StreamHead, StreamId, StreamKey,
+    Digest, Entry, Epoch, MemberId, Position, Receipt, StreamHead, StreamId, StreamKey,
     VerifiedCertificate,
 };
 
 use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::{Client, CommittedEntry, Error, NodeError};
+
+/// A request that takes this long has probed another node.
+const PROBED_PAGE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CertificateChoice {
@@ -55,30 +59,36 @@ impl Client {
         max_count: u64,
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, Error> {
-        Ok(self.find_entries_with_origin(stream, from_sequence, max_count, choice).await?.1)
+        self.find_expected_entries(stream, from_sequence, max_count, 0, choice).await
     }
 
-    /// With the node that sent them.
-    pub(crate) async fn find_entries_with_origin(
+    /// The ledger is known to have `expected_count` of the entries.
+    pub(crate) async fn find_expected_entries(
         &self,
         stream: StreamKey,
         from_sequence: u64,
         max_count: u64,
+        expected_count: u64,
         choice: CertificateChoice,
-    ) -> Result<(NodeId, Vec<CommittedEntry>), Error> {
+    ) -> Result<Vec<CommittedEntry>, Error> {
         self.check_member(stream.member_id).await?;
         self.limit_unlinked_checkpoints().await?;
         let query = StreamQuery::Range { from_sequence, max_count };
         let read = |node: Node| async move {
             Ok((node.id, node.read_stream(stream, query, choice).await?))
         };
+        let started_at = Instant::now();
         let mut pages = self.read_from_quorum(read, |(_, page)| !page.is_empty()).await?;
         let (origin, mut entries) = pages.pop().expect("a quorum has answered");
+        // A slower page has beaten the probes, so the other nodes are no faster, as in an archive.
+        if started_at.elapsed() < PROBED_PAGE_DURATION {
+            self.inspect_stream_page(origin, &entries, expected_count);
+        }
         if choice == CertificateChoice::Earliest {
             self.confirm_receipt_times(origin, &mut entries).await;
             self.check_fork()?;
         }
-        Ok((origin, entries))
+        Ok(entries)
     }
 
     /// Lists the streams of a member in ascending order. The list has no proof, so it holds the IDs

@@ -74,11 +74,10 @@ impl ReceiptReader {
         while let Some(range) = self.sequences.front_mut().filter(|_| max_count > 0) {
             if range.start < range.end {
                 let count = max_count.min(range.end - range.start);
-                let (origin, entries) = self
+                let entries = self
                     .client
-                    .find_entries_with_origin(self.stream, range.start, count, choice)
+                    .find_expected_entries(self.stream, range.start, count, count, choice)
                     .await?;
-                self.client.inspect_stream_page(origin, &entries, count);
                 range.start += entries.len() as u64;
                 if !entries.is_empty() {
                     return Ok(entries);

@@ -10,10 +10,12 @@ use tokio::time::timeout;
 use crate::client::Node;
 use crate::clock::read_time;
 use crate::read_stream::CertificateChoice;
+use crate::short_pages::is_short_page;
 use crate::{Client, CommittedEntry, NodeError};
 
 /// A certificate is this close to its entry's block time, unless an outage interrupted the append.
 const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
+/// Nodes may lack block times while their archives are unreachable.
 const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 
@@ -30,7 +32,10 @@ impl Client {
             return;
         }
         let confirm = Box::pin(async {
-            if timeout(BLOCK_TIME_TIMEOUT, self.are_certificates_timely(entries)).await != Ok(true)
+            // In an archive, block times cost a node more than the page does.
+            let payload_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+            if is_short_page(entries.len(), payload_bytes)
+                || !self.are_certificates_timely(entries).await
             {
                 self.adopt_earlier_certificates(origin, entries).await;
             }
@@ -42,7 +47,11 @@ impl Client {
         let groups = entries.chunk_by(|left, right| Arc::ptr_eq(&left.proof, &right.proof));
         let (positions, times): (Vec<_>, Vec<_>) =
             groups.map(|group| (group[0].position, get_recorded_time(&group[0]))).unzip();
-        let Ok(block_times) = self.get_block_times(&positions).await else { return false };
+        let Ok(Ok(block_times)) =
+            timeout(BLOCK_TIME_TIMEOUT, self.get_block_times(&positions)).await
+        else {
+            return false;
+        };
         times.into_iter().zip(block_times).all(|(time, block_time)| {
             time.is_some_and(|time| time <= SystemTime::from(block_time) + MAX_CERTIFICATE_DELAY)
         })
@@ -66,6 +75,9 @@ impl Client {
             for (entry, other) in entries.iter_mut().zip(page) {
                 let (time, other_time) = (get_recorded_time(entry), get_recorded_time(&other));
                 if other_time.is_some() && (time.is_none() || other_time < time) {
+                    if other_time.map(|time| time + MAX_CERTIFICATE_DELAY) < time {
+                        self.0.router.record_slow_node(origin, read_time());
+                    }
                     *entry = other;
                 }
             }
@@ -74,7 +86,6 @@ impl Client {
         };
         let required_count = self.count_required_confirmations(origin);
         self.collect_confirmations(Some(origin), required_count, read, record_page).await.ok();
-        self.0.router.record_slow_node(origin, read_time());
     }
 }
 
