@@ -206,7 +206,13 @@ impl Simulation {
         let committee = checker.get_newest_committee();
         let chain = match RebuiltChain::new(&reports.by_node) {
             Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
-            Ok(_) | Err(RebuildError::Ambiguous { .. }) if reports.faulty_id.is_some() => {
+            Ok(_) if reports.faulty_id.is_some() => return Ok((None, RecoveryOutcome::Refused)),
+            // With 4 nodes, one honest survivor and the lost nodes can have committed either block.
+            Err(RebuildError::Ambiguous { leader_id, .. })
+                if checker.may_conflict(committee.epoch(), leader_id)
+                    && (reports.faulty_id.is_some()
+                        || committee.get_one_round_threshold() == committee.quorums().quorum) =>
+            {
                 return Ok((None, RecoveryOutcome::Refused));
             }
             Err(

@@ -116,7 +116,7 @@ fn find_signed_block(signed: &SignedStatement) -> Option<BlockId> {
 
 impl Checker {
     /// Whether the node's enclave is broken or its counter went back undetected (R4).
-    fn may_conflict(&self, epoch: Epoch, node_id: NodeId) -> bool {
+    pub fn may_conflict(&self, epoch: Epoch, node_id: NodeId) -> bool {
         let committee = self.epochs.get_committee(epoch).ok();
         committee.and_then(|committee| find_enclave_id(committee, node_id)).is_some_and(
             |enclave_id| {
