@@ -234,3 +234,40 @@ fn truncation_of_an_uncommitted_block_is_found_once_it_commits() {
     wait_until("the damage of block 11 is found", || ledger.get_status().has_local_damage());
     repair_known_damage(directory.path(), &node, &history);
 }
+
+#[test]
+fn missing_positions_include_lost_segments_and_known_damage() {
+    let (_, original) = write_long_history();
+    let faults: [fn(&Path); 3] = [
+        |directory| fs::remove_file(get_segment_path(directory, 1)).unwrap(),
+        |directory| {
+            truncate_segment(directory, find_records(directory, RecordKind::Block)[5].extent.offset)
+        },
+        |directory| {
+            let extent = find_records(directory, RecordKind::Block)[9].extent;
+            let zeros = vec![0; extent.length as usize];
+            overwrite_bytes(&get_segment_path(directory, 0), extent.offset.byte.into(), &zeros);
+            let node = TestNode::open(directory, build_options());
+            node.storage.ledger.read_blocks(Epoch(0), Height(10), 0).unwrap_err();
+        },
+    ];
+    for apply_fault in faults {
+        // The start of the repair creates or seals the segment again.
+        for has_repair_started in [false, true] {
+            let directory = copy_directory(original.path());
+            apply_fault(directory.path());
+            let node = TestNode::open(directory.path(), build_options());
+            let ledger = &node.storage.ledger;
+            if has_repair_started {
+                wait_until("blocks are queued", || ledger.get_status().damaged_block_count > 0);
+            }
+            let actual = Vec::from_iter(ledger.list_missing_positions().into_iter().flatten());
+            let is_unreadable = |position: &u64| {
+                ledger.get_reader().read_leaves(*position..position + 1, 1, |_, _| true).is_err()
+            };
+            let expected = Vec::from_iter((0..node.get_size()).filter(is_unreadable));
+            assert!(!expected.is_empty());
+            assert_eq!(actual, expected);
+        }
+    }
+}

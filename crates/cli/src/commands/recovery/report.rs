@@ -51,7 +51,7 @@ pub struct SurvivorReport {
     /// The key that signed the report. The reader checks that it is the node's.
     pub host_key: PublicKey,
     pub recovered: Recovered,
-    /// The history that the node has yet to fetch. Reports before release 0.4.0 do not state it.
+    /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
     pub missing_positions: Vec<Range<u64>>,
 }
 
