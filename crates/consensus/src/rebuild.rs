@@ -80,6 +80,12 @@ impl RebuiltChain {
         Ok(Self { state, uncertified, reported, committed_heights })
     }
 
+    /// Makes [`Self::list_carried_blocks`] serve a standby node like a survivor. Its `state` has no
+    /// effect on the chain.
+    pub fn add_standby_node(&mut self, node_id: NodeId, state: &CommittedState) {
+        self.committed_heights.insert(node_id, state.get_epoch_and_height());
+    }
+
     /// The epochs up to the one that the recovery ends.
     pub fn epochs(&self) -> &EpochChain {
         self.state.epochs()

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
-use nuvale_execution::Recovered;
+use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
 };
@@ -40,8 +40,9 @@ pub struct PlanArguments {
 #[derive(Default)]
 struct Survivors<'path> {
     reports: BTreeMap<NodeId, Recovered>,
+    standby_states: BTreeMap<NodeId, CommittedState>,
     paths: BTreeMap<NodeId, &'path Path>,
-    /// Also has the standby nodes, whose reports show only that they have their counters.
+    /// Also has the standby nodes, whose reports have no effect on the rebuilt chain.
     kinds: BTreeMap<NodeId, ReportKind>,
     /// Also has the standby nodes.
     missing_positions: BTreeMap<NodeId, Vec<Range<u64>>>,
@@ -106,8 +107,7 @@ impl<'path> Survivors<'path> {
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered, mut missing_positions } =
-                report;
+            let SurvivorReport { kind, node_id, host_key, recovered, missing_positions } = report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -122,7 +122,7 @@ impl<'path> Survivors<'path> {
             } else {
                 let mut proofs = recovered.state.epochs().proofs().iter();
                 proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
-                missing_positions.push(recovered.state.tip().checkpoint.size..u64::MAX);
+                survivors.standby_states.insert(node_id, recovered.state);
             }
             survivors.kinds.insert(node_id, kind);
             survivors.missing_positions.insert(node_id, missing_positions);
@@ -153,9 +153,8 @@ impl<'path> Survivors<'path> {
         next: &Configuration,
         lagging_ids: &[NodeId],
     ) -> anyhow::Result<()> {
-        let holder_ids = Vec::from_iter(
-            self.reports.keys().filter(|id| !lagging_ids.contains(id)).map(|id| id.0),
-        );
+        let holder_ids =
+            Vec::from_iter(self.kinds.keys().filter(|id| !lagging_ids.contains(id)).map(|id| id.0));
         ensure!(
             next.iter_all_nodes().any(|node| holder_ids.contains(&node.id.0)),
             "the new epoch could not start, because it removes nodes {holder_ids:?}, which alone can \
@@ -172,8 +171,9 @@ impl<'path> Survivors<'path> {
         size: u64,
     ) -> Option<String> {
         let list_gaps = |node_id| {
-            let lagging = self.reports.get(&node_id).filter(|_| lagging_ids.contains(&node_id));
-            let tail = lagging.map(|report| report.state.tip().checkpoint.size..size);
+            let voter_state = self.reports.get(&node_id).map(|report| &report.state);
+            let state = voter_state.or(self.standby_states.get(&node_id))?;
+            let tail = lagging_ids.contains(&node_id).then(|| state.tip().checkpoint.size..size);
             Some(self.missing_positions.get(&node_id)?.iter().cloned().chain(tail).collect())
         };
         let lost =
@@ -185,7 +185,7 @@ impl<'path> Survivors<'path> {
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
-        RebuiltChain::new(&self.reports).map_err(|error| {
+        let mut chain = RebuiltChain::new(&self.reports).map_err(|error| {
             let context = match error.find_faulty_survivor() {
                 // A wiped log gives that error too.
                 Some(node_id) if matches!(error, RebuildError::UnconfirmedSnapshot { .. }) => {
@@ -198,7 +198,11 @@ impl<'path> Survivors<'path> {
                 None => "cannot rebuild the chain".to_owned(),
             };
             anyhow::Error::new(error).context(context)
-        })
+        })?;
+        for (node_id, state) in &self.standby_states {
+            chain.add_standby_node(*node_id, state);
+        }
+        Ok(chain)
     }
 }
 

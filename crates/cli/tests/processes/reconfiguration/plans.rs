@@ -1,8 +1,10 @@
 //! Recovery plans whose epoch could never commit are refused before anyone signs.
 
+use nuvale_types::NodeId;
+
 use super::disaster::{format_export, format_removals};
 use super::retirement::read_record;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, get_numbers, wait_until};
 
 /// Returns the command that plans from the reports of the running nodes.
 async fn stop_and_export(cluster: &mut TestCluster) -> String {
@@ -59,4 +61,29 @@ pub async fn prepare_pending_removal() -> (TestCluster, String) {
 async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     let (cluster, plan) = prepare_pending_removal().await;
     cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
+}
+
+#[tokio::test]
+async fn standby_nodes_end_the_epoch_with_the_blocks_of_the_plan() {
+    let mut cluster = TestCluster::start(4).await;
+    let standby_ids = [4, 5, 6, 7];
+    cluster.start_standby_nodes(&standby_ids).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&standby_ids.map(NodeId)).await.unwrap();
+    let mut receipts = cluster.append_lines(0, "only on the voters").await;
+    let mut plan = stop_and_export(&mut cluster).await;
+    for (voter_id, standby_id) in standby_ids.into_iter().enumerate() {
+        cluster.run_as_operator(&format_export(NodeId(standby_id))).await;
+        plan += &format!(" {standby_id}.report --replace {voter_id}={standby_id}");
+    }
+    cluster.run_as_operator(&plan).await;
+    cluster.sign_with_quorum("plan.json").await;
+    cluster.run_as_operator("recovery install plan.json").await;
+    cluster.reload_epochs().unwrap();
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [1, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+    let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
+    cluster.run_as_operator(audit).await;
 }
