@@ -60,6 +60,7 @@ impl Node {
         let options = ReplicaOptions {
             node_id,
             host_key: derive_host_key(node_id),
+            enclave_key: derive_enclave_key(node_id).public_key(),
             nonce_seed: Digest::hash_parts(&[&node_id.0.to_le_bytes()]),
             overrides: Default::default(),
         };

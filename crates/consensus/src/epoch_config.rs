@@ -16,13 +16,13 @@ pub(crate) struct EpochConfig {
 
 impl EpochConfig {
     pub fn new(committee: Arc<Committee>, options: &ReplicaOptions) -> Self {
-        let host_key = options.host_key.public_key();
+        let keys = (options.host_key.public_key(), options.enclave_key);
         Self {
             settings: Settings::derive(committee.quorums().node_count, &options.overrides),
             node_id: options.node_id,
             is_voter: committee
                 .get_voter(options.node_id)
-                .is_ok_and(|node| node.host_key == host_key),
+                .is_ok_and(|node| (node.host_key, node.enclave_key) == keys),
             committee,
         }
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_execution::fixtures::ChainBuilder;
-use nuvale_types::fixtures::{build_committee, derive_host_key, sign_submission};
+use nuvale_types::fixtures::{
+    build_committee, derive_enclave_key, derive_host_key, sign_submission,
+};
 use nuvale_types::{
     Batch, BatchHeader, ControlRecord, Digest, Epoch, MemberId, NodeId, RejoinRecord, StreamHead,
     StreamId, StreamKey, Submission,
@@ -26,6 +28,7 @@ pub fn build_sized_config(node_id: NodeId, node_count: u16) -> EpochConfig {
     let options = ReplicaOptions {
         node_id,
         host_key: derive_host_key(node_id),
+        enclave_key: derive_enclave_key(node_id).public_key(),
         nonce_seed: Digest::ZERO,
         overrides: SettingsOverrides::default(),
     };

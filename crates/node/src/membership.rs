@@ -16,6 +16,7 @@ pub fn find_outgoing_committee(epochs: &EpochChain) -> Option<&Arc<Committee>> {
 pub struct Membership {
     pub node_id: NodeId,
     host_key: PublicKey,
+    enclave_key: PublicKey,
     committee: watch::Receiver<Arc<Committee>>,
     /// All that epoch proofs have shown, which the readable ledger may not have reached.
     known_epochs: (watch::Sender<EpochChain>, watch::Receiver<EpochChain>),
@@ -26,10 +27,17 @@ impl Membership {
     pub fn new(
         node_id: NodeId,
         host_key: PublicKey,
+        enclave_key: PublicKey,
         committee: watch::Receiver<Arc<Committee>>,
         known_epochs: EpochChain,
     ) -> Self {
-        Self { node_id, host_key, committee, known_epochs: watch::channel(known_epochs) }
+        Self {
+            node_id,
+            host_key,
+            enclave_key,
+            committee,
+            known_epochs: watch::channel(known_epochs),
+        }
     }
 
     /// The committee of the readable ledger's epoch.
@@ -89,6 +97,8 @@ impl Membership {
     }
 
     pub fn is_listed_in(&self, committee: &Committee) -> bool {
-        committee.find_node(self.node_id).is_some_and(|node| node.host_key == self.host_key)
+        committee.find_node(self.node_id).is_some_and(|node| {
+            (node.host_key, node.enclave_key) == (self.host_key, self.enclave_key)
+        })
     }
 }

@@ -113,6 +113,7 @@ pub async fn run_node(
         membership: Membership::new(
             node_id,
             options.host_key.public_key(),
+            enclave.get_identity().key,
             committees,
             epochs.clone(),
         ),
@@ -181,6 +182,7 @@ fn build_replica(
     let replica_options = ReplicaOptions {
         node_id: options.node_id,
         host_key: options.host_key.clone(),
+        enclave_key: enclave.get_identity().key,
         nonce_seed: Digest(*generate_key().seed()),
         overrides: options.settings.get_consensus_overrides(),
     };

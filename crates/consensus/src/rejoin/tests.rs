@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_enclave::LastVote;
-use nuvale_types::fixtures::{build_committee, derive_host_key, sign_statement};
+use nuvale_types::fixtures::{
+    build_committee, derive_enclave_key, derive_host_key, sign_statement,
+};
 use nuvale_types::{BlockId, RejoinRecord, Signature};
 
 use super::record::{VIEW_END_BURST_COUNT, VIEW_END_INTERVAL};
@@ -61,6 +63,7 @@ impl TestNode {
         let options = ReplicaOptions {
             node_id,
             host_key: derive_host_key(node_id),
+            enclave_key: derive_enclave_key(node_id).public_key(),
             nonce_seed: Digest::ZERO,
             overrides: SettingsOverrides::default(),
         };

@@ -14,7 +14,7 @@ mod rejoin;
 
 use nuvale_enclave::Counter;
 use nuvale_execution::{CommittedState, Recovered};
-use nuvale_types::{Digest, NodeId, SigningKey, VerifiedEvidence, View};
+use nuvale_types::{Digest, NodeId, PublicKey, SigningKey, VerifiedEvidence, View};
 
 use self::disaster::RecoveryPlans;
 use self::early_messages::EarlyMessages;
@@ -35,6 +35,7 @@ use crate::{Envelope, Input, Output, Settings, SettingsOverrides, Status, Timest
 pub struct ReplicaOptions {
     pub node_id: NodeId,
     pub host_key: SigningKey,
+    pub enclave_key: PublicKey,
     /// Unpredictable, and different at every start. Nonces derive from it.
     pub nonce_seed: Digest,
     pub overrides: SettingsOverrides,

@@ -16,6 +16,7 @@ fn start_replica(log: &Branch) -> Replica {
     let options = ReplicaOptions {
         node_id: NodeId(0),
         host_key: derive_host_key(NodeId(0)),
+        enclave_key: derive_enclave_key(NodeId(0)).public_key(),
         nonce_seed: Digest::ZERO,
         overrides: SettingsOverrides::default(),
     };

@@ -49,6 +49,10 @@ impl EnclaveClient {
         }
     }
 
+    pub fn get_identity(&self) -> Identity {
+        self.identity
+    }
+
     /// Requests are dropped until [`EnclaveClient::start_channels`] is called.
     pub fn attach_session(&mut self, session: EnclaveSession) {
         *self.session.lock() = Some(session);

@@ -64,10 +64,7 @@ pub async fn run_peers(
     let mut accept = pin!(connections.collect::<()>());
     loop {
         let (committee, node_id) = (membership.get_newest_committee(), membership.node_id);
-        if committee
-            .find_node(node_id)
-            .is_none_or(|node| node.host_key != connector.host_key.public_key())
-        {
+        if !membership.is_listed_in(&committee) {
             tracing::warn!(epoch = %committee.epoch(), "the newest epoch does not list this node's keys");
         }
         let relay_batches = connector.settings.tuning.relay_batches;

@@ -224,6 +224,7 @@ impl Host {
         let options = ReplicaOptions {
             node_id: self.identity.node_id(),
             host_key: self.identity.host_key.clone(),
+            enclave_key: self.identity.public.enclave_key,
             nonce_seed: Digest(environment.random.draw_bytes()),
             overrides,
         };

@@ -5,8 +5,10 @@ use std::fs;
 use nuvale_client::ClientOptions;
 use nuvale_types::{ConfigurationRecord, NodeId};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::support::{TIMEOUT, TestCluster, get_numbers};
+use crate::support::{TIMEOUT, TestCluster, get_numbers, wait_until};
 
 pub fn read_record(cluster: &TestCluster) -> ConfigurationRecord {
     let text = fs::read_to_string(cluster.resolve_path("change.json")).unwrap();
@@ -87,4 +89,34 @@ async fn the_sdk_and_the_command_name_their_own_option_for_history_copies() {
     let client = cluster.create_client(&cluster.resolve_path("operators/0.key"), options).unwrap();
     let error = client.change_configuration_with(&read_record(&cluster), Some(5)).await;
     assert!(error.unwrap_err().to_string().contains(" min_history_copies"));
+}
+
+#[tokio::test]
+async fn a_node_with_only_its_enclave_key_retired_is_removed() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(3));
+    let part = cluster.run_as_operator("keygen rotate --cluster-dir . --node 3").await;
+    let next_line = part.lines().find(|line| line.starts_with("host_key")).unwrap();
+    let current_line = format!("host_key = \"{}\"", cluster.get_genesis().nodes[3].host_key);
+    fs::write(cluster.resolve_path("next.toml"), part.replace(next_line, &current_line)).unwrap();
+    cluster.change_configuration("--rekey next.toml").await;
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.stop_nodes(&[node_id]).await.unwrap();
+            cluster.start_node(node_id).unwrap();
+        }
+        wait_until("node 3 reports its retired key", async || {
+            let page = fetch_readiness(&cluster, node_id).await;
+            page.is_ok_and(|page| page.contains("epoch 1 does not list this node's keys"))
+        })
+        .await;
+        cluster.append_lines(0, "without node 3").await;
+    }
+}
+
+async fn fetch_readiness(cluster: &TestCluster, node_id: NodeId) -> std::io::Result<String> {
+    let mut stream = TcpStream::connect(cluster.get_monitor_address(node_id)).await?;
+    stream.write_all(b"GET /readyz HTTP/1.0\r\nHost: localhost\r\n\r\n").await?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await?;
+    Ok(response)
 }
