@@ -9,6 +9,6 @@ copies committed.
 
 **Fix.** The ID has the parsed host and port of the endpoint that the library uses, and all of Amazon's endpoints are equal.
 
-**Cost.** Nodes of 0.3.0 compute other IDs, so remove no node during an upgrade. Two host names of one server still count twice.
+**Cost.** Nodes of 0.3.0 compute other IDs, which needed a [later fix](bug-upgrade-counted-one-bucket-twice.md). Two host names of one server still count twice.
 
 **Test.** `spellings_of_one_endpoint_are_equal`.

@@ -1,5 +1,6 @@
 //! Asks the nodes for what the operators' rules need to accept a change (C8, J5).
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -8,12 +9,14 @@ use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_clocks, check_promotions,
     check_readiness, find_reference_size,
 };
-use nuvale_types::{Committee, Configuration, Digest, generate_random_bytes};
+use nuvale_types::{Committee, Configuration, Digest, NodeId, generate_random_bytes};
 
 use crate::{Client, Error, NodeState};
 
 /// A standby node has caught up if it holds what the voting nodes held this long ago.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type NodeVersions = BTreeMap<NodeId, String>;
 
 impl Client {
     /// Fails unless an epoch with the configuration `next` could follow `current`
@@ -26,9 +29,9 @@ impl Client {
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
-        let size = wait_until_ready(self, current, next).await?;
+        let (size, versions) = wait_until_ready(self, current, next).await?;
         match HistoryChallenge::new(current.configuration(), next, min_history_copies) {
-            Some(challenge) => run_challenge(self, challenge, size).await,
+            Some(challenge) => run_challenge(self, challenge.with_versions(versions), size).await,
             None => Ok(()),
         }
     }
@@ -38,34 +41,41 @@ fn build_refusal(cause: impl ToString) -> Error {
     Error::UnsafeChange(cause.to_string())
 }
 
-/// Returns the ledger's size.
+/// Returns the ledger's size, and the version of each node that has answered.
 async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
-) -> Result<u64, Error> {
+) -> Result<(u64, NodeVersions), Error> {
     let deadline = Instant::now() + client.0.options.timeout;
-    let mut statuses = fetch_statuses(client, current).await;
+    let mut versions = NodeVersions::new();
+    let mut statuses = fetch_statuses(client, current, &mut versions).await;
     loop {
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
         tokio::time::sleep(POLL_INTERVAL).await;
         let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        statuses = fetch_statuses(client, current).await;
+        statuses = fetch_statuses(client, current, &mut versions).await;
         let result = reference_size.and_then(|size| {
             check_clocks(current, &statuses, time_ms).map_err(build_refusal)?;
             check_readiness(current, next, &statuses, size).map(|()| size).map_err(build_refusal)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
         if result.is_ok() || has_epoch_ended || Instant::now() >= deadline {
-            return result;
+            return result.map(|size| (size, versions));
         }
     }
 }
 
-async fn fetch_statuses(client: &Client, current: &Committee) -> ReportedStatuses {
+/// Also updates `versions`.
+async fn fetch_statuses(
+    client: &Client,
+    current: &Committee,
+    versions: &mut NodeVersions,
+) -> ReportedStatuses {
     let statuses = client.get_status().await.into_iter().filter_map(|report| {
         let status = report.status.ok().filter(|status| status.epoch == current.epoch())?;
+        versions.insert(report.node_id, status.version);
         let status = ReportedStatus {
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,

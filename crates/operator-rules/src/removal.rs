@@ -27,6 +27,7 @@ pub struct HistoryChallenge {
     remaining_ids: Vec<NodeId>,
     min_copy_count: usize,
     answers: BTreeMap<NodeId, (Digest, Storage)>,
+    versions: BTreeMap<NodeId, String>,
 }
 
 impl HistoryChallenge {
@@ -40,13 +41,24 @@ impl HistoryChallenge {
         let (remaining_ids, removed_ids): (Vec<_>, Vec<_>) =
             node_ids.partition(|id| next.iter_all_nodes().any(|node| node.id == *id));
         let min_copy_count = min_copy_count.unwrap_or(usize::from(next.max_faulty) + 1);
-        let challenge = Self { remaining_ids, min_copy_count, answers: BTreeMap::new() };
+        let challenge = Self {
+            remaining_ids,
+            min_copy_count,
+            answers: BTreeMap::new(),
+            versions: BTreeMap::new(),
+        };
         (!removed_ids.is_empty()).then_some(challenge)
     }
 
     /// The nodes to challenge.
     pub fn remaining_ids(&self) -> &[NodeId] {
         &self.remaining_ids
+    }
+
+    /// Releases may give one archive different IDs, so only the archives of one version count. The nodes
+    /// that `versions` lacks count as one further version.
+    pub fn with_versions(self, versions: BTreeMap<NodeId, String>) -> Self {
+        Self { versions, ..self }
     }
 
     /// `archive_id` is `None` if all data is on the node's own disk.
@@ -60,8 +72,12 @@ impl HistoryChallenge {
     /// Succeeds once enough distinct storages have given one answer.
     pub fn check_copies(&self) -> Result<(), TooFewCopiesError> {
         let mut storages = BTreeMap::<_, BTreeSet<_>>::new();
-        for (digest, storage) in self.answers.values() {
-            storages.entry(digest).or_default().insert(storage);
+        for version in BTreeSet::from_iter(self.answers.keys().map(|id| self.versions.get(id))) {
+            for (node_id, (digest, storage)) in &self.answers {
+                if matches!(storage, Storage::Disk(_)) || self.versions.get(node_id) == version {
+                    storages.entry((digest, version)).or_default().insert(storage);
+                }
+            }
         }
         let actual = storages.values().map(BTreeSet::len).max().unwrap_or(0);
         let node_ids = self.answers.keys().map(|node_id| node_id.0).collect();

@@ -97,3 +97,18 @@ fn only_equal_answers_of_remaining_nodes_count_and_a_shared_archive_counts_once(
     challenge.record_answer(NodeId(2), answer, None);
     assert_eq!(challenge.check_copies(), Ok(()));
 }
+
+#[test]
+fn archive_ids_of_different_versions_do_not_add_up() {
+    let (current, next) = build_replacement();
+    let versions = [(0, "0.3.0"), (1, "0.3.0"), (2, "0.4.0"), (7, "0.4.0")];
+    let mut challenge = (HistoryChallenge::new(current.configuration(), &next, None).unwrap())
+        .with_versions(versions.map(|(id, version)| (NodeId(id), version.into())).into());
+    for (node_id, archive_id) in [(0, None), (1, Some(Digest([1; 32]))), (2, Some(Digest([2; 32])))]
+    {
+        challenge.record_answer(NodeId(node_id), Digest::ZERO, archive_id);
+    }
+    assert_eq!(challenge.check_copies().unwrap_err().actual, 2);
+    challenge.record_answer(NodeId(7), Digest::ZERO, Some(Digest([3; 32])));
+    assert_eq!(challenge.check_copies(), Ok(()));
+}
