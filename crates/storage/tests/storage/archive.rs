@@ -4,6 +4,7 @@ mod backups;
 mod copies;
 mod discovery;
 mod identity;
+mod known_issues;
 mod outage;
 mod transfers;
 

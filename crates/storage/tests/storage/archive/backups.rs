@@ -11,7 +11,7 @@ fn list_backup_names(tiers: &Tiers) -> Vec<String> {
     names
 }
 
-fn commit_missing_blocks(node: &mut TestNode, history: &History) {
+pub fn commit_missing_blocks(node: &mut TestNode, history: &History) {
     node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
 }
 
