@@ -167,8 +167,12 @@ impl Bucket {
         let (store, path) = (self.get_store()?, self.get_path(name));
         let request = store.get_opts(&path, GetOptions::new().with_range(Some(range.clone())));
         match self.run_request(name, request).await {
-            // The library has no error variant for a range that starts beyond the object.
-            Err(error) if error.detail.to_lowercase().contains("range") => {
+            // The library has no error variant for a range that starts beyond the object. The detail
+            // includes the URL, so the word may be in any error, and only an unclassified one is checked.
+            Err(error)
+                if error.fault == ArchiveFault::Unavailable
+                    && error.detail.to_lowercase().contains("range") =>
+            {
                 let object_bytes = self.run_request(name, store.head(&path)).await?.size;
                 let part = ObjectPart { bytes: Bytes::new(), object_bytes };
                 if object_bytes <= range.start { Ok(part) } else { Err(error) }

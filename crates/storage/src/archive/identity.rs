@@ -147,6 +147,7 @@ impl ArchiveWriter {
             if let Some(manifest) = manifest.filter(|it| it.archived_bytes > 0) {
                 let archive = Archive::from_manifest(self.archive.bucket.clone(), &manifest);
                 self.run_request(archive.read_marker())?;
+                self.run_request(archive.check_newest_segments(manifest.files.get_segment_end()))?;
             }
         }
         Ok(())

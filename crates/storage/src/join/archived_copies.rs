@@ -16,9 +16,13 @@ type Chain = Vec<(String, LogReader)>;
 impl LogReader {
     /// Like [`LogReader::open_all`] for each copy in the archive at `url`, or for each copy of which
     /// `url` is a part. Every archived part is in a copy, so a gap before a joined part is an error.
+    /// The exception is a part that `url` does not select, and that may continue another disk's first part.
     pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
         let (mut logs, mut selected_urls) = (Vec::new(), Vec::new());
-        for part_url in Archive::list_part_urls(url)? {
+        let part_urls = Archive::list_part_urls(url)?;
+        let is_first = |url: &&String| LogPart::split_copy_name(url).1 == LogPart::First;
+        let has_several_disks = part_urls.iter().filter(is_first).count() > 1;
+        for part_url in part_urls {
             let is_selected = part_url.trim_end_matches('/') == url.trim_end_matches('/');
             let parts = match Self::open_archive(&part_url) {
                 // That part has archived no segment yet.
@@ -32,7 +36,8 @@ impl LogReader {
             selected_urls.extend(parts.iter().filter(|_| is_selected).map(|(url, _)| url.clone()));
             logs.extend(parts);
         }
-        let chains = build_chains(logs)?.into_iter();
+        let is_required = |url: &String| !has_several_disks || selected_urls.contains(url);
+        let chains = build_chains(logs, is_required)?.into_iter();
         let selected = chains.filter(|chain| chain.iter().any(|it| selected_urls.contains(&it.0)));
         let build_copy = |chain: Chain| {
             let (urls, parts): (Vec<_>, _) = chain.into_iter().unzip();
@@ -60,7 +65,11 @@ impl LogReader {
     }
 }
 
-fn build_chains(mut logs: Vec<(String, LogReader)>) -> Result<Vec<Chain>, StorageError> {
+/// Fails if no chain reaches a joined part whose URL satisfies `is_required`.
+fn build_chains(
+    mut logs: Vec<(String, LogReader)>,
+    is_required: impl Fn(&String) -> bool,
+) -> Result<Vec<Chain>, StorageError> {
     logs.sort_by_key(|(url, _)| LogPart::split_copy_name(url).1);
     // Each with whether a longer chain has all of it.
     let mut chains = Vec::<(Chain, bool)>::new();
@@ -68,6 +77,10 @@ fn build_chains(mut logs: Vec<(String, LogReader)>) -> Result<Vec<Chain>, Storag
         let mut chain = Vec::new();
         if LogPart::split_copy_name(&url).1 != LogPart::First {
             let predecessor = find_predecessor(chains.iter().map(|it| &it.0), &url, &log)?;
+            if predecessor.is_none() && !is_required(&url) {
+                tracing::warn!(%url, "skipping a joined part that no archived history reaches");
+                continue;
+            }
             let (excess_segment_count, index) =
                 predecessor.ok_or_else(|| StorageError::MissingArchivedHistory(url.clone()))?;
             chains[index].1 |= excess_segment_count == 0;

@@ -415,3 +415,31 @@ fn the_history_may_end_an_epoch_at_another_block_than_the_snapshot() {
         assert!(find_positions().unwrap().into_iter().flatten().eq(0..2));
     }
 }
+
+#[test]
+fn a_joined_part_moves_nothing_to_an_outdated_copy_of_the_archive() {
+    let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+    let (_, options) = build_archive_options(archive.path());
+    let options = StorageOptions { segment_bytes: 8 << 10, ..options };
+    let get_status = |node: &TestNode| node.storage.ledger.get_status().archive.unwrap();
+    let mut node = TestNode::open(directory.path(), options.clone());
+    let list_paths = || fs::read_dir(archive.path()).unwrap().map(|it| it.unwrap().path());
+    let has_object = |name| list_paths().any(|prefix| prefix.join(name).exists());
+    wait_until("the marker exists", || has_object("ledger-id"));
+    let outdated = copy_directory(archive.path());
+    history.commits[..280].chunks(10).for_each(|commits| node.commit(commits));
+    wait_until("3 segments are archived", || has_object("log/0000000002.segment"));
+    drop(node);
+
+    fs::remove_dir_all(archive.path()).unwrap();
+    fs::rename(outdated.path(), archive.path()).unwrap();
+    let node = join(&history, 290, directory.path(), options);
+    let has_joined_prefix =
+        || list_paths().any(|path| path.file_name().unwrap().to_string_lossy().contains("joined"));
+    wait_until("several rounds end", || {
+        let fault = nuvale_storage::ArchiveFault::Foreign;
+        has_joined_prefix() || get_status(&node).get_error_total(fault) > 5
+    });
+    assert!(!has_joined_prefix());
+    assert_eq!(get_status(&node).evicted_file_total, 0);
+}

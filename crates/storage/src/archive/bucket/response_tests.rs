@@ -48,3 +48,9 @@ async fn only_the_store_can_call_an_object_missing() {
         assert_eq!(result.err().unwrap().fault, expected, "{body}");
     }
 }
+
+#[tokio::test]
+async fn an_object_is_missing_although_its_url_contains_the_word_range() {
+    let bucket = connect_bucket("404 Not Found", "<Error><Code>NoSuchKey</Code></Error>");
+    assert_eq!(bucket.find_object("orange/object", 1).await.unwrap(), None);
+}

@@ -99,3 +99,15 @@ fn an_unreadable_directory_is_an_error_only_if_it_has_the_name_of_a_copy() {
     add_unreadable_directory(OTHER_NODE);
     assert!(open_copies(&archive, "").is_err());
 }
+
+#[test]
+fn a_gap_before_a_joined_part_of_another_disk_does_not_fail_a_selected_prefix() {
+    let archive = write_archive(&[(FIRST, 0..40), (JOINED, 50..300)]);
+    fs::create_dir(archive.path().join(NEW_FIRST)).unwrap();
+    fs::write(archive.path().join(NEW_FIRST).join("ledger-id"), "marker").unwrap();
+    assert_eq!(list_copy_names(&archive, FIRST), [FIRST]);
+    for prefix in ["", JOINED] {
+        let error = open_copies(&archive, prefix).unwrap_err();
+        assert!(error.to_string().contains(JOINED), "{error}");
+    }
+}
