@@ -30,5 +30,6 @@ The simulator's `slow_links` checks that figure without real timers.
 
 - `appends_continue_until_two_slow_leaders_are_replaced` waits for both replacements on real processes.
 - The leader change also runs with entries of 200 bytes at the default timers, and the longest transfer has 400 MB again.
-- The simulator accepts a refused recovery only with a survivor beyond the minimum, and excuses only the early votes above the limit.
+- The simulator excuses only the early votes above the limit. It accepts a refused recovery only with a survivor beyond the minimum, or after a broken leader of 4 nodes:
+  there, one honest survivor and the two lost nodes are a quorum, so a fork is ambiguous without any false report (seed 103 of the disaster test).
 - `slow_links` runs three cases that miss the target, as expected failures.
