@@ -358,6 +358,19 @@ fn the_history_is_archived_while_it_is_fetched() {
     assert!(matches!(LogReader::open_all(directory.path()), Err(StorageError::MissingHistory)));
     let count_archived_logs = || LogReader::open_archived_copies(&url).map(|it| it[0].1.len());
     assert!(matches!(count_archived_logs(), Err(StorageError::MissingArchivedHistory(_))));
+    let mut names = fs::read_dir(archive.path())
+        .unwrap()
+        .map(|it| it.unwrap().file_name().into_string().unwrap());
+    let first_name =
+        names.find(|name| name.starts_with("node-") && !name.contains("joined")).unwrap();
+    let first_url = format!("{url}/{first_name}");
+    assert_eq!(LogReader::open_archive(&first_url).unwrap().len(), 1);
+    // After a wipe, the node also has a prefix of its earlier disk, and the first part is a copy by itself.
+    let (node_name, _) = first_name.rsplit_once('-').unwrap();
+    let earlier_prefix = archive.path().join(format!("{node_name}-{:016x}", 0));
+    fs::create_dir(&earlier_prefix).unwrap();
+    assert_eq!(LogReader::open_archived_copies(&first_url).unwrap()[0].1.len(), 1);
+    fs::remove_dir(earlier_prefix).unwrap();
 
     fill_history(&mut node, &history, 290);
     for _ in 0..2 {
