@@ -11,6 +11,6 @@ its history.
 the exit code is 3 and there is no finding. The old test now expects the error.
 
 **Cost.** The audit of a whole shared archive exits 3 while one of its nodes fetches its history. The other nodes' prefixes can
-still be audited.
+still be audited. The prefix of its earlier disk needed a [later fix](bug-new-disk-blocked-the-audit-of-the-old-prefix.md).
 
 **Test.** `a_joined_part_after_a_gap_is_an_error_that_names_it`.

@@ -11,5 +11,6 @@ ID. The check before a wipe uses the new `complete_node_count`, or else it would
 bucket. A directory's ID now depends only on names: a node that could not enter another's prefix had computed another ID.
 
 **Cost.** 32 bytes per report. A node of 0.3.0, and one that has not reached its archive since its start, counts by itself.
+Separate servers with equal names counted once, which needed a [later fix](bug-separate-servers-counted-as-one-copy.md).
 
 **Test.** `nodes_that_share_an_archive_are_one_copy`, as a unit test and on processes.

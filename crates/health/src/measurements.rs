@@ -50,6 +50,8 @@ pub struct Measurements {
     pub archive_outage_duration: Duration,
     /// Of the bucket or directory that holds part of its history.
     pub archive_id: Option<Digest>,
+    /// See [`crate::HealthReport::archive_instance_id`].
+    pub archive_instance_id: Option<(Digest, Digest)>,
 }
 
 impl Measurements {
@@ -78,6 +80,7 @@ impl Measurements {
             is_archive_failing: false,
             archive_outage_duration: Duration::ZERO,
             archive_id: None,
+            archive_instance_id: None,
         }
     }
 

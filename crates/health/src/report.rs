@@ -29,6 +29,9 @@ pub struct HealthReport {
     /// Equal for nodes that share an archive.
     #[borsh(skip)]
     pub archive_id: Option<Digest>,
+    /// The digests of the archive's URL and of a random object at it, which differs between servers.
+    #[borsh(skip)]
+    pub archive_instance_id: Option<(Digest, Digest)>,
     /// The part of `committed_size` that the sender could lose by a restart.
     #[borsh(skip)]
     pub unwritten_entry_count: u64,
@@ -42,6 +45,7 @@ impl HealthReport {
             causes: measurements.list_causes().iter().map(|cause| cause.kind).collect(),
             committed_size: measurements.committed_size,
             archive_id: measurements.archive_id,
+            archive_instance_id: measurements.archive_instance_id,
             ..Self::default()
         }
     }
@@ -50,8 +54,8 @@ impl HealthReport {
     /// `peer_report` is the last report of the recipient.
     pub fn encode_for_peer(&self, peer_report: Option<&Self>) -> Vec<u8> {
         let is_supported = peer_report.is_none_or(|it| it.version != VERSION_WITHOUT_ARCHIVE_ID);
-        let extension = (self.archive_id, self.unwritten_entry_count);
-        if is_supported && extension != (None, 0) {
+        let extension = (self.archive_id, self.archive_instance_id, self.unwritten_entry_count);
+        if is_supported && extension != (None, None, 0) {
             encode(&(self, extension))
         } else {
             encode(self)
@@ -60,9 +64,9 @@ impl HealthReport {
 
     pub fn decode_from_peer(mut bytes: &[u8]) -> Option<Self> {
         let report = decode_prefix(&mut bytes).ok()?;
-        let (archive_id, unwritten_entry_count) =
-            if bytes.is_empty() { (None, 0) } else { decode(bytes).ok()? };
-        Some(Self { archive_id, unwritten_entry_count, ..report })
+        let (archive_id, archive_instance_id, unwritten_entry_count) =
+            if bytes.is_empty() { (None, None, 0) } else { decode(bytes).ok()? };
+        Some(Self { archive_id, archive_instance_id, unwritten_entry_count, ..report })
     }
 
     pub fn get_durable_size(&self) -> u64 {
@@ -89,6 +93,7 @@ impl HealthReport {
             || (self.append_rate == 0) != (previous.append_rate == 0)
             || self.missing_voter_ids != previous.missing_voter_ids
             || self.archive_id != previous.archive_id
+            || self.archive_instance_id != previous.archive_instance_id
             || self.receives_all_votes != previous.receives_all_votes
     }
 }

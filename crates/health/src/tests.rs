@@ -184,9 +184,31 @@ fn nodes_that_share_an_archive_are_one_copy() {
 }
 
 #[test]
+fn only_different_instance_ids_at_one_url_count_as_separate_servers() {
+    // Each pair has a URL and an instance ID. The other nodes report none.
+    let cases: [(&[(u8, u8)], usize); 4] = [
+        (&[(1, 1), (1, 1)], 1),
+        (&[(1, 1), (2, 2), (3, 3)], 1),
+        (&[(1, 1), (1, 2), (1, 3)], 3),
+        (&[(1, 1), (1, 2), (2, 3), (2, 4), (3, 5)], 2),
+    ];
+    for (pairs, expected_count) in cases {
+        let health = assess_after(|_, view| {
+            edit_reports(view, 0..7, |report| report.archive_id = Some(Digest::ZERO));
+            for (node_id, &(url, instance_id)) in (0..).zip(pairs) {
+                let pair = (Digest([url; 32]), Digest([instance_id; 32]));
+                edit_reports(view, [node_id], |report| report.archive_instance_id = Some(pair));
+            }
+        });
+        assert_eq!(health.cluster.unwrap().complete_copy_count, expected_count, "{pairs:?}");
+    }
+}
+
+#[test]
 fn a_report_has_the_archive_id_unless_its_recipient_cannot_decode_that() {
     let report = HealthReport {
         archive_id: Some(Digest::ZERO),
+        archive_instance_id: Some((Digest::ZERO, Digest([1; 32]))),
         unwritten_entry_count: 7,
         ..Default::default()
     };

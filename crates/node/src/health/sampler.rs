@@ -159,6 +159,7 @@ impl Sampler {
             archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
                 .map_or(Duration::ZERO, |start| start.elapsed()),
             archive_id: storage.archive.and_then(|archive| archive.archive_id),
+            archive_instance_id: storage.archive.and_then(|archive| archive.instance_id),
         }
     }
 

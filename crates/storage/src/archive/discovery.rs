@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::bucket::Bucket;
 use super::identity::LEDGER_ID_OBJECT;
+use super::instance_id::INSTANCE_ID_OBJECT;
 use super::{
     Archive, ArchiveError, ArchiveFault, Branch, COMMAND_RETRY_DURATION, COMMAND_TIMEOUT, FileSet,
 };
@@ -27,7 +28,7 @@ impl Archive {
         if copy_names.iter().any(|name| name == LOG_DIRECTORY) {
             copy_names = vec![String::new()];
         }
-        copy_names.retain(|name| name != LEDGER_ID_OBJECT);
+        copy_names.retain(|name| name != LEDGER_ID_OBJECT && name != INSTANCE_ID_OBJECT);
         copy_names.sort();
         let mut copies = Vec::new();
         for copy_name in copy_names {

@@ -8,6 +8,7 @@ mod damage_list;
 mod discovery;
 mod error;
 mod identity;
+mod instance_id;
 mod inventory;
 mod manifest;
 mod mount_point;
@@ -98,6 +99,9 @@ pub struct ArchiveStatus {
     pub unreachable_since: Option<Instant>,
     /// A recent result of [`crate::Ledger::find_archive_id`].
     pub archive_id: Option<Digest>,
+    /// The digests of an S3 URL and of the random object at it. Nodes for which only the second
+    /// differs use separate servers, even if their `archive_id` is equal.
+    pub instance_id: Option<(Digest, Digest)>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
     pub local_bytes: u64,
@@ -127,6 +131,7 @@ impl ArchiveStatus {
         self.is_failing |= history.is_failing;
         self.unreachable_since = self.unreachable_since.or(history.unreachable_since);
         self.archive_id = self.archive_id.or(history.archive_id);
+        self.instance_id = self.instance_id.or(history.instance_id);
         self.archived_bytes += history.archived_bytes;
         self.local_bytes += history.local_bytes;
         self.max_local_bytes += history.max_local_bytes;

@@ -35,6 +35,8 @@ pub(crate) struct ArchiveWriter {
     pub(super) url: String,
     /// Whether this process has seen the marker.
     pub(super) is_confirmed: bool,
+    /// False once the store has refused that write.
+    pub(super) may_create_instance_id: bool,
     /// Whether this process has chosen the prefix, which then has no other continuation of the log.
     is_new_prefix: bool,
     /// Closing it cancels the request in progress.
@@ -109,6 +111,7 @@ impl ArchiveWriter {
             manifest,
             url,
             is_confirmed: false,
+            may_create_instance_id: true,
             is_new_prefix,
             stop,
         })

@@ -172,6 +172,7 @@ impl Archiver {
             + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
         self.confirm_identity()?;
+        self.writer.refresh_instance_id();
         self.archive.refresh_archive_id()?;
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();

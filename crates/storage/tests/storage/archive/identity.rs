@@ -212,3 +212,20 @@ fn lost_newest_segments_are_restored_only_if_all_of_them_are_local() {
     });
     history.assert_matches(&node.storage.ledger);
 }
+
+#[test]
+fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
+    let stores = [(); 2].map(|()| Arc::new(object_store::memory::InMemory::new()));
+    let [first, shared, separate] = [0, 0, 1].map(|store_index| {
+        let tiers = Tiers::new();
+        let node = tiers.open(tiers.change_options(|archive| {
+            archive.url = "s3://ledger/archive".into();
+            archive.store = Some(stores[store_index].clone());
+        }));
+        wait_until("the node has an instance ID", || get_status(&node).instance_id.is_some());
+        get_status(&node).instance_id.unwrap()
+    });
+    assert_eq!(first, shared);
+    assert_eq!(first.0, separate.0);
+    assert_ne!(first.1, separate.1);
+}

@@ -19,6 +19,7 @@ fn expect_failure(test: fn() -> bool) {
     io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
+/// The challenge before a removal uses this ID alone.
 #[test]
 fn separate_stores_with_equal_names_have_different_ids() {
     expect_failure(|| {

@@ -1,0 +1,39 @@
+//! Distinguishes separate S3 servers that have the same host name, port and bucket name.
+//!
+//! The first node at a URL writes a random object there. Nodes that read different objects at one URL
+//! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
+
+use nuvale_types::{Digest, generate_random_bytes};
+
+use super::{ArchiveError, ArchiveWriter};
+
+pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
+const INSTANCE_ID_BYTES: u64 = 32;
+
+impl ArchiveWriter {
+    /// Updates [`super::ArchiveStatus::instance_id`]. An error only clears it, so that fewer copies count.
+    pub fn refresh_instance_id(&mut self) {
+        if self.archive.bucket.find_directory().is_some() {
+            return;
+        }
+        let instance_id = self.read_or_create_instance_id().unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot read or create the archive's instance ID");
+            None
+        });
+        let url_digest = Digest::hash_parts(&[self.archive.bucket.get_url("").as_bytes()]);
+        self.archive.status.lock().instance_id = instance_id.map(|id| (url_digest, id));
+    }
+
+    /// Returns `None` after a write, because a concurrent write of another node may replace the object.
+    fn read_or_create_instance_id(&mut self) -> Result<Option<Digest>, ArchiveError> {
+        let request = self.archive.bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES);
+        // The object is optional, so the inner error is not counted as a fault of the archive.
+        let bytes = self.run_request(async { Ok(request.await) })??;
+        if bytes.is_none() && self.may_create_instance_id {
+            let text = format!("{:032x}\n", u128::from_le_bytes(generate_random_bytes()));
+            self.put_object(INSTANCE_ID_OBJECT.into(), text.into())
+                .inspect_err(|error| self.may_create_instance_id = error.fault.is_transient())?;
+        }
+        Ok(bytes.map(|bytes| Digest::hash_parts(&[&bytes])))
+    }
+}
