@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nuvale_consensus::Input;
-use nuvale_flow::limits::MAX_READS_PER_PEER;
+use nuvale_flow::limits::{MAX_QUEUED_PEER_BYTES, MAX_READS_PER_PEER};
 use nuvale_flow::peer::{Channel, Urgency};
 use nuvale_types::{NodeId, NodeIdentity, PublicKey};
 use parking_lot::Mutex;
@@ -153,8 +153,13 @@ impl Link {
     }
 
     /// Starts another ping interval. Returns how many have passed since the peer's last frame.
+    /// The count restarts while the queue of `channel` is full, because this node then reads no frames.
     pub fn count_idle_interval(&self, channel: Channel) -> u32 {
-        self.channels[channel as usize].idle_interval_count.fetch_add(1, Ordering::Relaxed)
+        let state = &self.channels[channel as usize];
+        if state.queued_bytes.load(Ordering::Relaxed) >= MAX_QUEUED_PEER_BYTES {
+            self.record_activity(channel);
+        }
+        state.idle_interval_count.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn set_connection(&self, channel: Channel, socket: Option<Arc<PeerSocket>>) {
@@ -171,5 +176,27 @@ impl Link {
         if self.is_connected.swap(is_connected, Ordering::Relaxed) != is_connected && !*is_retired {
             self.events.send_input(Input::Connection { peer: self.peer_id, is_connected });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::fixtures::build_committee;
+
+    use super::*;
+
+    #[test]
+    fn idle_intervals_are_not_counted_while_reading_is_paused() {
+        let committee = build_committee(4, 1);
+        let (link, _) = Link::new(&committee.configuration().nodes[0], EventSender::new(drop));
+        let count_intervals = |channel| [(); 3].map(|()| link.count_idle_interval(channel));
+        let queued_bytes = link.get_queued_bytes(Channel::Control);
+
+        queued_bytes.store(MAX_QUEUED_PEER_BYTES, Ordering::Relaxed);
+        assert_eq!(count_intervals(Channel::Control), [0, 0, 0]);
+        assert_eq!(count_intervals(Channel::Payload), [0, 1, 2]);
+
+        queued_bytes.store(MAX_QUEUED_PEER_BYTES - 1, Ordering::Relaxed);
+        assert_eq!(count_intervals(Channel::Control), [1, 2, 3]);
     }
 }

@@ -10,7 +10,7 @@ use super::evidence::{ExpectedEvidence, check_offline_verification};
 use crate::arbitrary_input::peers::{
     encode_message, send_and_await_answer, start_without_one_node,
 };
-use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
+use crate::support::TestCluster;
 
 fn build_vote(block: BlockId) -> Message {
     let (signature, proposal_signature) = (Signature::ZERO, Signature::ZERO);
@@ -72,11 +72,7 @@ async fn a_late_conflicting_vote_becomes_evidence_after_a_crash_of_all_nodes() {
 
 #[tokio::test]
 async fn a_vote_that_arrives_while_its_sender_is_paused_becomes_evidence() {
-    establish_scenario(check_votes_around_flood).await;
-}
-
-async fn check_votes_around_flood() -> Result<(), UnmetPrecondition> {
-    let (mut cluster, signer) = start_without_one_node().await;
+    let (cluster, signer) = start_without_one_node().await;
     let blocks = [1, 2].map(|byte| BlockId {
         view: View(1000),
         height: Height(1),
@@ -91,12 +87,7 @@ async fn check_votes_around_flood() -> Result<(), UnmetPrecondition> {
     let invalid_vote = Vote { block: blocks[0], signature, proposal_signature: signature };
     let messages = [first, Message::Votes(vec![invalid_vote; 33_000]), second];
     let bytes: Vec<_> = messages.into_iter().flat_map(encode_message).collect();
-    // A node closes a connection that it has not read for `MAX_IDLE_INTERVALS`, even during a pause.
-    if !send_and_await_answer(&cluster.get_genesis().nodes[0], &signer, &bytes).await {
-        assert!(cluster.poll_exit().is_none());
-        return Err(UnmetPrecondition("node 0 disconnected before it confirmed the votes".into()));
-    }
+    assert!(send_and_await_answer(&cluster.get_genesis().nodes[0], &signer, &bytes).await);
     let expected = [(signer.node_id, EvidenceKind::ConflictingVotes)];
     ExpectedEvidence::from_required(&expected).wait_for_evidence(&cluster).await;
-    Ok(())
 }
