@@ -19,12 +19,32 @@ the view timers. The difference was not bisected. Ten seconds of healthy load ha
 
 The leader change test opens its connections before it reads the status. No test can close the remaining window without changing the timers under test.
 The equivocating leader therefore logs its first conflict, and `establish_scenario` starts again if an attempt lacks a precondition. A failed assertion is never repeated.
-The tests of ports, logged certificates and time ranges wait for a lock or a condition.
+An attempt without a conflict still runs every check that needs none: receipts, history, no evidence against an honest node, and recovery.
+The join test repeats a command only if the node sent no response. The tests with fixed ports wait for a lock.
+The paused sender led to [a fix of the node](bug-idle-timer-closes-paused-connection.md).
 
-**Failed attempt:** a timeout of 60 s for the revoked member's `append`. That command fails only at its timeout, so the test took 73 s.
+**Cost:** a few seconds for each inconclusive attempt.
 
-**Cost:** a few seconds for each inconclusive attempt. On a busy machine, the burst test detects only a loss of link utilization that occurs in every attempt.
-The simulator's `slow_links` checks that figure without real timers.
+**What remains.** The repeated fetch after 15 ms is unchanged, so the burst test can still fail on an overloaded machine. It passed 23 later runs.
+
+## Failed attempts
+
+The revoked member's `append` got a timeout of 60 s. That command fails only at its timeout, so the test took 73 s.
+
+A second model reviewer found that these changes weakened the tests, and they were reverted:
+
+| Change | What it let pass |
+|---|---|
+| Repeat the paused sender's test after a disconnect | A discarded vote |
+| Repeat the burst after a utilization under 70%, if the test's thread was delayed | Any occasional loss of utilization |
+| End an attempt without a conflict at once | A crash, or evidence against an honest node |
+| Await the leader's replacement before the load ends | A faulty leader that regains the lead |
+| Compare both halves up to the smallest size of all nodes | A missed fork, if one node stopped at it |
+| Repeat the join test's command after any exit code 3 | A wrong response |
+| Give the read of a forked ledger 60 s instead of 3 s | A late report of the fork |
+| Wait for the survivors' logged certificates before a disaster | Late logging |
+| Commit a block before each group of `test_times.py` | A block that inherits its parent's time |
+| Accept a clean stop of 5 s without stored votes | A stop that hangs and stores nothing |
 
 ## Restored checks
 

@@ -30,8 +30,6 @@ def ledger(tmp_path_factory):
             time.sleep(0.6)
             times.append(datetime.now(timezone(timedelta(hours=2))))
             time.sleep(0.6)
-            # Returns once a later block has committed, so that the next group is dated after it.
-            list(cluster.create_client().read(until=times[-1]))
             if len(times) == 1:
                 cluster.change_configuration("--revoke", "member:3")
         yield cluster, receipts, {"since": times[0], "until": times[1]}

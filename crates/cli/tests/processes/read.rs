@@ -145,7 +145,7 @@ async fn the_persisted_checkpoint_refuses_a_shorter_or_different_ledger() {
     let read_shorter = cluster.invoke_as_member(0, "read --timeout 1s");
     assert_eq!(read_shorter.run().await.expect_exit_code(3).stdout, "");
     cluster.append_lines(1, "different").await;
-    let read_different = cluster.invoke_as_member(0, "read --timeout 60s");
+    let read_different = cluster.invoke_as_member(0, "read --timeout 3s");
     assert_eq!(read_different.expect_error(1, "the ledger has forked").await.stdout, "");
 }
 

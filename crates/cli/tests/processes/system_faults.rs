@@ -101,10 +101,8 @@ async fn a_clean_stop_waits_until_the_received_statements_are_stored() {
     let append = cluster.invoke_as_member(0, "append --node 0 --timeout 60s --lines -");
     let receipt = append.with_input("entry").read_json().await.remove(0);
     let pid = rustix::process::Pid::from_raw(cluster.get_pid(NodeId(0)).unwrap()).unwrap();
-    let signal_time = std::time::Instant::now();
     rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
     cluster.wait_for_exit().await;
-    let has_timed_out = signal_time.elapsed().as_secs() >= 5;
     let header: nuvale_types::Header =
         serde_json::from_value(receipt["certificate"]["header"].clone()).unwrap();
     // The store samples committed votes, so one for a later block may stand for this one.
@@ -120,7 +118,7 @@ async fn a_clean_stop_waits_until_the_received_statements_are_stored() {
         })
     };
     let mut store = nuvale_storage::StatementFile::new(&directory.join("nodes/0/data"));
-    assert!(store.run_transaction(has_vote).unwrap() || has_timed_out);
+    assert!(store.run_transaction(has_vote).unwrap());
 }
 
 async fn wait_for_summary(cluster: &TestCluster, expected: &str) {

@@ -1,20 +1,15 @@
 //! Catch-up, joins and repairs over a slow link with a round trip of 60 ms.
 
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use nuvale_testkit::local_cluster::{LinkShape, StatePart};
 use nuvale_types::NodeId;
 
-use crate::support::{
-    TestCluster, UnmetPrecondition, decode_payload, establish_scenario, get_numbers, wait_until,
-};
+use crate::support::{TestCluster, decode_payload, get_numbers, wait_until};
 
 const LAGGING_ID: NodeId = NodeId(3);
 const ENTRY_BYTES: usize = 50_000;
 const MIN_LINK_UTILIZATION: f64 = 0.7;
-/// A node asks a second peer for a batch if the first has not begun its response after this time.
-const RESPONSE_DELAY: Duration = Duration::from_millis(15);
 
 /// Stops `LAGGING_ID` after its first vote, and commits `lag_bytes` in blocks of megabytes.
 async fn start_with_lag(node_count: u16, lag_bytes: usize) -> TestCluster {
@@ -168,33 +163,8 @@ async fn a_wiped_node_fetches_a_snapshot_and_the_history() {
     assert_mostly_stored(6_000_000, measure_transfer(&mut cluster, 1e6, metric, 6e6).await);
 }
 
-/// Runs `task`, and returns the longest time for which the machine did not schedule this thread meanwhile.
-async fn measure_scheduling_delay(task: impl Future<Output = ()>) -> Duration {
-    const INTERVAL: Duration = Duration::from_millis(2);
-    let (mut task, mut max_delay) = (pin!(task), Duration::ZERO);
-    loop {
-        let started_at = Instant::now();
-        if tokio::time::timeout(INTERVAL, &mut task).await.is_ok() {
-            return max_delay;
-        }
-        max_delay = max_delay.max(started_at.elapsed().saturating_sub(INTERVAL));
-    }
-}
-
 /// No certificate is ahead of the node, so it gets batches instead of transferring blocks.
 async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize, fault: PeerFault) {
-    establish_scenario(async || {
-        attempt_burst(node_count, bytes_per_second, burst_bytes, fault).await
-    })
-    .await;
-}
-
-async fn attempt_burst(
-    node_count: u16,
-    bytes_per_second: f64,
-    burst_bytes: usize,
-    fault: PeerFault,
-) -> Result<(), UnmetPrecondition> {
     let mut cluster = TestCluster::start_with_shaped_links(node_count).await;
     apply_fault(&mut cluster, fault);
     cluster.append_lines(0, "first\n").await;
@@ -202,7 +172,7 @@ async fn attempt_burst(
     links.set_shape(LAGGING_ID, build_shape(bytes_per_second));
     let (initial_bytes, started_at) = (links.get_received_bytes(LAGGING_ID), Instant::now());
     let initial_view = cluster.read_metric(LAGGING_ID, "nuvale_view").await;
-    let scheduling_delay = measure_scheduling_delay(append_bytes(&cluster, burst_bytes)).await;
+    append_bytes(&cluster, burst_bytes).await;
     let view_count = cluster.read_metric(LAGGING_ID, "nuvale_view").await - initial_view;
     println!(
         "{bytes_per_second} B/s, {fault:?}: committed after {:?} and {view_count} views",
@@ -211,16 +181,7 @@ async fn attempt_burst(
     // This entry follows all copies that are still queued.
     append_bytes(&cluster, ENTRY_BYTES).await;
     let carried_bytes = (links.get_received_bytes(LAGGING_ID) - initial_bytes) as f64;
-    if scheduling_delay > RESPONSE_DELAY
-        && MIN_LINK_UTILIZATION * carried_bytes > burst_bytes as f64
-    {
-        let cause = format!(
-            "carried {carried_bytes} bytes with a scheduling delay of {scheduling_delay:?}"
-        );
-        return Err(UnmetPrecondition(cause));
-    }
     assert_mostly_stored(burst_bytes, carried_bytes);
-    Ok(())
 }
 
 #[tokio::test]

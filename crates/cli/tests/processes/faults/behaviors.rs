@@ -71,15 +71,19 @@ async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
     }
     // The load may have ended before the faults began. `censor` omits the entries of member 0.
     cluster.append_lines(0, "during the fault").await;
+    load.finish_and_check(&cluster).await;
     // A withholding leader harms nobody unless clients send to it. Whether the default delay is slow
     // depends on this machine's speed, so `slow_leaders` checks that replacement with a longer one.
     if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
         wait_until_replaced(&cluster, leader).await;
     }
-    load.finish_and_check(&cluster).await;
-    let expected = predict_evidence(leader, &faults);
+    let mut expected = predict_evidence(leader, &faults);
+    let mut precondition = Ok(());
     if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
-        require_equivocation(&cluster, leader)?;
+        precondition = require_equivocation(&cluster, leader);
+    }
+    if precondition.is_err() {
+        expected.required.clear();
     }
     let lines = expected.wait_for_evidence(&cluster).await;
     check_recovery(&mut cluster, &expected).await;
@@ -92,7 +96,7 @@ async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
         cluster.start_and_wait().await;
         expected.wait_for_evidence(&cluster).await;
     }
-    Ok(())
+    precondition
 }
 
 macro_rules! define_tests {

@@ -61,6 +61,7 @@ async fn start_forked_cluster() -> (TestCluster, NodeId, Vec<Value>) {
     establish_scenario(async || {
         let cluster = start_cluster(CommitRule::EnclaveOnly, 3).await;
         let (leader, receipts) = append_in_both_halves(&cluster).await;
+        cluster.verify_lines(&receipts).await;
         match receipts[0]["position"] == receipts[1]["position"] {
             true => Ok((cluster, leader, receipts)),
             false => Err(UnmetPrecondition("both halves got the entries in one order".into())),
@@ -71,8 +72,7 @@ async fn start_forked_cluster() -> (TestCluster, NodeId, Vec<Value>) {
 
 #[tokio::test]
 async fn enclave_only_clients_see_different_entries_at_one_position() {
-    let (cluster, leader, receipts) = start_forked_cluster().await;
-    cluster.verify_lines(&receipts).await;
+    let (cluster, leader, _) = start_forked_cluster().await;
     let ledgers = read_both_halves(&cluster, leader, 3).await;
     assert_eq!(ledgers[0][0], ledgers[1][0]);
     assert_ne!(ledgers[0][1], ledgers[1][1]);
@@ -120,15 +120,20 @@ async fn hybrid_clients_see_the_same_entries() {
 
 #[tokio::test]
 async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
-    let (cluster, leader) = establish_scenario(async || {
+    establish_scenario(async || {
         let cluster = start_cluster(CommitRule::Hybrid, 1).await;
         let leader = break_leader(&cluster).await;
         assert_eq!(cluster.append_lines(0, "instruction").await[0]["position"], 1);
-        require_equivocation(&cluster, leader).map(|()| (cluster, leader))
+        let mut expected =
+            ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
+        let precondition = require_equivocation(&cluster, leader);
+        if precondition.is_err() {
+            expected.required.clear();
+        }
+        expected.wait_for_evidence(&cluster).await;
+        precondition
     })
     .await;
-    let expected = ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
-    expected.wait_for_evidence(&cluster).await;
 }
 
 #[tokio::test]
@@ -144,8 +149,10 @@ async fn check_reports_p2_for_an_enclave_only_ledger() {
         }
         // `check` may pass only if the ledger has no fork.
         let reports = cluster.get_operator_client().get_status().await;
-        let sizes =
-            reports.into_iter().filter_map(|report| Some(report.status.ok()?.committed_size));
+        let sizes = list_routes(&cluster, leader).into_iter().map(|(_, node_id)| {
+            let report = reports.iter().find(|report| report.node_id == node_id).unwrap();
+            report.status.as_ref().unwrap().committed_size
+        });
         let ledgers = read_both_halves(&cluster, leader, sizes.min().unwrap()).await;
         assert!(ledgers[0] == ledgers[1], "check missed a fork: {}", check.stdout);
         Err(UnmetPrecondition("both halves got the entries in one order".into()))

@@ -90,12 +90,17 @@ async fn attempt_scenario(scenario: &Scenario) -> Result<(), UnmetPrecondition> 
     assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
     assert!(burst.iter().all(|entry| entry.certificate().header.view > before.view));
 
-    require_equivocation(&cluster, leader)?;
-    let expected = ExpectedEvidence::from_required(&[
+    let mut expected = ExpectedEvidence::from_required(&[
         (leader, EvidenceKind::ConflictingProposals),
         (vote_hider, EvidenceKind::HiddenVote),
     ]);
-    check_offline_verification(&cluster, &expected.wait_for_evidence(&cluster).await).await;
+    let precondition = require_equivocation(&cluster, leader);
+    if precondition.is_err() {
+        expected.required.clear();
+    }
+    let lines = expected.wait_for_evidence(&cluster).await;
+    precondition?;
+    check_offline_verification(&cluster, &lines).await;
     let count = find_highest_uncommitted_count(&cluster, &expected.list_honest_nodes(&cluster));
     eprintln!("the leader changed with {count} uncommitted entries");
     match count >= MIN_UNCOMMITTED_ENTRY_COUNT {

@@ -26,21 +26,8 @@ pub async fn destroy_site(
     if !survival_time.is_zero() {
         cluster.kill_nodes(&lost).unwrap();
         tokio::time::sleep(survival_time).await;
-        wait_for_logged_certificates(cluster).await;
     }
     (lost, wipe_and_export(cluster, &lost).await)
-}
-
-/// Waits until the log of each running node certifies every entry that the node has committed.
-async fn wait_for_logged_certificates(cluster: &TestCluster) {
-    for node_id in cluster.list_running_nodes() {
-        let committed_size = cluster.read_metric(node_id, "nuvale_committed_size").await as u64;
-        wait_until(&format!("node {node_id} has logged {committed_size} entries"), async || {
-            let report = cluster.invoke_offline_audit(node_id).run().await.parse_lines();
-            get_numbers(&report, "entry_count").first() >= Some(&committed_size)
-        })
-        .await;
-    }
 }
 
 async fn wipe_and_export(cluster: &mut TestCluster, lost: &[NodeId]) -> Vec<String> {

@@ -96,8 +96,11 @@ async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it
         establish_scenario(async || {
             let refusal =
                 cluster.invoke_as_member(OLD_MEMBER, &pinned).run().await.expect_exit_code(3);
-            let has_response = refusal.stderr.contains("not yet fetched this part");
-            has_response.then_some(()).ok_or(UnmetPrecondition(refusal.stderr))
+            if refusal.stderr.contains("(node 7: no result within the timeout)") {
+                return Err(UnmetPrecondition(refusal.stderr));
+            }
+            assert!(refusal.stderr.contains("not yet fetched this part"), "{}", refusal.stderr);
+            Ok(())
         })
         .await;
         let unpinned = cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --timeout 60s"));
