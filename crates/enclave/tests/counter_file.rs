@@ -98,7 +98,9 @@ fn a_torn_write_leaves_the_previous_counter() {
 #[test]
 fn damage_to_any_page_of_a_completed_write_leaves_the_newest_counter() {
     for view in [2, 3] {
-        let (_, after, written) = record_write(view);
+        let (before, mut after, written) = record_write(view);
+        // The mirror lags, as after a power loss, so only the slot has the newest counter.
+        after[written.end..].copy_from_slice(&before[written.end..]);
         for offset in written.step_by(PAGE_BYTES) {
             let mut bytes = after.clone();
             bytes[offset + 20] ^= 1;

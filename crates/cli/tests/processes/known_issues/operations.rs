@@ -12,7 +12,10 @@ use crate::reconfiguration::retirement::read_record;
 use crate::support::{TIMEOUT, TestCluster};
 
 /// `docs/storage.md` has the layout.
-const SLOT_BYTES: usize = 8192;
+const PAGE_BYTES: usize = 4096;
+const SLOT_BYTES: usize = 2 * PAGE_BYTES;
+const SLOTS_START: usize = (6 << 20) + 4 * PAGE_BYTES;
+const MIRROR_START: usize = SLOTS_START + (256 << 10);
 
 #[tokio::test]
 async fn damage_to_both_pages_of_a_slot_brings_no_old_counter_back() {
@@ -27,9 +30,13 @@ async fn damage_to_both_pages_of_a_slot_brings_no_old_counter_back() {
             fs::write(directory.path().join("counter"), bytes).unwrap();
             read_counter(directory.path()).unwrap().unwrap().0
         };
-        (0..2).all(|slot_index| {
+        [[0, 1], [1, 0]].into_iter().all(|slot_indexes| {
+            let [damaged_offset, intact_offset] =
+                slot_indexes.map(|index| SLOTS_START + index * SLOT_BYTES);
             let mut bytes = intact.clone();
-            bytes.rchunks_mut(SLOT_BYTES).nth(slot_index).unwrap().fill(0xa5);
+            // If the damaged slot is the newest, the mirror lags by one write, as after a power loss.
+            bytes.copy_within(intact_offset..intact_offset + PAGE_BYTES, MIRROR_START);
+            bytes[damaged_offset..][..SLOT_BYTES].fill(0xa5);
             let counter = decode_counter(&bytes);
             counter.has_lost_state || counter == decode_counter(&intact)
         })
