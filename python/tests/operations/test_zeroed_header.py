@@ -7,8 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-import pytest
-
 from support import wait_until
 
 SNAPSHOT_LOG_END_OFFSET = 28
@@ -67,10 +65,5 @@ def run_restarts(cluster, node_id, damage_bytes):
         return all(restart_with_damage(cluster, node_id, damage_bytes) for _ in attempts)
 
 
-@pytest.mark.xfail(reason="a known issue")
 def test_node_stores_statements_after_a_repair(cluster):
-    try:
-        is_storing = run_restarts(cluster, 0, DAMAGE_BYTES)
-    except (AssertionError, OSError) as error:
-        pytest.skip(f"the setup failed: {error}")
-    assert is_storing
+    assert run_restarts(cluster, 0, DAMAGE_BYTES)

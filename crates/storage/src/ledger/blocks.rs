@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use nuvale_types::encoding::decode_prefix;
 use nuvale_types::{Certificate, Epoch, Header, Height};
@@ -89,8 +88,7 @@ impl Ledger {
         Ok(BlockPage { blocks, certificate })
     }
 
-    /// Reads only the start of a committed block's record, so it verifies no checksum. The caller
-    /// compares the header's digest with one that it knows.
+    /// Reads only the start of a committed block's record. Returns `None` if the header is damaged.
     pub fn read_header(
         &self,
         epoch: Epoch,
@@ -98,24 +96,25 @@ impl Ledger {
     ) -> Result<Option<Header>, StorageError> {
         match self.find_history_of(epoch, height) {
             Some(history) => history.read_header(epoch, height),
-            None => self.read_block_prefix(epoch, height, size_of::<Header>()),
+            None => self.read_verified_header(epoch, height),
         }
     }
 
-    /// Returns `None` unless the record's body starts with a value of at most `max_bytes`.
-    fn read_block_prefix<T: BorshDeserialize>(
+    /// Returns `None` unless the header in this store's log matches the digest in its `BlockRow`.
+    fn read_verified_header(
         &self,
         epoch: Epoch,
         height: Height,
-        max_bytes: usize,
-    ) -> Result<Option<T>, StorageError> {
+    ) -> Result<Option<Header>, StorageError> {
         let mut epoch_rows = self.index.read().get_block_rows(epoch).unwrap_or_default();
         let row_index = height.0.checked_sub(1).and_then(|offset| epoch_rows.nth(offset as usize));
         let Some(row_index) = row_index else { return Ok(None) };
-        let extent = self.get_reader().read_row::<BlockRow>(TableId::Blocks, row_index)?.extent;
-        let length = extent.length.min((RECORD_HEADER_BYTES + max_bytes) as u32);
-        let bytes = self.log.read_extent(Extent { length, ..extent })?;
-        Ok(bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok()))
+        let row = self.get_reader().read_row::<BlockRow>(TableId::Blocks, row_index)?;
+        let length = row.extent.length.min((RECORD_HEADER_BYTES + size_of::<Header>()) as u32);
+        let bytes = self.log.read_extent(Extent { length, ..row.extent })?;
+        let header =
+            bytes.get(RECORD_HEADER_BYTES..).and_then(|mut body| decode_prefix(&mut body).ok());
+        Ok(header.filter(|header| row.matches_header(header)))
     }
 
     /// Returns the verified headers of one or more of the first `heights`, which must be committed.

@@ -47,6 +47,20 @@ fn scrub_and_repair(directory: &Path, history: &History) {
 }
 
 #[test]
+fn read_header_returns_no_damaged_header() {
+    let (history, directory) = write_long_history();
+    let extent = find_records(directory.path(), RecordKind::Block)[9].extent;
+    let path = get_segment_path(directory.path(), extent.offset.segment);
+    overwrite_bytes(&path, extent.offset.byte.into(), &vec![0; extent.length as usize]);
+    let node = TestNode::open(directory.path(), build_options());
+    let (ledger, block) = (&node.storage.ledger, history.get_block(Epoch(0), Height(10)));
+    assert_eq!(ledger.read_header(Epoch(0), Height(10)).unwrap(), None);
+    assert!(ledger.read_blocks(Epoch(0), Height(10), 0).is_err());
+    assert!(ledger.repair_block(block).unwrap());
+    assert_eq!(ledger.read_header(Epoch(0), Height(10)).unwrap(), Some(block.block.header));
+}
+
+#[test]
 fn read_reports_a_damaged_block_and_only_the_committed_block_repairs_it() {
     let (history, directory) = write_long_history();
     damage_record(directory.path(), &find_records(directory.path(), RecordKind::Block)[9]);
