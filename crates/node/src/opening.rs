@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nuvale_storage::RetainedLock;
 use tokio::time::sleep;
 
 use crate::api::serve_start_status;
@@ -54,8 +55,10 @@ pub async fn open_resources(
     let reporting = futures::future::join(serve_progress(&options, health), log_progress(health));
     let (events, health) = (events.clone(), health.clone());
     let opening = tokio::task::spawn_blocking(move || {
+        // `recovery export` and other node processes detect a running node by this lock.
+        let mut retained_lock = RetainedLock::default();
         loop {
-            let result = Resources::open(&mut options, &events, &health);
+            let result = Resources::open(&mut options, &mut retained_lock, &events, &health);
             if !report_full_disk(&health, &result) {
                 return result.map(|resources| (options, resources));
             }

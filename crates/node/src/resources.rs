@@ -11,7 +11,7 @@ use nuvale_api::files::ClusterDirectory;
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::Counter;
 use nuvale_execution::Attachment;
-use nuvale_storage::{Storage, StorageOptions};
+use nuvale_storage::{RetainedLock, Storage, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
 
@@ -71,6 +71,7 @@ impl Resources {
     /// together, this fails before it writes to the data directory.
     pub fn open(
         options: &mut NodeOptions,
+        retained_lock: &mut RetainedLock,
         events: &EventSender,
         health: &SharedHealth,
     ) -> anyhow::Result<Self> {
@@ -82,7 +83,7 @@ impl Resources {
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 
         health.publish_start_step(StartStep::ReplayLog);
-        let mut storage = options.open_storage(events.clone(), health)?;
+        let mut storage = options.open_storage(retained_lock, events.clone(), health)?;
         let mut epochs = storage.recovered.state.epochs().clone();
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
@@ -187,16 +188,27 @@ impl NodeOptions {
         })
     }
 
-    fn open_storage(&self, events: EventSender, health: &SharedHealth) -> anyhow::Result<Storage> {
+    fn open_storage(
+        &self,
+        retained_lock: &mut RetainedLock,
+        events: EventSender,
+        health: &SharedHealth,
+    ) -> anyhow::Result<Storage> {
         let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
         let replay_progress = health.replay_progress.clone();
         let options =
             StorageOptions { replay_progress, ..self.settings.get_storage_options(self.node_id) };
-        Ok(nuvale_storage::open(&self.data_directory, genesis, options, move |durable| {
-            let event =
-                durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
-            events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
-        })?)
+        Ok(nuvale_storage::open_retaining_lock(
+            &self.data_directory,
+            retained_lock,
+            genesis,
+            options,
+            move |durable| {
+                let event =
+                    durable.map(|record_count| Event::Input(Input::LogDurable { record_count }));
+                events.send_event(event.unwrap_or_else(|error| Event::Failure(error.into())));
+            },
+        )?)
     }
 
     pub(crate) fn bind_listeners(&self, epochs: &EpochChain) -> anyhow::Result<Listeners> {

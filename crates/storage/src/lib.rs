@@ -73,6 +73,23 @@ pub struct Storage {
     pub history: Vec<HistoryWriter>,
 }
 
+/// Holds the lock of one data directory between calls of [`open_retaining_lock`].
+#[derive(Default)]
+pub struct RetainedLock(Option<Arc<file::DirectoryLock>>);
+
+impl RetainedLock {
+    fn acquire_lock(&mut self, directory: &Path) -> Result<Arc<file::DirectoryLock>, StorageError> {
+        match &self.0 {
+            // The storage of an earlier call is still open.
+            Some(lock) if Arc::strong_count(lock) > 1 => {
+                Err(StorageError::Locked(directory.into()))
+            }
+            Some(lock) => Ok(lock.clone()),
+            None => Ok(self.0.insert(Arc::new(file::DirectoryLock::acquire(directory)?)).clone()),
+        }
+    }
+}
+
 /// Opens or creates the data directory of the ledger whose epoch 0 has the committee `genesis`.
 ///
 /// The log's thread calls `on_durable` after each write with the number of records appended since
@@ -83,9 +100,20 @@ pub fn open(
     options: StorageOptions,
     on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
 ) -> Result<Storage, StorageError> {
+    open_retaining_lock(directory, &mut RetainedLock::default(), genesis, options, on_durable)
+}
+
+/// Like [`open`], but after a failure `directory` stays locked until `retained_lock` is dropped.
+pub fn open_retaining_lock(
+    directory: &Path,
+    retained_lock: &mut RetainedLock,
+    genesis: Committee,
+    options: StorageOptions,
+    on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
+) -> Result<Storage, StorageError> {
     options.validate()?;
     file::create_directory(directory)?;
-    let lock = Arc::new(file::DirectoryLock::acquire(directory)?);
+    let lock = retained_lock.acquire_lock(directory)?;
     layout::flatten_nested_directory(directory)?;
     let (store, history) = join::open_stores(directory, lock, genesis, options, on_durable)?;
     let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
