@@ -80,8 +80,9 @@ impl CheckpointFile {
 }
 
 impl RecentFile {
-    /// Makes `certificate` survive the death of the process, and not a power loss. Only the first of each
+    /// Makes `certificate` survive the death of the process, and not a power loss. The first of each
     /// epoch waits for the disk, because no later process could verify it without that epoch's proof.
+    /// So does each one before the ledger's first record, without which recent files are not loaded.
     pub fn save_certificate(
         &mut self,
         certificate: &VerifiedCertificate,
@@ -90,6 +91,16 @@ impl RecentFile {
         let result = self.write_certificate(certificate, epochs);
         let path = self.checkpoint_file.get_path();
         result.with_context(|| format!("cannot save the checkpoint beside {path:?}"))
+    }
+
+    /// Reads the checkpoint file only until it has a record of the ledger.
+    fn has_ledger_record(&mut self) -> anyhow::Result<bool> {
+        let file = &mut self.checkpoint_file;
+        if file.known_checkpoint.is_none() {
+            let record = file.read_records()?.remove(&file.ledger_id);
+            file.known_checkpoint = record.map(|record| record.checkpoint);
+        }
+        Ok(file.known_checkpoint.is_some())
     }
 
     fn write_certificate(
@@ -101,7 +112,7 @@ impl RecentFile {
         if checkpoint.size <= self.saved_size {
             return Ok(());
         }
-        if certificate.header.epoch > self.saved_epoch {
+        if !self.has_ledger_record()? || certificate.header.epoch > self.saved_epoch {
             self.checkpoint_file.write_pending_file(checkpoint, certificate, epochs)?;
             self.saved_epoch = certificate.header.epoch;
         }
