@@ -55,6 +55,8 @@ pub(crate) struct ClientState {
     pub checkpoints: Mutex<Checkpoints>,
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
+    /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
+    pub is_confirmation_unavailable: AtomicBool,
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
@@ -91,6 +93,7 @@ impl Client {
             connections: ConnectionPool::default(),
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
+            is_confirmation_unavailable: AtomicBool::new(false),
             confirmation: Mutex::default(),
             epoch_search_times: Mutex::default(),
         }))

@@ -1,10 +1,13 @@
 //! Keeps a node from postdating a receipt. Every later certificate proves an entry too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use nuvale_flow::StreamQuery;
 use nuvale_types::NodeId;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::client::Node;
@@ -35,6 +38,7 @@ impl Client {
             // In an archive, block times cost a node more than the page does.
             let payload_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
             if is_short_page(entries.len(), payload_bytes)
+                || self.0.is_confirmation_unavailable.load(Ordering::Relaxed)
                 || !self.are_certificates_timely(entries).await
             {
                 self.adopt_earlier_certificates(origin, entries).await;
@@ -60,9 +64,19 @@ impl Client {
     async fn adopt_earlier_certificates(&self, origin: NodeId, entries: &mut Vec<CommittedEntry>) {
         let (stream, from_sequence) = (entries[0].stream(), entries[0].sequence);
         let max_count = entries.len() as u64;
+        let committee = self.cluster().get_committee();
+        let voter_ids = committee.configuration().nodes.iter().map(|node| node.id);
+        // The voters that have neither sent a page nor had a connection error.
+        let pending_ids =
+            &watch::Sender::new(BTreeSet::from_iter(voter_ids.filter(|id| *id != origin)));
         let read = |node: Node| async move {
             let query = StreamQuery::Range { from_sequence, max_count };
-            let page = node.read_stream(stream, query, CertificateChoice::Earliest).await?;
+            let node_id = node.id;
+            let result = node.read_stream(stream, query, CertificateChoice::Earliest).await;
+            if matches!(result.as_deref(), Ok([_, ..]) | Err(NodeError::Connection(_))) {
+                pending_ids.send_modify(|node_ids| _ = node_ids.remove(&node_id));
+            }
+            let page = result?;
             match page.is_empty() {
                 true => Err(NodeError::from_violation("it omits a committed entry")),
                 false => Ok(page),
@@ -85,7 +99,14 @@ impl Client {
             node_ids.clone()
         };
         let required_count = self.count_required_confirmations(origin);
-        self.collect_confirmations(Some(origin), required_count, read, record_page).await.ok();
+        let confirm = self.collect_confirmations(Some(origin), required_count, read, record_page);
+        let mut pending_receiver = pending_ids.subscribe();
+        let is_confirmed = tokio::select! {
+            biased;
+            result = confirm => result.is_ok(),
+            _ = pending_receiver.wait_for(BTreeSet::is_empty) => false,
+        };
+        self.0.is_confirmation_unavailable.store(!is_confirmed, Ordering::Relaxed);
     }
 }
 
