@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hyper_util::rt::TokioIo;
 use nuvale_api::framing::{
     FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL, enable_keepalive,
@@ -51,6 +51,8 @@ pub(crate) struct ConnectionPool {
     /// Held by the task that closes idle read channels.
     cleanup_permit: Arc<Semaphore>,
     connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
+    /// The nodes to which writers have made gRPC calls. Later writers must share those connections.
+    grpc_append_nodes: Mutex<HashSet<NodeId>>,
     read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
     meters: Mutex<HashMap<NodeId, ReceiveMeter>>,
 }
@@ -74,6 +76,7 @@ impl Default for ConnectionPool {
             framed_call_permits: Arc::new(Semaphore::new(MAX_FRAMED_CALLS)),
             cleanup_permit: Arc::new(Semaphore::new(1)),
             connections: Mutex::default(),
+            grpc_append_nodes: Mutex::default(),
             read_channels: Mutex::default(),
             meters: Mutex::default(),
         }
@@ -135,12 +138,17 @@ impl ConnectionPool {
         channel
     }
 
-    /// Also closes the gRPC connections to their nodes. Returns whether at most `kept_count` channels remain.
+    /// Also closes the gRPC connections to their nodes. Returns whether at most `kept_count` channels remain,
+    /// and then closes all gRPC connections that writers do not share.
     fn close_idle_channels(&self, kept_count: usize) -> bool {
         let (mut channels, now) = (self.read_channels.lock(), Instant::now());
         while channels.len() > kept_count && close_idle_channel(&mut channels, now) {}
-        self.connections.lock().retain(|node_id, _| channels.contains_key(node_id));
-        channels.len() <= kept_count
+        let is_complete = channels.len() <= kept_count;
+        let append_nodes = self.grpc_append_nodes.lock();
+        self.connections.lock().retain(|node_id, _| {
+            channels.contains_key(node_id) && (!is_complete || append_nodes.contains(node_id))
+        });
+        is_complete
     }
 
     /// Makes the next request connect again. Calls in progress continue.
@@ -168,6 +176,7 @@ impl Client {
         let kept_count = 1 + self.cluster().get_committee().quorums().max_faulty;
         tokio::spawn(async move {
             let _permit = permit;
+            tokio::time::sleep(CLEANUP_INTERVAL).await;
             while state.upgrade().is_some_and(|it| !it.connections.close_idle_channels(kept_count))
             {
                 tokio::time::sleep(CLEANUP_INTERVAL).await;
@@ -199,9 +208,13 @@ impl Node {
         let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
         let permit = state.connections.framed_call_permits.clone().try_acquire_owned().ok();
         let Some((permit, node)) = permit.zip(committee.find_node(self.id)) else {
+            state.connections.grpc_append_nodes.lock().insert(self.id);
             return Ok(None);
         };
         let connection = connect_framed(node, &state.key, FRAMED_APPEND_PROTOCOL).await?;
+        if connection.is_none() {
+            state.connections.grpc_append_nodes.lock().insert(self.id);
+        }
         Ok(connection.map(|connection| (connection, permit)))
     }
 }
