@@ -78,9 +78,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (count, times) = (count.unwrap_or(u64::MAX), times.get_range()?);
     let mut session = Session::open(&client).await?;
     let range = if follow {
-        let shutdown = listen_for_shutdown()?;
+        let mut shutdown = pin!(listen_for_shutdown()?);
         // Its checkpoint is the output if no entry arrives.
-        let empty_page = session.client.read(from, 0, min_size).await?;
+        let empty_page = tokio::select! {
+            biased;
+            page = session.client.read(from, 0, min_size) => page?,
+            () = &mut shutdown => return Ok(()),
+        };
         session.save_checkpoint().await?;
         let mut reader = session.client.follow(from, count, min_size).restrict_to_times(times);
         let range = print_pages(&mut session, &mut reader, shutdown).await?;

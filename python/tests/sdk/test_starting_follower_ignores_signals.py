@@ -1,0 +1,26 @@
+"""CLI-13: SIGINT and SIGTERM end `read --follow`, also before its first response."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support import BINARY, TIMEOUT_S, wait_until
+
+
+def has_sigterm_handler(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(status.split("SigCgt:")[1].split()[0], 16) >> (signal.SIGTERM - 1) & 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("min_size", [0, 50])
+def test_a_signal_ends_a_follower(cluster, min_size, signal_number):
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
+    command = [BINARY, "read", "--follow", "--timeout=600", f"--min-size={min_size}", *identity]
+    follower = cluster.start_process("follower", command, stdout=subprocess.DEVNULL)
+    wait_until(lambda: has_sigterm_handler(follower), "the signal handlers are installed")
+    assert follower.poll() is None
+    follower.send_signal(signal_number)
+    assert follower.wait(TIMEOUT_S) == 0
