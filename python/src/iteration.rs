@@ -14,24 +14,43 @@ fn take_item<'py>(reader: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAn
     Ok((!item.is_none()).then_some(item))
 }
 
+/// Holds `None` after `drop_reader`, which ends the iteration.
+struct ClosableReader(Mutex<Option<Py<PyAny>>>);
+
+impl ClosableReader {
+    fn get_reader(&self, py: Python) -> Option<Py<PyAny>> {
+        self.0.lock().as_ref().map(|reader| reader.clone_ref(py))
+    }
+
+    fn drop_reader(&self) {
+        // The destructor runs after the lock is released.
+        let _reader = self.0.lock().take();
+    }
+}
+
 #[pyclass(frozen, generic, subclass, module = "nuvale._native")]
 pub struct BlockingIterator {
-    reader: Py<PyAny>,
+    reader: ClosableReader,
 }
 
 #[pymethods]
 impl BlockingIterator {
     #[new]
     fn new(reader: Py<PyAny>) -> Self {
-        Self { reader }
+        Self { reader: ClosableReader(Mutex::new(Some(reader))) }
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {
         this
     }
 
+    fn close(&self) {
+        self.reader.drop_reader();
+    }
+
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let reader = self.reader.bind(py);
+        let Some(reader) = self.reader.get_reader(py) else { return Ok(None) };
+        let reader = reader.bind(py);
         loop {
             let item = take_item(reader)?;
             if item.is_some()
@@ -46,14 +65,14 @@ impl BlockingIterator {
 /// Its `__anext__` cannot raise, which would crash `anext(iterator, default)` in CPython 3.11.
 #[pyclass(frozen, generic, subclass, module = "nuvale._native")]
 pub struct AsyncioIterator {
-    reader: Py<PyAny>,
+    reader: ClosableReader,
 }
 
 #[pymethods]
 impl AsyncioIterator {
     #[new]
     fn new(reader: Py<PyAny>) -> Self {
-        Self { reader }
+        Self { reader: ClosableReader(Mutex::new(Some(reader))) }
     }
 
     fn __aiter__(this: Py<Self>) -> Py<Self> {
@@ -61,14 +80,20 @@ impl AsyncioIterator {
     }
 
     fn __anext__(&self, py: Python) -> NextItem {
-        NextItem { reader: self.reader.clone_ref(py), page_wait: Mutex::default() }
+        NextItem { reader: self.reader.get_reader(py), page_wait: Mutex::default() }
+    }
+
+    fn aclose<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.reader.drop_reader();
+        py.import("asyncio")?.call_method1("sleep", (0,))
     }
 }
 
 /// The coroutine of `__anext__`.
 #[pyclass(frozen, module = "nuvale._native")]
 struct NextItem {
-    reader: Py<PyAny>,
+    /// `None` if the iterator was closed.
+    reader: Option<Py<PyAny>>,
     /// The coroutine that waits for a page.
     page_wait: Mutex<Option<Py<PyAny>>>,
 }
@@ -87,7 +112,7 @@ impl NextItem {
         loop {
             let started_wait = self.page_wait.lock().take();
             if started_wait.is_none()
-                && let Some(item) = take_item(self.reader.bind(py))?
+                && let Some(item) = take_item(self.get_reader()?.bind(py))?
             {
                 return Err(PyStopIteration::new_err((item.unbind(),)));
             }
@@ -124,8 +149,12 @@ impl NextItem {
 }
 
 impl NextItem {
+    fn get_reader(&self) -> PyResult<&Py<PyAny>> {
+        self.reader.as_ref().ok_or_else(|| PyStopAsyncIteration::new_err(()))
+    }
+
     fn start_page_wait(&self, py: Python) -> PyResult<Py<PyAny>> {
-        let operation = self.reader.call_method0(py, "fetch_page")?;
+        let operation = self.get_reader()?.call_method0(py, "fetch_page")?;
         Ok(py.import("nuvale._event_loop")?.call_method1("wait_for_result", (operation,))?.unbind())
     }
 }

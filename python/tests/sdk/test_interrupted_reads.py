@@ -3,7 +3,7 @@
 import asyncio
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import aclosing, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -87,3 +87,18 @@ def test_an_idle_follow_command_prints_its_checkpoint(shared_cluster, client, st
     wait_until(path.exists, "the follower has a checkpoint")
     assert shared_cluster.stop_process("follower", signal.SIGTERM) == 0
     assert nuvale.Cluster(shared_cluster.cluster_file).verify_lines(follower.stdout) == 1
+
+
+def test_closing_a_list_of_receipts_ends_it(shared_cluster, client, stream_id):
+    client.open_stream(stream_id).append_many([b"entry"] * 3)
+    with closing(client.list_receipts(stream_id)) as receipts:
+        assert next(receipts).sequence == 0
+    assert list(receipts) == []
+
+    async def read_receipts():
+        async_client = shared_cluster.create_client(0, nuvale.AsyncClient)
+        async with aclosing(async_client.list_receipts(stream_id)) as receipts:
+            assert (await anext(receipts)).sequence == 0
+        assert await anext(receipts, None) is None
+
+    asyncio.run(read_receipts())
