@@ -1,0 +1,32 @@
+"""The gateway may close only the connection of a caller that takes nothing for 30 s."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from gateway_support import Gateway
+
+ENTRY_COUNT = 30_000
+# One per caller: the time that it takes for each receipt.
+INTERVALS_S = [1, 2, 3, 5] * 2
+# Reading this much at full speed makes the kernel enlarge the caller's receive buffer.
+INITIAL_BYTES = 20 << 20
+KNOWN_ISSUE = pytest.mark.xfail(reason="the receive window stays closed while the caller reads")
+
+
+@pytest.mark.parametrize("slow_duration_s", [5, pytest.param(80, marks=KNOWN_ISSUE)])
+def test_a_caller_that_keeps_reading_gets_every_receipt(cluster, slow_duration_s):
+    cluster.create_client().open_stream(0).append_many([bytes(200)] * ENTRY_COUNT)
+    gateway = Gateway(cluster).start_process()
+
+    def count_receipts(interval_s):
+        with gateway.open_response("GET", "/streams/0/entries") as response:
+            receipt_count = response.read(INITIAL_BYTES).count(b"\n")
+            for _ in range(slow_duration_s // interval_s):
+                receipt_count += response.readline().count(b"\n")
+                time.sleep(interval_s)
+            return receipt_count + response.read().count(b"\n")
+
+    with ThreadPoolExecutor(len(INTERVALS_S)) as executor:
+        assert set(executor.map(count_receipts, INTERVALS_S)) == {ENTRY_COUNT}
