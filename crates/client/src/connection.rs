@@ -203,7 +203,7 @@ impl Node {
 
     /// Returns `None` if the call must use gRPC. The permit must live as long as the connection.
     pub(crate) async fn connect_for_append(
-        &self,
+        &mut self,
     ) -> Result<Option<(Connection, OwnedSemaphorePermit)>, NodeError> {
         let (state, committee) = (&self.client.0, self.client.cluster().get_committee());
         let permit = state.connections.framed_call_permits.clone().try_acquire_owned().ok();
@@ -214,6 +214,9 @@ impl Node {
         let connection = connect_framed(node, &state.key, FRAMED_APPEND_PROTOCOL).await?;
         if connection.is_none() {
             state.connections.grpc_append_nodes.lock().insert(self.id);
+        } else {
+            // The call outlives the pooled gRPC connection, and must not keep it open. This one is lazy.
+            self.rpc = build_connection(node, &state.key, state.connections.get_meter(self.id));
         }
         Ok(connection.map(|connection| (connection, permit)))
     }
