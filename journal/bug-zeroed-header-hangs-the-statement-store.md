@@ -11,4 +11,5 @@ read the same cached header again.
 
 **Cost.** One hash per header read, not measured.
 
-**Tests.** `read_header_returns_no_damaged_header` in `crates/storage/tests/storage/damage.rs`, and `python/tests/operations/test_zeroed_header.py`.
+**Tests.** `read_header_returns_no_damaged_header` in `crates/storage/tests/storage/damage.rs`. A test on real processes also failed
+before the fix and passed after it. It is not kept, because it took 170 s and depended on a time limit.

@@ -13,6 +13,7 @@ from support import BINARY, REPOSITORY
 SCRIPT_PATTERNS = [
     "clients/*pinned-node-hides-own-entry",
     "consensus/*withheld-batches-delay-writers",
+    "review/slow-counter-writes-stop-commits",
 ]
 MAX_PARALLEL_SCRIPTS = 6
 SCRIPT_TIMEOUT_S = 150
