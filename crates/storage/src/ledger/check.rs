@@ -58,6 +58,7 @@ impl Ledger {
         let (pages_per_read, mut is_intact) = (BACKGROUND_READ_BYTES / PAGE_BYTES, true);
         for start in (first_page..end).step_by(pages_per_read) {
             let pages = start..end.min(start + pages_per_read as u64);
+            let initial_rebuilt_total = self.status.lock().rebuilt_page_total;
             for (page, bytes) in pages.clone().zip(self.files.read_pages(id, pages)?) {
                 is_intact &= bytes.is_some();
                 match bytes {
@@ -66,6 +67,16 @@ impl Ledger {
                         self.store_pending_repairs([PendingRepair::File(FileId::from_page(
                             id, page,
                         ))])?;
+                        // A rebuild may have ended since the read. It counts a page before it dequeues it.
+                        let is_queued = self.damaged_pages.lock().contains(&(id, page));
+                        let is_stale =
+                            self.status.lock().rebuilt_page_total != initial_rebuilt_total;
+                        if is_queued
+                            || (is_stale
+                                && !self.files.read_pages(id, page..page + 1)?.contains(&None))
+                        {
+                            continue;
+                        }
                         let error = StorageError::DamagedIndex {
                             path: self.files.get_path(id, page),
                             page,
