@@ -304,6 +304,12 @@ pub fn damage_record(directory: &Path, record: &RawRecord) {
     flip_bit(&get_segment_path(directory, end.segment), u64::from(end.byte) - 1);
 }
 
+/// Is atomic, because an upload that outlives its node would create a missing directory again.
+pub fn exchange_directories(first: &Path, second: &Path) {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE).unwrap();
+}
+
 pub fn copy_directory(source: &Path) -> tempfile::TempDir {
     let target = tempfile::tempdir().unwrap();
     copy_entries(source, target.path());

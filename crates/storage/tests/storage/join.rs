@@ -444,8 +444,7 @@ fn a_joined_part_moves_nothing_to_an_outdated_copy_of_the_archive() {
     wait_until("3 segments are archived", || has_object("log/0000000002.segment"));
     drop(node);
 
-    fs::remove_dir_all(archive.path()).unwrap();
-    fs::rename(outdated.path(), archive.path()).unwrap();
+    exchange_directories(outdated.path(), archive.path());
     let node = join(&history, 290, directory.path(), options);
     let has_joined_prefix =
         || list_paths().any(|path| path.file_name().unwrap().to_string_lossy().contains("joined"));

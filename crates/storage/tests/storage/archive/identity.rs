@@ -103,8 +103,7 @@ fn a_node_moves_nothing_to_an_outdated_copy_at_its_own_url() {
     tiers.wait_until_evicted(&[&name]);
     drop(node);
 
-    fs::rename(tiers.get_archive_path(), tiers.root.path().join("unmounted")).unwrap();
-    fs::rename(outdated.path(), tiers.get_archive_path()).unwrap();
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
     let mut node = tiers.open(tiers.build_options());
     append_blocks(&mut node, &mut history);
     wait_for_foreign_rounds(&node);
