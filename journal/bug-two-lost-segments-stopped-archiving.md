@@ -6,10 +6,8 @@
 
 **Cause.** The [check for an outdated copy](bug-outdated-archive-at-same-url.md) failed every round before the restoration.
 
-**Fix.** If both are absent, the URL must hold the newest segment that is no longer local. An outdated copy that has this segment has all
-earlier ones, and the node has all later ones, so the restoration makes the URL complete.
+**Failed attempt.** The node accepted a URL that lacked only segments that were still local, and restored them. A recent outdated copy looks
+the same. Another model tester showed that the node then deleted 13 local segments into that copy, of which the right archive lacked 8 or 9.
+A stopped archiver loses nothing, so the change is reverted and the bug is open.
 
-**Cost.** An outdated copy at the same URL that lacks only local segments is indistinguishable from that loss. The node completes and uses it,
-and reports `missing` objects in place of `foreign`. A URL that also lacks the newest evicted segment remains foreign.
-
-**Test.** `the_two_newest_segments_are_restored_from_local_files` and `lost_newest_segments_are_restored_only_if_all_of_them_are_local`.
+**Test.** An expected failure in `crates/storage/tests/storage/archive/known_issues.rs`.

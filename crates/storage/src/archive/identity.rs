@@ -13,8 +13,7 @@ use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Branch, Manifest};
 use crate::file_id::FileId;
 use crate::layout::LogPart;
-use crate::tiers::Tiers;
-use crate::{LogOffset, StorageError, file};
+use crate::{StorageError, file};
 
 /// Holds the ledger ID as text: directly below the URL, and as the marker below a log's prefix.
 pub(super) const LEDGER_ID_OBJECT: &str = "ledger-id";
@@ -63,48 +62,16 @@ impl Archive {
         let detail = format!("it lacks the segments from {start} on, which this node has archived");
         let mut last_error = self.build_foreign_error(detail);
         for file in (start..segment_end).map(FileId::Segment) {
-            match self.has_any_object(file).await {
-                Ok(true) => return Ok(()),
-                Ok(false) => {}
-                Err(error) => last_error = error,
+            let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
+            for name in self.get_object_names(file, branch).iter().rev() {
+                match self.bucket.find_object(name, 1).await {
+                    Ok(Some(_)) => return Ok(()),
+                    Ok(None) => {}
+                    Err(error) => last_error = error,
+                }
             }
         }
         Err(last_error)
-    }
-
-    /// Like [`Self::check_newest_segments`], but the URL may lack any number of newest segments that are
-    /// still in `tiers`. Their restoration makes it complete, even if it is an outdated copy.
-    async fn check_evicted_segments(
-        &self,
-        segment_end: u32,
-        tiers: &Tiers,
-    ) -> Result<(), ArchiveError> {
-        let error = match self.check_newest_segments(segment_end).await {
-            Err(error) if error.fault == ArchiveFault::Foreign => error,
-            result => return result,
-        };
-        // The restoration of a missing object starts with a local file that has no record.
-        let min_bytes = u64::from(LogOffset::START.byte);
-        let is_local =
-            |file| matches!(tiers.find_local_bytes(file), Ok(Some(bytes)) if bytes > min_bytes);
-        match (0..segment_end).map(FileId::Segment).rfind(|file| !is_local(*file)) {
-            Some(file) if !self.has_any_object(file).await? => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether the URL has the bytes or the tags of `file`.
-    async fn has_any_object(&self, file: FileId) -> Result<bool, ArchiveError> {
-        let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
-        let mut result = Ok(false);
-        for name in self.get_object_names(file, branch).iter().rev() {
-            match self.bucket.find_object(name, 1).await {
-                Ok(Some(_)) => return Ok(true),
-                Ok(None) => {}
-                Err(error) => result = Err(error),
-            }
-        }
-        result
     }
 
     fn get_marker_name(&self) -> String {
@@ -119,7 +86,7 @@ impl Archive {
 impl ArchiveWriter {
     /// Like [`Archive::check_marker`]. At a new URL, or without a marker, it checks the archived
     /// segments instead, and then writes the marker and saves the URL.
-    pub fn confirm_identity(&mut self, tiers: &Tiers) -> Result<(), StorageError> {
+    pub fn confirm_identity(&mut self) -> Result<(), StorageError> {
         let is_empty = self.manifest().archived_bytes == 0;
         let read_marker = async {
             match self.archive.read_marker().await {
@@ -133,7 +100,7 @@ impl ArchiveWriter {
             self.claim_url(is_empty)?;
         }
         let segment_end = self.manifest().files.get_segment_end();
-        self.run_request(self.archive.check_evicted_segments(segment_end, tiers))?;
+        self.run_request(self.archive.check_newest_segments(segment_end))?;
         self.is_confirmed = true;
         Ok(())
     }

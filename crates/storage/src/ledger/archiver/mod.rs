@@ -190,7 +190,7 @@ impl Archiver {
     }
 
     fn confirm_identity(&mut self) -> Result<(), StorageError> {
-        let (start, result) = (Instant::now(), self.writer.confirm_identity(self.ledger.tiers()));
+        let (start, result) = (Instant::now(), self.writer.confirm_identity());
         let mut status = self.archive.status.lock();
         let is_unreachable = result.is_err() && status.archived_bytes > 0;
         status.unreachable_since =

@@ -150,69 +150,6 @@ fn no_archive_starts_in_an_unmounted_mount_point() {
 }
 
 #[test]
-fn the_two_newest_segments_are_restored_from_local_files() {
-    let (tiers, history) = (Tiers::new(), History::with_blocks(600));
-    history.write_to(&tiers.get_data_path(""), history.commits.len());
-    let options = enable_scrubber(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
-    let node = tiers.open(options.clone());
-    wait_until("the backlog is uploaded", || {
-        let status = get_status(&node);
-        status.archived_bytes > 0 && status.backlog_bytes == 0
-    });
-    drop(node);
-    let names = (0..).map(|index| format!("log/{index:010}.segment"));
-    let names = Vec::from_iter(names.take_while(|name| tiers.get_object_path(name).exists()));
-    for name in &names[names.len() - 2..] {
-        fs::remove_file(tiers.get_object_path(name)).unwrap();
-        fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
-    }
-    let node = tiers.open(options);
-    let is_restored = || get_status(&node).restored_file_total >= 2;
-    wait_until("several rounds end", || {
-        is_restored() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
-    });
-    assert!(is_restored());
-    assert!(names.iter().all(|name| tiers.get_object_path(name).exists()));
-}
-
-#[test]
-fn lost_newest_segments_are_restored_only_if_all_of_them_are_local() {
-    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
-    let options = enable_scrubber(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
-    let format_name = |index: u32| format!("log/{index:010}.segment");
-    let get_paths =
-        |index| ["", ".tags"].map(|suffix| tiers.get_object_path(&(format_name(index) + suffix)));
-    let is_archived = |index| get_paths(index).iter().all(|path| path.exists());
-    let mut node = tiers.open(options.clone());
-    let first_index = node.storage.ledger.get_log_end().segment;
-    while node.storage.ledger.get_log_end().segment <= first_index + 2 {
-        append_blocks(&mut node, &mut history);
-    }
-    append_blocks(&mut node, &mut history);
-    // The manifest then has at least the first two of them.
-    wait_until("3 local segments are archived", || is_archived(first_index + 2));
-    let segment_end = node.storage.ledger.get_log_end().segment;
-    drop(node);
-
-    let is_evicted = |index: &u32| !tiers.get_data_path(&format_name(*index)).exists();
-    let evicted_index = (0..first_index).rfind(is_evicted).unwrap();
-    let evicted_objects = get_paths(evicted_index).map(|path| (fs::read(&path).unwrap(), path));
-    let lost_paths = (evicted_index..segment_end).flat_map(get_paths).filter(|path| path.exists());
-    lost_paths.for_each(|path| fs::remove_file(path).unwrap());
-    let node = tiers.open(options.clone());
-    wait_for_foreign_rounds(&node);
-    assert_eq!(get_status(&node).uploaded_file_total, 0);
-    drop(node);
-
-    evicted_objects.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    let node = tiers.open(options);
-    wait_until("the local segments are restored", || {
-        (evicted_index..first_index + 2).all(is_archived)
-    });
-    history.assert_matches(&node.storage.ledger);
-}
-
-#[test]
 fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
     let stores = [(); 2].map(|()| Arc::new(object_store::memory::InMemory::new()));
     let [first, shared, separate] = [0, 0, 1].map(|store_index| {

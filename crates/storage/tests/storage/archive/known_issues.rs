@@ -38,6 +38,38 @@ fn separate_stores_with_equal_names_have_different_ids() {
 }
 
 #[test]
+fn the_two_newest_segments_are_restored_from_local_files() {
+    expect_failure(|| {
+        let (tiers, history) = (Tiers::new(), History::with_blocks(600));
+        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let options = enable_scrubber(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
+        let node = tiers.open(options.clone());
+        wait_until("the backlog is uploaded", || {
+            let status = get_status(&node);
+            status.archived_bytes > 0 && status.backlog_bytes == 0
+        });
+        drop(node);
+        let names = (0..).map(|index| format!("log/{index:010}.segment"));
+        let names = Vec::from_iter(names.take_while(|name| tiers.get_object_path(name).exists()));
+        for name in &names[names.len() - 2..] {
+            fs::remove_file(tiers.get_object_path(name)).unwrap();
+            fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
+        }
+        let node = tiers.open(options);
+        let is_restored = || get_status(&node).restored_file_total >= 2;
+        wait_until("several rounds end", || {
+            is_restored() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
+        });
+        let is_correct = is_restored();
+        // The workaround.
+        let name = names.last().unwrap();
+        fs::copy(tiers.get_data_path(name), tiers.get_object_path(name)).unwrap();
+        wait_until("both segments are restored", is_restored);
+        is_correct
+    });
+}
+
+#[test]
 fn a_rebuild_ends_the_log_before_an_object_that_gives_only_server_errors() {
     expect_failure(|| {
         let tiers = Tiers::with_history();
