@@ -8,7 +8,7 @@ use std::sync::Arc;
 use nuvale_execution::{ExecutedBlock, LogRecord, Replay};
 use nuvale_storage::LogOffset;
 use nuvale_types::limits::PIPELINE_WINDOW;
-use nuvale_types::{Committee, Epoch, EpochChain, Height};
+use nuvale_types::{Committee, Epoch, EpochChain, Height, VerifiedCertificate};
 
 use crate::chunk::CommittedBlock;
 use crate::copy::{Interruption, LedgerCopy};
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Where a block is in the ledger's chain.
-type Slot = (Epoch, Height);
+pub(crate) type Slot = (Epoch, Height);
 
 pub struct Audit {
     pub genesis: Committee,
@@ -60,12 +60,15 @@ impl Audit {
     /// earlier audit to `save_progress`.
     pub fn run_resumably(
         mut self,
-        show_progress: impl FnMut(Progress),
+        mut show_progress: impl FnMut(Progress),
         save_progress: impl FnOnce(AuditCheckpoint),
     ) -> Result<Report, AuditError> {
         let earlier_size =
             self.earlier.as_ref().map_or(0, |earlier| earlier.totals.checkpoint.size);
+        let all_sources = self.sources.clone();
         let (start, all_items) = self.open_sources()?;
+        let is_resumed = start.state.certificate().is_some();
+        let all_expectations = is_resumed.then(|| self.expectations.clone());
         let (pool, source_count) = (build_thread_pool()?, self.sources.len());
         let start_copy = |(source, items): (&Source, Items)| {
             let throttle = Throttle::new(self.max_bytes_per_second, source.build_length_probe()?);
@@ -78,11 +81,24 @@ impl Audit {
             copies: copies.collect::<Result<_, AuditError>>()?,
             expectations: self.expectations,
             totals: start.totals,
-            earlier_offsets: start.block_offsets,
+            earlier_offsets: start.block_offsets.clone(),
             last_timestamp_ms: 0,
             backward_time_positions: Vec::new(),
         };
-        let outcome = match comparison.run(show_progress) {
+        let result = comparison.run(&mut show_progress);
+        let is_invalid =
+            matches!(&result, Err(Interruption::Finding(it)) if it.kind == FindingKind::Invalid);
+        // A log may hold the earlier audit's last block as a discarded one. Only its committed chain shows that.
+        if let Some(expectations) = all_expectations
+            && (is_invalid || result.is_ok())
+            && comparison.copies.iter().any(|copy| copy.may_contradict(&start.state, is_invalid))
+        {
+            drop(comparison);
+            let (sources, earlier) = (all_sources, Some(start));
+            let full_audit = Self { sources, expectations, earlier, is_full: true, ..self };
+            return full_audit.run_resumably(show_progress, save_progress);
+        }
+        let outcome = match result {
             Ok(()) => Ok(comparison.build_checkpoint(comparison.get_longest_copy(), &self.sources)),
             Err(Interruption::Finding(finding)) => Err(finding),
             Err(Interruption::Error(error)) => {
@@ -137,8 +153,9 @@ impl Audit {
             && let Some(certificate) = earlier.state.certificate()
         {
             self.expectations.insert(&"the earlier audit".into(), certificate, None)?;
+            self.expectations.insert_epoch_ends(earlier.state.epochs());
             if !self.is_full
-                && self.expectations.can_start_at(certificate.checkpoint())
+                && self.expectations.can_start_at(certificate.checkpoint(), earlier.state.epochs())
                 && let sources = self.list_continuing_sources(&earlier)?
                 && !sources.is_empty()
                 && let Some(all_items) = read_sources(&sources, &earlier)?
@@ -153,15 +170,31 @@ impl Audit {
         Ok((start, all_items))
     }
 
-    /// Leaves out the archived copies that end within `earlier`, such as that of a replaced node.
+    /// Leaves out the archived copies that end within `earlier`, such as that of a replaced node. Returns
+    /// none unless the first of the others commits the last block of each of those.
     fn list_continuing_sources(
         &self,
         earlier: &AuditCheckpoint,
     ) -> Result<Vec<Source>, AuditError> {
-        let mut sources = Vec::new();
+        let (mut sources, mut archive_ends) = (Vec::new(), Vec::new());
         for source in &self.sources {
-            if !matches!(source, Source::Directory(copy) if copy.is_archive_before(earlier)?) {
-                sources.push(source.clone());
+            match source {
+                Source::Directory(copy)
+                    if let Some(end) = copy.find_archive_end_before(earlier)? =>
+                {
+                    archive_ends.push(end);
+                }
+                _ => sources.push(source.clone()),
+            }
+        }
+        for end in archive_ends {
+            // C3: the last height of an epoch differs between nodes.
+            let next = earlier.state.epochs().get_committee(end.epoch.next());
+            if !next.is_ok_and(|next| next.genesis_block().checkpoint == end.block.checkpoint)
+                && let Some(source) = sources.first()
+                && !source.has_commit(end)?
+            {
+                return Ok(Vec::new());
             }
         }
         Ok(sources)
@@ -254,7 +287,7 @@ impl Comparison {
                 let description =
                     format!("{left} and {right} differ in block {height} of epoch {epoch}");
                 let position = self.totals.checkpoint.size + equal_count as u64;
-                return Err(self.report_fork(position, description, slot).into());
+                return Err(self.report_fork(position, description, slot, None).into());
             }
             agreed_block = self.copies[*index].take_block();
         }
@@ -273,11 +306,18 @@ impl Comparison {
             position,
             description,
             (certificate.header.epoch, certificate.header.height),
+            Some(certificate),
         )
     }
 
     /// Reads on until the votes for the blocks around `slot` have appeared in later blocks.
-    fn report_fork(&mut self, position: u64, description: String, slot: Slot) -> Finding {
+    fn report_fork(
+        &mut self,
+        position: u64,
+        description: String,
+        slot: Slot,
+        contradicted: Option<&VerifiedCertificate>,
+    ) -> Finding {
         let end = (slot.0, Height(slot.1.0.saturating_add(PIPELINE_WINDOW)));
         for copy in &mut self.copies {
             while copy.peek_block().is_ok_and(|next| next.is_some_and(|next| get_slot(next) <= end))
@@ -286,7 +326,7 @@ impl Comparison {
             }
         }
         let logged = self.copies.iter().flat_map(LedgerCopy::iter_recent_records).cloned();
-        let supplied = self.expectations.iter_certificates();
+        let supplied = self.expectations.iter_certificates().chain(contradicted);
         let supplied =
             supplied.map(|verified| LogRecord::Certificate(verified.as_shared().clone()));
         let committee = self.get_longest_copy().state().epochs().get_committee(slot.0);

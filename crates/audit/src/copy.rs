@@ -1,26 +1,25 @@
 //! Replays one copy of the ledger, and finds its first bad position.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
 use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock, read_unlogged_blocks};
-use nuvale_types::limits::{MAX_BLOCK_BYTES, PIPELINE_WINDOW};
+use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
 use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
+use crate::uncommitted_bytes::{MAX_UNCOMMITTED_BYTES, UncommittedBytes};
 use crate::verify::{CheckedItem, extract_intact_prefix, hash_item, verify_signatures};
 use crate::{AuditError, CopySummary, Expectations, Finding, FindingKind, NodeDefect, Source};
 
 /// How many records are kept, without their batches, as material for evidence.
 const RECENT_RECORD_COUNT: usize = 16 * PIPELINE_WINDOW as usize;
-/// Bounds the memory that a source can fill with blocks that never commit.
-const MAX_UNCOMMITTED_BYTES: usize = 4 * PIPELINE_WINDOW as usize * MAX_BLOCK_BYTES;
 
 /// Why a copy yields no further block.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +47,7 @@ pub(crate) struct LedgerCopy {
     /// Verified blocks that the audit has not taken yet.
     committed_blocks: VecDeque<CommittedBlock>,
     recent_records: VecDeque<(LogRecord, Option<LogOffset>)>,
-    uncommitted_bytes: usize,
+    uncommitted_bytes: UncommittedBytes,
     has_torn_tail: bool,
     lacks_later_segments: bool,
     has_read_source: bool,
@@ -73,7 +72,7 @@ impl LedgerCopy {
             retained_blocks: Vec::new(),
             committed_blocks: VecDeque::new(),
             recent_records: VecDeque::new(),
-            uncommitted_bytes: 0,
+            uncommitted_bytes: Default::default(),
             has_torn_tail: false,
             lacks_attachments: false,
             lacks_later_segments: false,
@@ -146,7 +145,7 @@ impl LedgerCopy {
     fn apply_part(&mut self, part: ReplayedPart, mut items: Vec<CheckedItem>) {
         assert_eq!(part.start_tip, self.state().tip(), "a part must continue the replay");
         self.replay.merge_part(part.replay);
-        self.uncommitted_bytes = part.uncommitted_bytes;
+        self.uncommitted_bytes.byte_count = part.uncommitted_bytes;
         self.committed_blocks.extend(part.committed_blocks.iter().cloned());
         let excess_count = self.recent_records.len().saturating_sub(RECENT_RECORD_COUNT);
         let old_records: Vec<_> = self.recent_records.drain(..excess_count).collect();
@@ -162,7 +161,7 @@ impl LedgerCopy {
         self.pipeline.restart(items, Replay::new(state.clone()))?;
         (self.pending_items, self.has_read_source) = Default::default();
         // A record of the earlier node must not count against the next.
-        (self.replay, self.uncommitted_bytes) = (Replay::new(state), 0);
+        (self.replay, self.uncommitted_bytes) = (Replay::new(state), Default::default());
         let tip = (self.state().committee().epoch(), self.state().tip().height);
         self.recent_records.retain(|(record, _)| match record {
             LogRecord::Block(block) => (block.block.header.epoch, block.id.height) <= tip,
@@ -199,6 +198,30 @@ impl LedgerCopy {
             }
         }
         Ok(())
+    }
+
+    /// Whether the copy has ended without a commit after `start`, although it has records of another
+    /// chain, or the audit has found an invalid record.
+    pub fn may_contradict(&self, start: &CommittedState, has_invalid_record: bool) -> bool {
+        let mut digests = BTreeSet::from([start.tip().digest]);
+        // At the start of an epoch, this is the last block of the previous one.
+        let last_block = start.certificate().map(|certificate| certificate.committed_block());
+        digests.extend(last_block.map(|block| block.digest));
+        let is_on_other_chain = |record: &LogRecord| match record {
+            LogRecord::Block(full_block) => {
+                let is_child = digests.contains(&full_block.block.header.parent);
+                digests.extend(is_child.then_some(full_block.id.digest));
+                !digests.contains(&full_block.id.digest)
+            }
+            LogRecord::Certificate(certificate) => {
+                Some(certificate.header.height) >= last_block.map(|block| block.height)
+                    && !digests.contains(&certificate.header.compute_digest())
+            }
+            LogRecord::LastVote(_) => false,
+        };
+        self.has_ended
+            && self.state().tip() == start.tip()
+            && (has_invalid_record || self.iter_recent_records().any(is_on_other_chain))
     }
 
     pub fn list_node_defects(&self) -> &[NodeDefect] {
@@ -296,15 +319,24 @@ impl LedgerCopy {
         votes: VerifiedVotes,
         item: &Item,
     ) -> Result<(), Finding> {
-        self.uncommitted_bytes += get_item_bytes(item);
-
+        let tip = (self.state().committee().epoch(), self.state().tip().height);
+        let is_retained = match &record {
+            LogRecord::Block(full_block) => {
+                self.uncommitted_bytes.record_justification(&full_block.block);
+                (full_block.block.header.epoch, full_block.id.height) > tip
+            }
+            _ => false,
+        };
+        // A log is finite and may repeat blocks, but a node could send repeats without end.
+        let is_counted = is_retained || item.offset.is_none();
+        let is_within_limit = !is_counted || self.uncommitted_bytes.add_bytes(get_item_bytes(item));
         match self.replay.push_record_with(record, votes) {
             Ok(Some(commit)) => {
                 self.committed_blocks.extend(commit.blocks.into_iter().map(CommittedBlock::new));
-                self.uncommitted_bytes = 0;
+                self.uncommitted_bytes.byte_count = 0;
                 Ok(())
             }
-            Ok(None) if self.uncommitted_bytes <= MAX_UNCOMMITTED_BYTES => Ok(()),
+            Ok(None) if is_within_limit => Ok(()),
             Ok(None) => {
                 let cause = format!("{MAX_UNCOMMITTED_BYTES} bytes of records commit nothing");
                 Err(self.report_invalid_item(item, self.get_size(), cause))

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_execution::ExecutedBlock;
-use nuvale_types::{Checkpoint, Digest, Epoch, Height, Position, VerifiedCertificate};
+use nuvale_types::{
+    Certificate, Checkpoint, Digest, Epoch, EpochChain, Height, Position, VerifiedCertificate,
+};
 
 use crate::AuditError;
 
@@ -27,8 +29,8 @@ pub(crate) struct Contradiction {
     pub position: u64,
 }
 
-/// Each of the three pending maps shrinks from the front as the audit passes its keys.
-#[derive(Debug, Default)]
+/// Each of the pending maps shrinks from the front as the audit passes its keys.
+#[derive(Clone, Debug, Default)]
 pub struct Expectations {
     /// By the digest of the certificate's header.
     all: BTreeMap<Digest, Vec<Arc<Expectation>>>,
@@ -36,6 +38,8 @@ pub struct Expectations {
     pending_leaves: BTreeMap<(Position, Digest), Arc<Expectation>>,
     pending_checkpoints: BTreeMap<(u64, Digest), Arc<Expectation>>,
     pending_blocks: BTreeMap<(Epoch, Height, Digest), Arc<Expectation>>,
+    /// Unlike a receipt, the end of an epoch binds only a copy that reaches its size.
+    pending_epoch_ends: BTreeMap<(u64, Digest), Arc<Expectation>>,
 }
 
 impl Expectations {
@@ -69,6 +73,22 @@ impl Expectations {
         exceeded.map_or(Ok(()), |(what, _, limit)| Err(AuditError::TooManyReceipts { what, limit }))
     }
 
+    /// Expects that a copy which reaches the end of one of `epochs` has the same root there.
+    pub fn insert_epoch_ends(&mut self, epochs: &EpochChain) {
+        for proof in epochs.proofs() {
+            let certificate = epochs.verify_certificate(Certificate::clone(&proof.certificate));
+            let certificate = certificate.expect("a chain has only valid proofs");
+            let (epoch, Checkpoint { size, root }) =
+                (certificate.header.epoch, certificate.checkpoint());
+            let origin = match certificate.header.is_recovery() {
+                true => format!("the recovery that ends epoch {epoch}"),
+                false => format!("the known end of epoch {epoch}"),
+            };
+            let expectation = Expectation { origin: origin.into(), certificate };
+            self.pending_epoch_ends.insert((size, root), Arc::new(expectation));
+        }
+    }
+
     /// The size of the longest expected prefix.
     pub fn get_highest_size(&self) -> u64 {
         self.pending_checkpoints.last_key_value().map_or(0, |((size, _), _)| *size)
@@ -82,16 +102,26 @@ impl Expectations {
         self.all.values().flatten().map(|expectation| &expectation.certificate)
     }
 
-    /// Whether every expectation can be checked without the blocks up to `start`.
-    pub(crate) fn can_start_at(&self, start: Checkpoint) -> bool {
+    /// Whether every expectation can be checked without the blocks up to `start`, which has `epochs`.
+    pub(crate) fn can_start_at(&self, start: Checkpoint, epochs: &EpochChain) -> bool {
+        let is_verified = |Expectation { certificate, .. }: &Expectation| {
+            let next = epochs.get_committee(certificate.header.epoch.next());
+            next.is_ok_and(|next| next.genesis_block().checkpoint == certificate.checkpoint())
+        };
+        let mut epoch_ends = self.pending_epoch_ends.range(..=(start.size, MAX_DIGEST));
+        let mut ended =
+            self.pending_blocks.iter().take_while(|(key, _)| key.0 < epochs.current().epoch());
         let mut earlier = self.pending_checkpoints.keys().take_while(|key| key.0 <= start.size);
         earlier.all(|key| *key == (start.size, start.root))
+            && epoch_ends.all(|(_, it)| is_verified(it))
+            && ended.all(|(_, it)| it.certificate.checkpoint().size <= start.size)
     }
 
     /// Discards what a verified checkpoint covers, because each leaf is proven in a checkpoint.
     pub(crate) fn start_at(&mut self, start: Checkpoint) {
         self.pending_leaves = self.pending_leaves.split_off(&(Position(start.size), Digest::ZERO));
         self.pending_checkpoints.remove(&(start.size, start.root));
+        self.pending_epoch_ends.retain(|(size, _), _| *size > start.size);
     }
 
     /// Compares the expectations with the next committed block, which starts at `first_position`.
@@ -112,8 +142,22 @@ impl Expectations {
                 return Err(Contradiction { expectation, position });
             }
         }
+        // No valid certificate of an epoch covers a leaf after its configuration record.
+        if block.execution.seal.is_some() {
+            let mut of_epoch =
+                self.pending_blocks.iter().take_while(|(key, _)| key.0 <= header.epoch);
+            if let Some((_, beyond)) =
+                of_epoch.find(|(_, it)| it.certificate.checkpoint().size > size)
+            {
+                return Err(Contradiction { expectation: beyond.clone(), position: size - 1 });
+            }
+        }
         let checkpoints = self.pending_checkpoints.extract_if(..=(size, MAX_DIGEST), |_, _| true);
-        let other_root = checkpoints.filter(|(key, _)| *key != (size, root)).map(|pair| pair.1);
+        let epoch_ends = self.pending_epoch_ends.extract_if(..=(size, MAX_DIGEST), |_, _| true);
+        let other_root = checkpoints
+            .chain(epoch_ends)
+            .filter(|(key, _)| *key != (size, root))
+            .map(|pair| pair.1);
         // A copy may end an epoch at a lower height than the node that issued a receipt.
         let slot = (header.epoch, id.height);
         let blocks = self.pending_blocks.extract_if(..=(slot.0, slot.1, MAX_DIGEST), |_, _| true);

@@ -16,6 +16,7 @@ mod report;
 mod resume;
 mod source;
 mod throttle;
+mod uncommitted_bytes;
 mod verify;
 
 pub use audit::Audit;

@@ -26,6 +26,7 @@ mod committed;
 mod configuration_change;
 mod configuration_checks;
 mod confirmations;
+mod conflicting_epochs;
 mod connection;
 mod documents;
 mod error;

@@ -47,6 +47,10 @@ impl Tiers {
         Self { is_shared: true, ..self }
     }
 
+    pub fn has_data_directory(&self) -> bool {
+        self.data_directory.is_some()
+    }
+
     pub fn get_archived_files(&self) -> Arc<FileSet> {
         self.archive.as_ref().map(|archive| archive.get_files()).unwrap_or_default()
     }

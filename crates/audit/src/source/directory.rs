@@ -4,9 +4,13 @@ use std::path::{Path, PathBuf};
 
 use nuvale_storage::{LogItem, LogOffset, LogReader, RawRecord, RecordKind, StorageError};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Digest, LedgerId};
+use nuvale_types::{Certificate, Digest, LedgerId};
 
+use super::committed_chain::{
+    LoggedCommit, compare_commit, find_first_slot, find_last_commit, ignore_archive_damage,
+};
 use super::{Content, Item, Items};
+use crate::audit::Slot;
 use crate::throttle::LengthProbe;
 use crate::{AuditCheckpoint, AuditError};
 
@@ -17,20 +21,47 @@ pub struct DirectorySource {
     pub(crate) is_archive: bool,
     /// Continues `log`, if the node has joined from a snapshot.
     joined: Option<Box<Self>>,
+    /// The records of `log` from this slot on are left out.
+    end_slot: Option<Slot>,
 }
 
 impl DirectorySource {
     pub fn open(data_directory: &Path, ledger_id: LedgerId) -> Result<Self, StorageError> {
-        Self::from_logs(data_directory.to_owned(), &LogReader::open_all(data_directory)?, ledger_id)
+        Self::open_with_archive_urls(data_directory, ledger_id, &[])
+    }
+
+    /// Reads archived segments from one of `archive_urls` if they are no longer at the recorded URL.
+    pub fn open_with_archive_urls(
+        data_directory: &Path,
+        ledger_id: LedgerId,
+        archive_urls: &[String],
+    ) -> Result<Self, StorageError> {
+        let logs = LogReader::open_all_with_archive_urls(data_directory, archive_urls)?;
+        Self::from_logs(data_directory.to_owned(), &logs, ledger_id)
     }
 
     /// One source for each node's log in the archive at `url`.
     pub fn open_archive(url: &str, ledger_id: LedgerId) -> Result<Vec<Self>, StorageError> {
-        let logs = LogReader::open_archived_copies(url)?.into_iter();
-        logs.map(|(url, logs)| {
-            Ok(Self { is_archive: true, ..Self::from_logs(url.into(), &logs, ledger_id)? })
-        })
-        .collect()
+        let mut sources = Vec::new();
+        for (url, logs) in LogReader::open_archived_copies(url)? {
+            let open_parts = |name: String, logs| {
+                Self::from_logs(name.into(), logs, ledger_id)
+                    .map(|it| Self { is_archive: true, ..it })
+            };
+            let mut source = open_parts(url.clone(), &logs)?;
+            let mut part = &mut source;
+            for (index, pair) in logs.windows(2).enumerate() {
+                // A replay skips the blocks that a joined part repeats, so it needs each side as a copy.
+                if ignore_archive_damage(compare_parts(&pair[0], &pair[1]))? == Some(false) {
+                    let name = format!("{url} before join {}", index + 1);
+                    sources.push(open_parts(name, &logs[..=index])?);
+                    part.end_slot = find_first_slot(&pair[1], 0)?;
+                }
+                part = part.joined.as_mut().expect("each later log is a part");
+            }
+            sources.push(source);
+        }
+        Ok(sources)
     }
 
     fn from_logs(
@@ -42,7 +73,9 @@ impl DirectorySource {
         let joined = (!later.is_empty()).then(|| Self::from_logs(path.clone(), later, ledger_id));
         let (log, joined) = (log.clone(), joined.transpose()?.map(Box::new));
         match log.ledger_id() {
-            actual if actual == ledger_id => Ok(Self { path, log, is_archive: false, joined }),
+            actual if actual == ledger_id => {
+                Ok(Self { path, log, is_archive: false, joined, end_slot: None })
+            }
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),
         }
     }
@@ -90,20 +123,26 @@ impl DirectorySource {
         Ok(None)
     }
 
-    /// Whether this is an archive whose last segment has only blocks before the last one of `start`.
-    pub(crate) fn is_archive_before(&self, start: &AuditCheckpoint) -> Result<bool, StorageError> {
-        if !self.is_archive {
-            return Ok(false);
+    /// The last committed block, if this is an archive that ends before the last block of `start`.
+    pub(crate) fn find_archive_end_before(
+        &self,
+        start: &AuditCheckpoint,
+    ) -> Result<Option<LoggedCommit>, StorageError> {
+        let Some(certificate) = start.state.certificate().filter(|_| self.is_archive) else {
+            return Ok(None);
+        };
+        let slot = (certificate.header.epoch, certificate.committed_block().height);
+        let last = ignore_archive_damage(find_last_commit(self.get_last_log()))?;
+        Ok(last.filter(|commit| commit.get_slot() < slot))
+    }
+
+    pub(super) fn has_commit(&self, expected: LoggedCommit) -> Result<bool, StorageError> {
+        for part in self.iter_parts() {
+            if let Some(is_equal) = ignore_archive_damage(compare_commit(&part.log, expected))? {
+                return Ok(is_equal);
+            }
         }
-        let (log, mut last_slot) = (self.get_last_log(), None);
-        for item in log.scan_segment(log.get_segment_range()?.end.saturating_sub(1)).into_headers()
-        {
-            let (_, header) = item?;
-            last_slot = last_slot.max(Some((header.epoch, header.height)));
-        }
-        let certificate = start.state.certificate();
-        let slot = certificate.map(|it| (it.header.epoch, it.committed_block().height));
-        Ok(last_slot.is_some() && last_slot < slot)
+        Ok(false)
     }
 
     /// Searches from `start` to `end`, and hashes only headers.
@@ -136,8 +175,10 @@ impl DirectorySource {
         };
         let segment_count = f64::from(segment_end.max(1));
         let segment_bytes = log.get_total_bytes()?.max(1) as f64 / segment_count;
+        let end_slot = self.end_slot;
         let convert_item = move |item| {
             let (offset, content) = match item {
+                _ if end_slot.is_some() && find_slot(&item) >= end_slot => return None,
                 LogItem::Record(record) if lacks_continuation(&record) => {
                     (record.extent.offset, Content::MissingContinuation)
                 }
@@ -151,12 +192,44 @@ impl DirectorySource {
             let fraction = (f64::from(offset.segment) + within_segment) / segment_count;
             Some(Item { content, offset: Some(offset), sender: None, fraction })
         };
-        let items = self.log.scan_existing_segments(start)?;
-        let items = items
-            .filter_map(move |item| item.map(&convert_item).map_err(AuditError::from).transpose());
+        let mut scanner = self.log.scan_existing_segments(start)?;
+        let mut recorded_end = self.log.find_recorded_end()?;
+        let items = std::iter::from_fn(move || {
+            let mut items = (&mut scanner).filter_map(|item| item.map(&convert_item).transpose());
+            items.next().map(|item| item.map_err(AuditError::from)).or_else(|| {
+                // A log that was cut between two records shows no other sign of it.
+                let offset = recorded_end.take().filter(|end| scanner.offset() < *end);
+                let content = Content::MissingContinuation;
+                offset.is_some().then_some(Ok(Item {
+                    content,
+                    offset,
+                    sender: None,
+                    fraction: 1.0,
+                }))
+            })
+        });
         let later = self.joined.as_ref().map(|joined| joined.read_from(LogOffset::START));
         Ok(Box::new(items.chain(later.transpose()?.into_iter().flatten())))
     }
+}
+
+/// Whether two consecutive parts commit the same blocks where they overlap, if that is known.
+fn compare_parts(earlier: &LogReader, joined: &LogReader) -> Result<Option<bool>, StorageError> {
+    match find_last_commit(earlier)?.zip(find_last_commit(joined)?) {
+        Some((left, right)) if left.get_slot() <= right.get_slot() => compare_commit(joined, left),
+        Some((_, right)) => compare_commit(earlier, right),
+        None => Ok(None),
+    }
+}
+
+fn find_slot(item: &LogItem) -> Option<Slot> {
+    let header = match item {
+        LogItem::Record(RawRecord { kind: RecordKind::Certificate, body, .. }) => {
+            decode::<Certificate>(body).ok()?.header
+        }
+        item => item.clone().decode_header()?.1,
+    };
+    Some((header.epoch, header.height))
 }
 
 /// Returns `None` for a record that is no part of the ledger.

@@ -1,5 +1,6 @@
 //! Where the records of one copy of the ledger come from. Nothing that a source yields is trusted.
 
+mod committed_chain;
 mod directory;
 mod node;
 
@@ -11,6 +12,7 @@ pub use node::NodeSource;
 use nuvale_storage::{Damage, DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::{Certificate, NodeId, VerifyError};
 
+use self::committed_chain::LoggedCommit;
 use crate::failover::Failover;
 use crate::throttle::LengthProbe;
 use crate::{AuditCheckpoint, AuditError};
@@ -75,6 +77,14 @@ impl Source {
         match self {
             Self::Directory(source) => source.build_length_probe(),
             Self::Node(source) => Ok(source.build_length_probe()),
+        }
+    }
+
+    /// Whether the source is known to commit `expected` too.
+    pub(crate) fn has_commit(&self, expected: LoggedCommit) -> Result<bool, AuditError> {
+        match self {
+            Self::Directory(source) => Ok(source.has_commit(expected)?),
+            Self::Node(source) => source.has_block(expected.epoch, expected.block),
         }
     }
 

@@ -6,11 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use nuvale_client::{BlockPage, Client, ClientOptions, Cluster, Error as ClientError};
 use nuvale_execution::CommittedState;
 use nuvale_storage::{MAX_READ_BLOCKS, StoredBlock};
 use nuvale_types::{
-    Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate, VerifiedEvidence,
+    BlockRef, Epoch, EpochChain, Height, NodeId, Position, SigningKey, VerifiedCertificate,
+    VerifiedEvidence,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -44,7 +47,30 @@ pub struct NodeSource {
 impl NodeSource {
     /// Fixes the prefix to audit. A node with fewer than `min_size` entries gets the timeout of
     /// `options` to catch up. Sources share no state, so each can follow its own side of a fork.
+    ///
+    /// If a node proves a ledger that contradicts `epochs`, the source is that node with its own epochs.
     pub async fn connect(
+        epochs: EpochChain,
+        auditor_key: &SigningKey,
+        options: ClientOptions,
+        min_size: u64,
+    ) -> Result<Self, ClientError> {
+        let search = async {
+            find_conflicting_node(&epochs, auditor_key, &options).await.map_or(Ok(()), Err)
+        };
+        let connection = async {
+            Ok(Self::fetch_target(epochs.clone(), auditor_key, options.clone(), min_size).await)
+        };
+        match tokio::try_join!(search, connection) {
+            Ok(((), source)) => source,
+            Err((node_id, epochs)) => {
+                let options = ClientOptions { pinned_node: Some(node_id), ..options };
+                Self::fetch_target(epochs, auditor_key, options, 0).await
+            }
+        }
+    }
+
+    async fn fetch_target(
         epochs: EpochChain,
         auditor_key: &SigningKey,
         options: ClientOptions,
@@ -109,15 +135,25 @@ impl NodeSource {
     }
 
     pub(super) fn read_after(&self, start: &AuditCheckpoint) -> Result<Option<Items>, AuditError> {
-        let (epoch, tip) = (start.state.committee().epoch(), start.state.tip());
-        let has_tip = if tip.height == Height(0) {
-            let epochs = self.get_epochs();
-            epochs.get_committee(epoch).is_ok_and(|committee| committee.genesis_block() == tip)
-        } else {
-            let page = self.runtime.block_on(self.clients[0].read_blocks(epoch, tip.height, 1))?;
-            page.blocks.first().is_some_and(|(block, _)| block.header.compute_ref() == tip)
-        };
+        let has_tip = self.has_block(start.state.committee().epoch(), start.state.tip())?;
         Ok(has_tip.then(|| self.clone().read_from(&start.state)))
+    }
+
+    /// Whether the node itself shows that `expected` is committed, whatever the known epochs say.
+    pub(super) fn has_block(&self, epoch: Epoch, expected: BlockRef) -> Result<bool, AuditError> {
+        let is_genesis = expected.height == Height(0);
+        if is_genesis && (epoch == Epoch(0) || self.target.checkpoint() == expected.checkpoint) {
+            return Ok(true);
+        }
+        if self.target.header.epoch < epoch {
+            return Ok(false);
+        }
+        let height = expected.height.max(Height(1));
+        let page = self.runtime.block_on(self.clients[0].read_blocks(epoch, height, 1))?;
+        Ok(page.blocks.first().is_some_and(|(block, _)| match is_genesis {
+            true => block.header.parent == expected.digest,
+            false => block.header.compute_ref() == expected,
+        }))
     }
 
     /// The size of the ledger where the audit of `epoch` ends.
@@ -151,6 +187,32 @@ impl NodeSource {
         }
         Err(AuditError::MissingBlock { name: self.get_name(), epoch, height })
     }
+}
+
+/// Asks the pinned node, or else the voters until a quorum has no conflict.
+async fn find_conflicting_node(
+    epochs: &EpochChain,
+    auditor_key: &SigningKey,
+    options: &ClientOptions,
+) -> Option<(NodeId, EpochChain)> {
+    epochs.proofs().first()?;
+    let cluster = Cluster::from_epochs(epochs.clone());
+    let (client, committee) =
+        (&Client::new(cluster, auditor_key.clone(), options.clone()), epochs.current());
+    let node_ids = match options.pinned_node {
+        Some(node_id) => vec![node_id],
+        None => committee.configuration().nodes.iter().map(|node| node.id).collect(),
+    };
+    let send_request = async |node_id| (node_id, client.find_conflicting_epochs(node_id).await);
+    let mut requests: FuturesUnordered<_> = node_ids.into_iter().map(send_request).collect();
+    let mut agreeing_count = 0;
+    while agreeing_count < committee.quorums().quorum {
+        match requests.next().await? {
+            (node_id, Ok(Some(served))) => return Some((node_id, served)),
+            (_, result) => agreeing_count += usize::from(result.is_ok()),
+        }
+    }
+    None
 }
 
 fn build_clients(

@@ -1,10 +1,11 @@
 //! Archived copies, which end at different entries.
 
-use nuvale_audit::FindingKind::Truncated;
-use nuvale_audit::{Audit, Report, Source};
+use nuvale_audit::FindingKind::{Fork, Truncated};
+use nuvale_audit::{Audit, DirectorySource, Report, Source};
 
 use crate::harness::{
-    Chain, DataDirectory, build_genesis, expect_checkpoint, expect_finding, run_audit,
+    Chain, DataDirectory, ENTRIES_PER_BLOCK, build_genesis, expect_checkpoint, expect_finding,
+    run_audit,
 };
 
 #[test]
@@ -31,6 +32,40 @@ fn the_archive_of_a_replaced_node_is_not_truncated_if_another_copy_continues_it(
     let directory = prefix.write_directory();
     let report = audit_receipt(vec![directory.open_source(), long.open_as_archive()]);
     assert_eq!(report.outcome.unwrap_err().kind, Truncated);
+}
+
+#[test]
+fn a_resumed_audit_compares_a_shorter_archived_copy() {
+    let prefix = Chain::with_blocks(build_genesis(), 20);
+    let long =
+        write_archive(&prefix.clone().add_blocks("entry", 60).end_epoch().add_blocks("entry", 40));
+    let earlier = run_audit(Audit::new(build_genesis(), vec![long.open_as_archive()])).outcome.ok();
+    let fork = prefix.add_blocks("other", 20).write_directory();
+    let sources = vec![long.open_as_archive(), fork.open_as_archive()];
+    let report = run_audit(Audit { earlier, ..Audit::new(build_genesis(), sources) });
+    expect_finding(report, Fork, 20 * ENTRIES_PER_BLOCK);
+}
+
+#[test]
+fn the_blocks_that_a_joined_part_repeats_are_compared() {
+    let prefix = Chain::with_blocks(build_genesis(), 20);
+    let audit_parts = |label: &str, block_count| {
+        let root = tempfile::tempdir().unwrap();
+        let first = prefix.clone().add_blocks("entry", 6).build_records();
+        let joined = prefix.clone().add_blocks(label, block_count).build_records().split_off(18);
+        let names = ["node-0-0000000000000001", "node-0-joined-0000000000000002"];
+        for (name, records) in names.into_iter().zip([first, joined]) {
+            DataDirectory::write_as_prefix(&prefix.genesis, records, &root.path().join(name));
+        }
+        let url = format!("file://{}", root.path().display());
+        let copies = DirectorySource::open_archive(&url, prefix.genesis.ledger_id()).unwrap();
+        run_audit(Audit::new(build_genesis(), copies.into_iter().map(Source::Directory).collect()))
+    };
+    for block_count in [3, 12] {
+        let report = audit_parts("entry", block_count);
+        assert!(report.outcome.is_ok() && report.copies.len() == 1, "{report:?}");
+        expect_finding(audit_parts("other", block_count), Fork, 20 * ENTRIES_PER_BLOCK);
+    }
 }
 
 /// Keeps only segments that are sealed.

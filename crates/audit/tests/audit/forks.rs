@@ -89,3 +89,32 @@ fn a_later_receipt_shows_a_truncation_and_an_earlier_one_agrees() {
     expect_finding(compare_receipt(&short, &long, FORK_HEIGHT), Truncated, FORK_POSITION);
     expect_checkpoint(&compare_receipt(&long, &short, 3), long.get_checkpoint());
 }
+
+#[test]
+fn a_receipt_beyond_the_end_of_its_epoch_is_a_fork_although_the_copy_is_shorter() {
+    let prefix = Chain::with_blocks(build_genesis(), FORK_HEIGHT);
+    let (ended, other) = (prefix.clone().end_epoch(), prefix.add_blocks("other", 5));
+    let directory = ended.write_directory();
+    for earlier in [None, directory.run_audit().outcome.ok()] {
+        let mut audit = Audit { earlier, ..directory.prepare_audit() };
+        let certificate = &other.commits.last().unwrap().certificate;
+        audit.expectations.insert(&"a bank".into(), certificate, None).unwrap();
+        expect_finding(run_audit(audit), Fork, FORK_POSITION);
+    }
+}
+
+#[test]
+fn the_known_end_of_an_epoch_binds_only_a_copy_that_reaches_it() {
+    let prefix = Chain::with_blocks(build_genesis(), FORK_HEIGHT);
+    let ended = prefix.clone().end_epoch();
+    let audit_chain = |chain: &Chain| {
+        let directory = chain.write_directory();
+        let mut audit = directory.prepare_audit();
+        audit.expectations.insert_epoch_ends(ended.builder.state.epochs());
+        run_audit(audit)
+    };
+    for chain in [&prefix, &ended.clone().add_blocks("entry", 1)] {
+        expect_checkpoint(&audit_chain(chain), chain.get_checkpoint());
+    }
+    expect_finding(audit_chain(&prefix.add_blocks("other", 5)), Fork, FORK_POSITION);
+}

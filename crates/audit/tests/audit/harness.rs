@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use nuvale_audit::{Audit, DirectorySource, Finding, FindingKind, Report, Source};
@@ -161,6 +161,19 @@ impl DataDirectory {
         }
         drop(storage);
         Self { genesis: genesis.clone(), directory }
+    }
+
+    /// Writes the segments of an archive's prefix. They hold `records`, which need not start at genesis.
+    pub fn write_as_prefix(genesis: &Committee, mut records: Vec<LogRecord>, prefix_path: &Path) {
+        // Repeats of the last certificate fill its segment, because an archive has only sealed ones.
+        records.extend(vec![records.last().unwrap().clone(); 40]);
+        let directory = Self::write(genesis, records);
+        let log = nuvale_storage::LogReader::open(&directory.get_path()).unwrap();
+        let mut index = log.find_recorded_end().unwrap().unwrap().segment;
+        while fs::remove_file(directory.get_segment_path(index)).is_ok() {
+            index += 1;
+        }
+        fs::rename(directory.get_path(), prefix_path).unwrap();
     }
 
     pub fn get_path(&self) -> PathBuf {

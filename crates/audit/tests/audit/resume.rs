@@ -2,6 +2,7 @@
 
 use nuvale_audit::FindingKind::{Damaged, Fork, Truncated};
 use nuvale_audit::{Audit, AuditCheckpoint};
+use nuvale_execution::LogRecord;
 use nuvale_types::fixtures::build_committee;
 
 use crate::harness::{
@@ -92,4 +93,19 @@ fn an_audit_that_a_read_error_ends_saves_what_it_has_verified() {
     expect_checkpoint(&report, chain.get_checkpoint());
     assert!(report.skipped.checkpoint.size > 10 * ENTRIES_PER_BLOCK);
     assert_eq!(report.verified, directory.run_audit().verified);
+}
+
+#[test]
+fn a_copy_that_has_discarded_the_last_block_of_the_earlier_audit_is_a_fork() {
+    let prefix = Chain::with_blocks(build_genesis(), 20);
+    for earlier in [prefix.clone().add_blocks("entry", 1), prefix.clone().end_epoch()] {
+        let checkpoint = save_checkpoint(&earlier.write_directory());
+        for block_count in [1, 9] {
+            let mut records = prefix.clone().add_blocks("other", block_count).build_records();
+            records.insert(20, LogRecord::Block(earlier.commits[20].blocks[0].full_block.clone()));
+            let directory = DataDirectory::write(&prefix.genesis, records);
+            let report = run_audit(prepare_resumption(&directory, &checkpoint));
+            expect_finding(report, Fork, 20 * ENTRIES_PER_BLOCK);
+        }
+    }
 }

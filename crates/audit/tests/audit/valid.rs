@@ -101,3 +101,18 @@ fn a_missing_segment_before_a_preallocated_one_does_not_pass_as_complete() {
     let report = directory.run_audit();
     assert!(report.may_be_incomplete() || report.outcome.is_err(), "{report:?}");
 }
+
+#[test]
+fn a_data_directory_that_is_cut_between_two_records_does_not_pass_as_complete() {
+    let chain = Chain::with_blocks(build_genesis(), 2);
+    let records = chain.commits.iter().flat_map(|commit| commit.iter_records()).collect();
+    let directory = DataDirectory::write(&chain.genesis, records);
+    assert!(!directory.run_audit().may_be_incomplete());
+    let log = nuvale_storage::LogReader::open(&directory.get_path()).unwrap();
+    let (offset, _) = log.scan_segment(0).into_headers().last().unwrap().unwrap();
+    let segment = std::fs::File::options().write(true).open(directory.get_segment_path(0));
+    segment.unwrap().set_len(offset.byte.into()).unwrap();
+    let report = directory.run_audit();
+    expect_checkpoint(&report, chain.commits[0].certificate.checkpoint());
+    assert!(report.may_be_incomplete());
+}

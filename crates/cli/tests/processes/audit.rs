@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use nuvale_testkit::local_cluster::StatePart;
+use nuvale_testkit::local_cluster::{StateBackup, StatePart, copy_directory};
 use nuvale_types::NodeId;
 
 use crate::support::{Invocation, Load, TestCluster, wait_until};
@@ -111,4 +111,84 @@ async fn a_minority_of_outdated_nodes_does_not_pass_as_the_cluster() {
     cluster.invoke_as_auditor("audit --timeout 5s").expect_error(3, "no verified result").await;
     let pinned = cluster.invoke_as_auditor("audit --json --node 0").read_json().await;
     assert_eq!(pinned[0]["entry_count"], 1);
+}
+
+/// Rolling back all nodes with their counters stands for more than `f` broken enclaves. The auditor has
+/// the epochs of the first side, which ends epoch 0 with its first leaf.
+#[tokio::test]
+async fn a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_all_nodes();
+    let back_up_node = |node_id| cluster.back_up_state(node_id, &StatePart::ALL).unwrap();
+    let backups: Vec<_> = cluster.list_nodes().into_iter().map(back_up_node).collect();
+    cluster.start_and_wait().await;
+    cluster.prepare_change("--max-streams-per-member 77").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    cluster.run_as_operator("audit --key auditor.key --timeout 60s --resume epoch-start").await;
+    let append = |cluster: &TestCluster| {
+        let arguments = "append --key members/0.key --timeout 60s --lines -";
+        cluster.invoke_from_genesis(arguments).with_input("one\ntwo\nthree").read_json()
+    };
+    let first_receipt = append(&cluster).await.remove(2).to_string();
+    cluster
+        .invoke_from_genesis("read --key auditor.key --node 0 --min-size 4 --timeout 60s")
+        .read_json()
+        .await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    cluster.kill_all_nodes();
+    let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+    copy_directory(&data_directory, &cluster.resolve_path("first-side")).unwrap();
+
+    roll_back_cluster(&mut cluster, &backups).await;
+    let second_receipt = append(&cluster).await.remove(2).to_string();
+
+    let both_receipts = format!("{first_receipt}\n{second_receipt}");
+    for has_second_side_ended_epoch in [false, true] {
+        if has_second_side_ended_epoch {
+            cluster.change_configuration("--max-streams-per-member 78").await;
+        }
+        for (arguments, input) in [
+            ("", ""),
+            ("--node 1", ""),
+            ("--node 1 --resume epoch-start", ""),
+            ("--receipts -", &first_receipt),
+            ("--receipts - --data-dir first-side", &second_receipt),
+            ("--receipts - --data-dir first-side", &both_receipts),
+        ] {
+            let arguments = format!("audit --cluster auditor --key auditor.key {arguments}");
+            cluster
+                .invoke_as_operator(&arguments)
+                .with_input(input)
+                .expect_error(1, "(fork)")
+                .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_truncated() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_all_nodes();
+    let back_up_node = |node_id| cluster.back_up_state(node_id, &StatePart::ALL).unwrap();
+    let backups: Vec<_> = cluster.list_nodes().into_iter().map(back_up_node).collect();
+    cluster.start_and_wait().await;
+    cluster.prepare_change("--max-streams-per-member 77").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    let audit = "audit --key auditor.key --resume epoch-start";
+    cluster.run_as_operator(&format!("{audit} --timeout 60s")).await;
+    cluster.kill_all_nodes();
+    roll_back_cluster(&mut cluster, &backups).await;
+    let audit = format!("{audit} --cluster auditor --node 1 --timeout 5s");
+    cluster.invoke_as_operator(&audit).expect_error(1, "(truncated)").await;
+}
+
+/// Leaves the cluster file and the epochs from before the rollback in `auditor/`.
+async fn roll_back_cluster(cluster: &mut TestCluster, backups: &[StateBackup]) {
+    let auditor_directory = cluster.resolve_path("auditor");
+    fs::create_dir(&auditor_directory).unwrap();
+    let [epoch_file, cluster_file] = ["cluster.epochs.json", "cluster.toml"];
+    fs::rename(cluster.resolve_path(epoch_file), auditor_directory.join(epoch_file)).unwrap();
+    fs::copy(cluster.resolve_path(cluster_file), auditor_directory.join(cluster_file)).unwrap();
+    backups.iter().for_each(|backup| cluster.roll_back_state(backup).unwrap());
+    cluster.start_and_wait().await;
 }

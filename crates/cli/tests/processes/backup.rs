@@ -185,3 +185,21 @@ async fn a_backup_with_only_the_segments_of_a_nested_joined_directory_is_audited
     assert_eq!(report["entry_count"], FIXTURE_ENTRY_COUNT);
     assert_fixture_is_complete(root.path(), None).await;
 }
+
+#[tokio::test]
+async fn a_backup_is_audited_after_its_archive_has_moved() {
+    let root = copy_fixture();
+    let get_url = |name| format!("file://{}/{name}", root.path().display());
+    let archive = ArchiveOptions::new(get_url("archive"), "node-3".into());
+    assert_fixture_is_complete(root.path(), Some(archive)).await;
+    fs::rename(root.path().join("archive"), root.path().join("moved")).unwrap();
+    let audit = || {
+        let audit = Invocation::new("audit --json").with_path("--cluster", root.path());
+        audit.with_path("--data-dir", root.path().join("data"))
+    };
+    for name in ["moved", "moved/node-3-7970c9114a7f3152"] {
+        let report =
+            audit().with_arguments(["--archive", &get_url(name)]).read_json().await.remove(0);
+        assert_eq!(report["copies"][0]["entry_count"], FIXTURE_ENTRY_COUNT);
+    }
+}

@@ -9,6 +9,7 @@ use super::identity::LEDGER_ID_OBJECT;
 use super::instance_id::INSTANCE_ID_OBJECT;
 use super::{
     Archive, ArchiveError, ArchiveFault, Branch, COMMAND_RETRY_DURATION, COMMAND_TIMEOUT, FileSet,
+    Manifest,
 };
 use crate::file_id::{FileId, LOG_DIRECTORY};
 use crate::layout::LogPart;
@@ -50,6 +51,31 @@ impl Archive {
         Ok(copies)
     }
 
+    /// Like [`Archive::open_for_reading`]. Unless the recorded URL has the log's prefix, it uses the first
+    /// of `other_urls` that has it. Each of those names an archive, or one prefix in it.
+    pub fn open_moved(
+        manifest: &Manifest,
+        other_urls: &[String],
+    ) -> Result<Arc<Self>, ArchiveError> {
+        let recorded = Self::open_for_reading(manifest)?;
+        let has_prefix = |archive: &Arc<Self>| {
+            let owned = archive.clone();
+            let request = async move { owned.check_prefix_exists().await };
+            archive.bucket.spawn_request(request).wait_for_result().is_ok()
+        };
+        if other_urls.is_empty() || has_prefix(&recorded) {
+            return Ok(recorded);
+        }
+        for url in other_urls {
+            let url = split_prefix_url(url).map_or(url.as_str(), |(parent_url, _)| parent_url);
+            let moved = Self::open_for_reading(&Manifest { url: url.into(), ..manifest.clone() });
+            if let Some(moved) = moved.ok().filter(has_prefix) {
+                return Ok(moved);
+            }
+        }
+        Ok(recorded)
+    }
+
     /// The same copy without its segments from `segment_end` on.
     pub fn truncate_segments(&self, segment_end: u32) -> Arc<Self> {
         let files = self.get_files().filter_files(|file| *file < FileId::Segment(segment_end));
@@ -58,9 +84,7 @@ impl Archive {
 
     /// If `url` is the prefix of one part of a node's log, the prefixes of all its parts. Otherwise `url`.
     pub fn list_part_urls(url: &str) -> Result<Vec<String>, ArchiveError> {
-        let split = url.trim_end_matches('/').rsplit_once('/');
-        let Some((parent_url, name)) = split.filter(|(_, name)| parse_node_name(name).is_some())
-        else {
+        let Some((parent_url, name)) = split_prefix_url(url) else {
             return Ok(vec![url.into()]);
         };
         // A bucket's name has no parent.
@@ -78,6 +102,11 @@ impl Archive {
         names.insert(name.into());
         Ok(names.iter().map(|name| format!("{parent_url}/{name}")).collect())
     }
+}
+
+/// If `url` ends with the prefix of a log, the archive's URL and that prefix.
+fn split_prefix_url(url: &str) -> Option<(&str, &str)> {
+    url.trim_end_matches('/').rsplit_once('/').filter(|(_, name)| parse_node_name(name).is_some())
 }
 
 /// The name of the node that has written the prefix `copy_name`, which ends with a random `u64`.

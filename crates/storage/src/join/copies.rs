@@ -12,14 +12,24 @@ impl LogReader {
     /// Opens the parts of a data directory's log in the order of their blocks. Each may repeat the last
     /// blocks of the previous one. Fails if there is a gap between two.
     pub fn open_all(data_directory: &Path) -> Result<Vec<Self>, StorageError> {
-        let mut logs = vec![Self::open(data_directory)?];
+        Self::open_all_with_archive_urls(data_directory, &[])
+    }
+
+    /// Like [`LogReader::open_all`]. If the archive has moved, it is searched at `archive_urls`.
+    pub fn open_all_with_archive_urls(
+        data_directory: &Path,
+        archive_urls: &[String],
+    ) -> Result<Vec<Self>, StorageError> {
+        let mut logs = vec![Self::open_part(data_directory, LogPart::First, archive_urls)?];
         let mut parts = LogPart::list_joined(data_directory)?;
         parts.insert(LogPart::Joined(1));
         for part in parts {
-            let log = match Self::open_part(data_directory, part) {
-                Err(StorageError::NoLog(_)) if part == LogPart::Joined(1) => {
-                    Self::open(&get_nested_directory(data_directory))
-                }
+            let log = match Self::open_part(data_directory, part, archive_urls) {
+                Err(StorageError::NoLog(_)) if part == LogPart::Joined(1) => Self::open_part(
+                    &get_nested_directory(data_directory),
+                    LogPart::First,
+                    archive_urls,
+                ),
                 log => log,
             };
             let [path, copy_path] = list_snapshot_paths(data_directory, part);

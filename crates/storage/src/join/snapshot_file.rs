@@ -97,14 +97,14 @@ fn derive_join_snapshot(
     genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
     tracing::warn!("there is no intact {}: deriving it from the history", part.get_snapshot_name());
-    let first = LogReader::open_part(data_directory, part)?.find_first_header()?;
+    let first = LogReader::open_part(data_directory, part, &[])?.find_first_header()?;
     let Some(tip_digest) = first.map(|header| header.parent) else { return Ok(None) };
     let (previous_part, mut state, mut chain) = match previous {
         Some((part, it)) => (*part, it.state().clone(), it.get_recent_blocks().to_vec()),
         None => (LogPart::First, CommittedState::new(genesis.clone()), Vec::new()),
     };
     let mut replay = Replay::new(state.clone());
-    for item in LogReader::open_part(data_directory, previous_part)?.scan(LogOffset::START) {
+    for item in LogReader::open_part(data_directory, previous_part, &[])?.scan(LogOffset::START) {
         let LogItem::Record(raw_record) = item? else { continue };
         let Ok(Some(record)) = raw_record.decode() else { continue };
         let Ok(commit) = replay.push_record(record) else { break };

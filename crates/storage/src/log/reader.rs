@@ -28,13 +28,18 @@ pub struct LogReader {
 impl LogReader {
     /// Opens the part that starts at genesis. [`LogReader::open_all`] opens the whole log.
     pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
-        Self::open_part(data_directory, LogPart::First)
+        Self::open_part(data_directory, LogPart::First, &[])
     }
 
-    pub(crate) fn open_part(data_directory: &Path, part: LogPart) -> Result<Self, StorageError> {
+    pub(crate) fn open_part(
+        data_directory: &Path,
+        part: LogPart,
+        archive_urls: &[String],
+    ) -> Result<Self, StorageError> {
         let disk = Disk::new(&StorageOptions::default());
         let manifest = Manifest::read(data_directory, part)?;
-        let archive = manifest.as_ref().map(Archive::open_for_reading).transpose()?;
+        let archive =
+            manifest.as_ref().map(|it| Archive::open_moved(it, archive_urls)).transpose()?;
         let tiers = Tiers::new(Some(data_directory), disk, archive).with_part(part).into_shared();
         let segments = SegmentDirectory::open_existing(tiers, manifest.as_ref())?;
         Ok(Self { segments: segments.ok_or_else(|| StorageError::NoLog(data_directory.into()))? })
@@ -76,6 +81,15 @@ impl LogReader {
     pub fn get_segment_range(&self) -> Result<Range<u32>, StorageError> {
         let end = self.segments.list_segments()?.last().map_or(0, |last| last.saturating_add(1));
         Ok(0..end.max(self.segments.tiers.get_archived_files().get_segment_end()))
+    }
+
+    /// How far the log was durable at its node's last start or clean stop, if the copy has that file.
+    pub fn find_recorded_end(&self) -> Result<Option<LogOffset>, StorageError> {
+        if !self.segments.tiers.has_data_directory() {
+            return Ok(None);
+        }
+        let end = super::read_end_file(&self.segments.tiers)?;
+        Ok(end.filter(|end| end.log_id == self.segments.log_id).map(|end| end.offset))
     }
 
     /// The segments below the end of [`LogReader::get_segment_range`] that are in neither tier.

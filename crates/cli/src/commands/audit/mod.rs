@@ -1,5 +1,6 @@
 //! `nuvale audit`: verifies every entry, and compares copies, receipts and an earlier audit.
 
+mod known_epochs;
 mod receipts;
 mod summary;
 
@@ -89,7 +90,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let display = ProgressDisplay::start();
         audit.run_resumably(|progress| display.update(progress), save_progress)
     };
-    let report = tokio::task::spawn_blocking(run_audit).await?.map_err(classify_error)?;
+    let report = tokio::task::block_in_place(run_audit).map_err(classify_error)?;
     print_summary(&report, start.elapsed(), arguments.is_json)?;
     let Report { outcome, epochs, .. } = report;
     match (outcome, &arguments.resume_file) {
@@ -128,8 +129,12 @@ impl Arguments {
         let mut sources = Vec::new();
         for path in &self.data_directories {
             fs::read_dir(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;
-            let source =
-                DirectorySource::open(path, genesis.ledger_id()).map_err(classify_error)?;
+            let source = DirectorySource::open_with_archive_urls(
+                path,
+                genesis.ledger_id(),
+                &self.archive_urls,
+            )
+            .map_err(classify_error)?;
             sources.push(Source::Directory(source));
         }
         for url in &self.archive_urls {

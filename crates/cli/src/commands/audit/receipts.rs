@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_audit::{Audit, Expectations};
 use nuvale_client::{FileVerifier, Verdict};
-use nuvale_types::EpochChain;
 
+use super::known_epochs::KnownEpochs;
 use super::{Arguments, classify_error};
 use crate::output::print_progress;
 use crate::proof_file::read_document_groups;
@@ -19,30 +19,31 @@ pub async fn load_expectations(
     audit: &Audit,
 ) -> anyhow::Result<Expectations> {
     let (mut epochs, mut expectations) =
-        (arguments.cluster.load_epochs()?, Expectations::default());
+        (KnownEpochs::new(arguments.cluster.load_epochs()?), Expectations::default());
     let mut has_epochs_of_copies = false;
     for path in &arguments.receipt_files {
         let (mut verifier, mut receipt_count) = (FileVerifier::default(), 0);
         for group in read_document_groups(path)? {
             let (group, earlier_verifier) = (group?, verifier.clone());
-            let mut verdicts = verifier.verify_group(&mut epochs, &group);
+            let mut verdicts = epochs.verify_group(&mut verifier, &group);
             if !has_epochs_of_copies && verdicts.iter().any(Verdict::has_unknown_epoch) {
                 add_epochs_of_copies(arguments, audit, &mut epochs).await?;
                 (has_epochs_of_copies, verifier) = (true, earlier_verifier);
-                verdicts = verifier.verify_group(&mut epochs, &group);
+                verdicts = epochs.verify_group(&mut verifier, &group);
             }
             receipt_count += insert_verdicts(&mut expectations, path, verdicts)?;
         }
         insert_verdicts(&mut expectations, path, verifier.finish())?;
         ensure!(receipt_count > 0, "{path:?} contains no receipt or proof");
     }
+    epochs.iter_chains().for_each(|chain| expectations.insert_epoch_ends(chain));
     Ok(expectations)
 }
 
 async fn add_epochs_of_copies(
     arguments: &Arguments,
     audit: &Audit,
-    epochs: &mut EpochChain,
+    epochs: &mut KnownEpochs,
 ) -> anyhow::Result<()> {
     if arguments.list_pinned_nodes().is_empty() {
         print_progress(
@@ -55,9 +56,8 @@ async fn add_epochs_of_copies(
         max_bytes_per_second: audit.max_bytes_per_second,
         ..Audit::new(audit.genesis.clone(), arguments.open_sources(&audit.genesis, 0).await?)
     };
-    let found =
-        tokio::task::spawn_blocking(|| search.read_epochs()).await?.map_err(classify_error)?;
-    Ok(found.proofs().iter().try_for_each(|proof| epochs.extend(proof.clone()))?)
+    epochs.add_chain(tokio::task::block_in_place(|| search.read_epochs()).map_err(classify_error)?);
+    Ok(())
 }
 
 /// Returns the number of receipts and proofs.

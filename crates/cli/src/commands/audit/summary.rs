@@ -14,7 +14,7 @@ const INCOMPLETE_COPY_REMEDY: &str = "the copy may be incomplete: a node acknowl
     it logs their certificate. To include them, pass each bank's newest receipt with --receipts, \
     or start the nodes and audit again";
 const MISSING_SEGMENTS_REMEDY: &str = "the copy may be incomplete: its log continues in segments \
-    that it lacks. To include them, copy every file of the node's log/";
+    or records that it lacks. To include them, copy every file of the node's log/";
 const ARCHIVE_REMEDY: &str = "the copy may be incomplete: an archive lacks the newest segments. \
     To include them, save a checkpoint with --resume, and continue from it with --key or --data-dir";
 

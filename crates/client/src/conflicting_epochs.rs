@@ -1,0 +1,56 @@
+//! Finds a node whose ledger contradicts the end of a known epoch. Every other request fails on such a
+//! node, because the known epochs refuse its certificates.
+
+use nuvale_api::proto;
+use nuvale_types::encoding::decode;
+use nuvale_types::{Certificate, Committee, Epoch, EpochChain, NodeId, VerifyError};
+
+use crate::client::Node;
+use crate::{Client, Error, NodeError};
+
+impl Client {
+    /// The epochs that `node_id` proves, if one of them or its newest certificate is valid and
+    /// contradicts the end of a known epoch. That shows a fork, or a recovery that dropped entries.
+    pub async fn find_conflicting_epochs(
+        &self,
+        node_id: NodeId,
+    ) -> Result<Option<EpochChain>, Error> {
+        self.retry_on_node(node_id, Node::find_conflicting_epochs).await
+    }
+}
+
+impl Node {
+    async fn find_conflicting_epochs(mut self) -> Result<Option<EpochChain>, NodeError> {
+        let known = self.client.cluster().get_epochs();
+        let mut served =
+            EpochChain::from_committee(Committee::clone(known.get_committee(Epoch(0))?));
+        while served.current().epoch() < known.current().epoch() {
+            let epoch = served.current().epoch();
+            let request = proto::GetEpochProofsRequest { known_epoch: epoch.0 };
+            for proof in self.rpc.get_epoch_proofs(request).await?.into_inner().proofs {
+                served.extend(decode(&proof)?)?;
+                let start = served.current().genesis_block();
+                let expected = known.get_committee(served.current().epoch());
+                if expected.is_ok_and(|committee| committee.genesis_block() != start) {
+                    return Ok(Some(served));
+                }
+            }
+            if served.current().epoch() == epoch {
+                let certificate = self.read_unverified_certificate().await?;
+                let is_valid = served.verify_certificate(certificate.clone()).is_ok();
+                let result = known.verify_certificate(certificate);
+                let is_outside = matches!(result, Err(VerifyError::InvalidEpochChange(_)));
+                return Ok((is_valid && is_outside).then_some(served));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_unverified_certificate(&mut self) -> Result<Certificate, NodeError> {
+        let request =
+            proto::ReadRequest { freshness: Some(Default::default()), ..Default::default() };
+        let prefix = self.rpc.read(request).await?.into_inner().prefix;
+        let prefix = prefix.ok_or_else(|| NodeError::from_violation("prefix is missing"))?;
+        Ok(decode(&prefix.certificate)?)
+    }
+}
