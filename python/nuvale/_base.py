@@ -51,7 +51,7 @@ class BaseClient:
             key_file: The key of a member, an auditor or an operator.
             timeout: The limit in seconds for one request or entry, retries included.
             preferred_node: The node to use while it is healthy.
-            pinned_node: The only node to use.
+            pinned_node: The only node to use for appends and reads.
             known_checkpoint: `get_checkpoint()` of an earlier process. Responses must extend it.
         """
         self._client = _native.Client(
@@ -67,7 +67,8 @@ class BaseStreamWriter:
     def first_sequence(self) -> int:
         """The sequence number at which this writer started.
 
-        With `pinned_node`, it may be stale until an entry has committed under it.
+        Raises:
+            UnavailableError: The client has `pinned_node`, and reached no quorum in `open_stream`.
         """
         return self._writer.first_sequence
 

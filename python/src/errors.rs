@@ -18,9 +18,10 @@ import_exception!(nuvale.errors, VerificationError);
 pub fn convert_error(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::Timeout { .. } | Error::NoAgreement | Error::Shutdown => {
-            UnavailableError::new_err(message)
-        }
+        Error::Timeout { .. }
+        | Error::NoAgreement
+        | Error::UnconfirmedFirstSequence
+        | Error::Shutdown => UnavailableError::new_err(message),
         Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {
             ConfigurationError::new_err(message)
         }

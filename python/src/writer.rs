@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyList;
 
-use crate::errors::{IncompleteAppendError, convert_append_error};
+use crate::errors::{IncompleteAppendError, convert_append_error, convert_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::receipt::Receipt;
@@ -21,8 +21,7 @@ type Outcome = Result<CommittedEntry, AppendError>;
 
 #[pyclass(frozen, module = "nuvale._native")]
 pub struct Writer {
-    #[pyo3(get)]
-    first_sequence: u64,
+    first_sequence: Result<u64, nuvale_client::Error>,
     state: ProcessLocal<WriterState>,
 }
 
@@ -33,6 +32,11 @@ struct WriterState {
 
 #[pymethods]
 impl Writer {
+    #[getter]
+    fn get_first_sequence(&self) -> PyResult<u64> {
+        self.first_sequence.clone().map_err(convert_error)
+    }
+
     fn append(&self, payload: &Bound<PyAny>) -> PyResult<Operation> {
         let payload = copy_payload(payload)?;
         let append =

@@ -1,8 +1,8 @@
 //! One identity's view of the ledger.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use nuvale_flow::Router;
@@ -17,7 +17,8 @@ use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// The only node to use. It is retried until the timeout.
+    /// The only node to use for appends and reads. It is retried until the timeout. A sequence number
+    /// from which a caller may resume still comes from a quorum.
     pub pinned_node: Option<NodeId>,
     /// The node to use while it is healthy. By default, the member and stream IDs select one.
     pub preferred_node: Option<NodeId>,
@@ -60,6 +61,7 @@ pub(crate) struct ClientState {
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
+    unpinned_client: OnceLock<Client>,
 }
 
 /// A client's connection to one node. Each of its methods is a single attempt that verifies the
@@ -96,6 +98,7 @@ impl Client {
             is_confirmation_unavailable: AtomicBool::new(false),
             confirmation: Mutex::default(),
             epoch_search_times: Mutex::default(),
+            unpinned_client: OnceLock::new(),
         }))
     }
 
@@ -123,6 +126,18 @@ impl Client {
 
     pub(crate) fn is_pinned(&self) -> bool {
         self.0.options.pinned_node.is_some()
+    }
+
+    /// This client, or if it is pinned, one with the same key and checkpoints of its own.
+    pub(crate) fn get_unpinned_client(&self) -> &Client {
+        let ClientOptions { pinned_node: preferred_node @ Some(_), timeout, .. } = self.0.options
+        else {
+            return self;
+        };
+        self.0.unpinned_client.get_or_init(|| {
+            let options = ClientOptions { preferred_node, timeout, ..ClientOptions::default() };
+            Client::new(self.cluster().clone(), self.0.key.clone(), options)
+        })
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), Arc<Fork>> {

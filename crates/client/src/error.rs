@@ -101,6 +101,11 @@ pub enum Error {
         "first_sequence {first_sequence} is past the head of the stream, which is {next_sequence}"
     )]
     SequencePastHead { first_sequence: u64, next_sequence: u64 },
+    #[error(
+        "no quorum confirmed the head of the stream, and pinned_node may be behind: open the stream \
+         again, with the result of get_next_sequence as first_sequence"
+    )]
+    UnconfirmedFirstSequence,
     #[error("the ledger has {size} entries, and the proof needs {required_size}")]
     BeyondLedger { size: u64, required_size: u64 },
     #[error(

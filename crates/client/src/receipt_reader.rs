@@ -97,7 +97,7 @@ impl ReceiptReader {
         let positions = match selection {
             Selection::Times(times) if !times.is_bounded() => {
                 let start = self.sequences[0].start;
-                let end = self.client.get_next_sequence(self.stream).await?.max(start);
+                let end = self.client.find_stream_length(self.stream).await?.max(start);
                 return Ok(VecDeque::from_iter(Some(start..end)));
             }
             Selection::Times(times) => self.client.find_positions(times).await?,
@@ -107,7 +107,7 @@ impl ReceiptReader {
             return self.client.check_member(self.stream.member_id).await.map(|()| VecDeque::new());
         }
         let mut remaining =
-            self.sequences[0].start..self.client.get_next_sequence(self.stream).await?;
+            self.sequences[0].start..self.client.find_stream_length(self.stream).await?;
         let mut sequences = VecDeque::new();
         for range in positions {
             let start = self.find_sequence(remaining.clone(), range.start).await?;

@@ -4,6 +4,7 @@
 //! it yet (J4), claims the head instead, so that no append depends on old history.
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
 use nuvale_flow::StreamQuery;
 use nuvale_types::{StreamHead, StreamKey};
@@ -11,6 +12,9 @@ use nuvale_types::{StreamHead, StreamKey};
 use crate::client::Node;
 use crate::read_stream::CertificateChoice;
 use crate::{Client, Error, NodeError};
+
+/// How long a pinned client's `open_stream` waits for a quorum. Its appends do not need the answer.
+const PINNED_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct HeadAnswer {
@@ -21,9 +25,28 @@ struct HeadAnswer {
 impl Client {
     /// The highest length of the stream, among a quorum of nodes, that an entry proves or that more
     /// than `max_faulty` of them report. It includes every entry that was acknowledged before the call.
+    ///
+    /// A pinned client asks a quorum too, because a resume from a stale number loses an entry.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
+        self.check_fork()?;
+        self.get_unpinned_client().find_stream_length(stream).await
+    }
+
+    /// Like [`Client::get_next_sequence`], according to the pinned node if there is one.
+    pub(crate) async fn find_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
         self.check_member(stream.member_id).await?;
         Ok(self.confirm_head(stream).await?.next_sequence)
+    }
+
+    /// The head according to a quorum, for a pinned client that may be unable to reach other nodes.
+    pub(crate) async fn confirm_pinned_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
+        let request = Box::pin(self.get_unpinned_client().confirm_head(stream));
+        let result =
+            tokio::time::timeout(PINNED_QUORUM_TIMEOUT.min(self.0.options.timeout), request);
+        match result.await {
+            Ok(result @ (Ok(_) | Err(Error::Fork(_)))) => result,
+            _ => Err(Error::UnconfirmedFirstSequence),
+        }
     }
 
     /// The head before `first_sequence`, or else one that includes every acknowledged entry. A caller

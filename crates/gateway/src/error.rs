@@ -123,6 +123,7 @@ impl From<Error> for ApiError {
             | Error::TooFewStatuses { .. }
             | Error::UnconfirmedChange(_)
             | Error::NoAgreement
+            | Error::UnconfirmedFirstSequence
             | Error::Shutdown => ErrorCode::Unavailable,
         };
         code.with_message(error)

@@ -77,8 +77,38 @@ impl Client {
         stream_id: StreamId,
         options: StreamOptions,
     ) -> Result<StreamWriter, Error> {
+        if !self.is_pinned() || options.first_sequence.is_some() {
+            return self.open_stream_on_pinned_node(stream_id, options).await;
+        }
+        let stream = StreamKey { member_id: self.get_member_id().await?, stream_id };
+        let head = self.find_head(stream, None).await?;
+        match self.confirm_pinned_head(stream).await {
+            Ok(confirmed_head) => self.start_writer(stream, confirmed_head, true, options).await,
+            Err(fork @ Error::Fork(_)) => Err(fork),
+            Err(_) => self.start_writer(stream, head, false, options).await,
+        }
+    }
+
+    /// Like [`Client::open_stream`], except that a pinned client asks no other node. Its writer then has
+    /// no [`StreamWriter::first_sequence`], unless `options` has one.
+    pub async fn open_stream_on_pinned_node(
+        &self,
+        stream_id: StreamId,
+        options: StreamOptions,
+    ) -> Result<StreamWriter, Error> {
         let stream = StreamKey { member_id: self.get_member_id().await?, stream_id };
         let head = self.find_head(stream, options.first_sequence).await?;
+        let is_head_confirmed = !self.is_pinned() || options.first_sequence.is_some();
+        self.start_writer(stream, head, is_head_confirmed, options).await
+    }
+
+    async fn start_writer(
+        &self,
+        stream: StreamKey,
+        head: StreamHead,
+        is_head_confirmed: bool,
+        options: StreamOptions,
+    ) -> Result<StreamWriter, Error> {
         if head == StreamHead::EMPTY {
             self.check_stream_limit(stream).await?;
         }
@@ -95,7 +125,8 @@ impl Client {
             options,
             task.clone(),
         ));
-        Ok(StreamWriter { stream, first_sequence: head.next_sequence, inbox })
+        let first_sequence = is_head_confirmed.then_some(head.next_sequence);
+        Ok(StreamWriter { stream, first_sequence, inbox })
     }
 
     /// Checked before anything is sent, because a node's later refusal would prove nothing.
@@ -120,7 +151,7 @@ impl Client {
 /// dropped are still appended.
 pub struct StreamWriter {
     stream: StreamKey,
-    first_sequence: u64,
+    first_sequence: Option<u64>,
     inbox: Arc<Inbox>,
 }
 
@@ -130,10 +161,11 @@ impl StreamWriter {
     }
 
     /// The sequence number at which the writer started. Unless another writer shares the stream,
-    /// passing it as [`StreamOptions::first_sequence`] repeats this writer's appends safely. For a
-    /// pinned client, that holds only once an entry has committed under it, because its node may be behind.
-    pub fn first_sequence(&self) -> u64 {
-        self.first_sequence
+    /// passing it as [`StreamOptions::first_sequence`] repeats this writer's appends safely.
+    ///
+    /// Fails only for a pinned client that reached no quorum when it opened the stream.
+    pub fn first_sequence(&self) -> Result<u64, Error> {
+        self.first_sequence.ok_or(Error::UnconfirmedFirstSequence)
     }
 
     /// Queues the entry at once, or rejects it if the queue is full. Dropping the result does not

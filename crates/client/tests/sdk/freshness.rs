@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nuvale_client::{ClientOptions, Error, StreamOptions, TimeRange};
 use nuvale_types::fixtures::derive_member_key;
-use nuvale_types::{ClientIdentity, Epoch, MemberId, Position, StreamId, StreamKey};
+use nuvale_types::{ClientIdentity, Epoch, MemberId, NodeId, Position, StreamId, StreamKey};
 use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, MockLedger, STREAM, build_payloads};
@@ -27,7 +27,31 @@ async fn start_with_lagging_node() -> MockCluster {
 async fn a_lagging_node_does_not_decide_first_sequence() {
     let client = start_with_lagging_node().await.build_client();
     let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
-    assert_eq!(writer.first_sequence(), 3);
+    assert_eq!(writer.first_sequence().unwrap(), 3);
+}
+
+#[tokio::test]
+async fn a_pinned_node_does_not_decide_first_sequence() {
+    let mock = start_with_lagging_node().await;
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(2));
+    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+    assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 3);
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    assert!(matches!(writer.first_sequence(), Ok(3) | Err(Error::UnconfirmedFirstSequence)));
+
+    // Without a quorum, the client gets no number, and still appends.
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, Behavior::Honest);
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let (writer, sequence) = tokio::join!(
+        client.open_stream(STREAM.stream_id, StreamOptions::default()),
+        client.get_next_sequence(STREAM)
+    );
+    assert!(matches!(sequence, Err(Error::Timeout { .. })), "{sequence:?}");
+    let writer = writer.unwrap();
+    assert!(matches!(writer.first_sequence(), Err(Error::UnconfirmedFirstSequence)));
+    assert_eq!(writer.append("entry".into()).await.unwrap().sequence, 3);
 }
 
 #[tokio::test]

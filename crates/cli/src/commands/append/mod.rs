@@ -65,15 +65,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let input = Input::open(files, lines)?;
     let mut session = Session::open(&client).await?;
     let options = StreamOptions { first_sequence, ..Default::default() };
-    let writer = session.client.open_stream(stream, options).await?;
+    let writer = session.client.open_stream_on_pinned_node(stream, options).await?;
     // The current epoch sets the limit. Without `first_sequence`, a quorum has just revealed it.
     if first_sequence.is_some() {
         session.client.refresh_epochs().await?;
     }
     let payloads = input.into_checked_payloads(session.client.cluster().get_max_entry_bytes())?;
 
-    let mut tally = Tally::new(stream, writer.first_sequence(), first_sequence.is_some());
-    tally.is_pinned = client.node.is_some();
+    let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
     let runtime = Handle::current();
     std::thread::spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)));

@@ -19,11 +19,9 @@ enum Outcome {
 
 pub struct Tally {
     stream_id: StreamId,
-    /// Where the writer started.
-    first_sequence: u64,
+    /// Where the writer started. With `--node`, only the first commit shows that.
+    first_sequence: Option<u64>,
     has_fixed_sequences: bool,
-    /// One node has reported `first_sequence`, which may then be the number of an earlier entry.
-    pub is_pinned: bool,
     /// Whether the committed entries are the first of the input and are numbered consecutively
     /// from `first_sequence`. Otherwise the stream may have another writer.
     is_repeatable: bool,
@@ -38,12 +36,15 @@ pub struct Tally {
 
 impl Tally {
     /// `has_fixed_sequences` tells whether `first_sequence` is the value of `--first-sequence`.
-    pub fn new(stream_id: StreamId, first_sequence: u64, has_fixed_sequences: bool) -> Self {
+    pub fn new(
+        stream_id: StreamId,
+        first_sequence: Option<u64>,
+        has_fixed_sequences: bool,
+    ) -> Self {
         Self {
             stream_id,
             first_sequence,
             has_fixed_sequences,
-            is_pinned: false,
             is_repeatable: true,
             has_output_failed: false,
             entry_count: 0,
@@ -54,7 +55,7 @@ impl Tally {
 
     pub fn record_commit(&mut self, sequence: u64) {
         self.is_repeatable &= self.ranges.iter().all(|range| range.0 == Outcome::Committed)
-            && sequence == self.first_sequence + self.entry_count;
+            && sequence == *self.first_sequence.get_or_insert(sequence) + self.entry_count;
         self.push_outcome(Outcome::Committed);
     }
 
@@ -147,7 +148,7 @@ impl Tally {
                  numbers: look for them with {list} before you append them again"
             ));
         }
-        if self.has_fixed_sequences {
+        if let Some(first_sequence) = first_sequence.filter(|_| self.has_fixed_sequences) {
             return Some(format!(
                 "an earlier command may have committed the remaining entries: append them only by \
                  repeating the input with --first-sequence {first_sequence}"
@@ -162,15 +163,15 @@ impl Tally {
             false if self.count_entries(Outcome::Committed) == 0 => return None,
             false => "append only the entries that are not committed".to_owned(),
         };
-        Some(match self.is_repeatable {
-            true if self.is_pinned && self.count_entries(Outcome::Committed) == 0 => {
+        Some(match first_sequence {
+            None => {
                 format!("the node may be behind, so no sequence number is safe to repeat; {remedy}")
             }
-            true => format!(
+            Some(first_sequence) if self.is_repeatable => format!(
                 "to resume, repeat the input with --first-sequence {first_sequence}, provided that \
                  no other writer uses stream {stream_id}; otherwise {remedy}"
             ),
-            false => format!(
+            Some(first_sequence) => format!(
                 "do not repeat the input, because its entries are not numbered consecutively from \
                  sequence {first_sequence}; {remedy}"
             ),
@@ -187,7 +188,7 @@ mod tests {
 
     /// `None` stands for an unknown outcome.
     fn describe_sequences(sequences: &[Option<u64>]) -> String {
-        let mut tally = Tally::new(StreamId(7), 10, false);
+        let mut tally = Tally::new(StreamId(7), Some(10), false);
         for sequence in sequences {
             match sequence {
                 Some(sequence) => tally.record_commit(*sequence),
@@ -220,7 +221,7 @@ mod tests {
     fn a_repeat_reports_no_entry_as_rejected() {
         let conflict = Rejection::SequenceConflict { sequence: 10, position: Position(3) };
         for rejection in [conflict, Rejection::NotSent(Error::Shutdown), Rejection::Overloaded] {
-            let mut tally = Tally::new(StreamId(7), 10, true);
+            let mut tally = Tally::new(StreamId(7), Some(10), true);
             tally.record_failure(rejection.into());
             let message = format!("{:#}", tally.into_result().unwrap_err());
             assert!(!message.contains("rejected"), "{message}");
