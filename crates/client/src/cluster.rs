@@ -18,6 +18,7 @@ use nuvale_types::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::certificate_cache::CertificateCache;
+use crate::quorum_rounds::QuorumRounds;
 
 /// How often a cluster in use checks whether its epoch file has changed.
 const EPOCH_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +32,7 @@ struct SharedState {
     epoch_verification: tokio::sync::Mutex<()>,
     epoch_file: Option<EpochFile>,
     health: ClusterHealth,
+    quorum_rounds: QuorumRounds,
     verification_error_count: AtomicU64,
 }
 
@@ -79,6 +81,7 @@ impl Cluster {
                 next_poll_time: Mutex::new(Instant::now()),
                 loaded_version: Mutex::default(),
             }),
+            quorum_rounds: QuorumRounds::default(),
             verification_error_count: AtomicU64::new(0),
         }))
     }
@@ -213,6 +216,10 @@ impl Cluster {
 
     pub(crate) fn get_certificate_cache(&self) -> Arc<CertificateCache> {
         self.0.certificates.read().clone()
+    }
+
+    pub(crate) fn get_quorum_rounds(&self) -> &QuorumRounds {
+        &self.0.quorum_rounds
     }
 
     pub(crate) fn health(&self) -> &ClusterHealth {

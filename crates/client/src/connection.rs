@@ -151,6 +151,16 @@ impl ConnectionPool {
         is_complete
     }
 
+    pub fn list_read_channel_nodes(&self) -> Vec<NodeId> {
+        self.read_channels.lock().keys().copied().collect()
+    }
+
+    /// A channel with a request in progress stays open.
+    pub fn close_read_channels_unless(&self, is_kept: impl Fn(NodeId) -> bool) {
+        let mut channels = self.read_channels.lock();
+        channels.retain(|id, pooled| is_kept(*id) || Arc::strong_count(&pooled.channel) > 1);
+    }
+
     /// Makes the next request connect again. Calls in progress continue.
     pub fn discard_connection(&self, node_id: NodeId) {
         self.connections.lock().remove(&node_id);

@@ -36,6 +36,7 @@ mod member_reader;
 mod proof_documents;
 mod proofs;
 mod queries;
+mod quorum_rounds;
 mod read;
 mod read_channel;
 mod read_confirmation;

@@ -139,7 +139,7 @@ impl Node {
         query: StreamQuery,
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, NodeError> {
-        Ok(self.read_stream_page(stream, query, choice).await?.0)
+        Ok(self.read_stream_page(stream, query, choice, 0).await?.0)
     }
 
     /// With the head that the node claims, if the last entry is not on its disk.
@@ -148,6 +148,7 @@ impl Node {
         stream: StreamKey,
         query: StreamQuery,
         choice: CertificateChoice,
+        min_size: u64,
     ) -> Result<(Vec<CommittedEntry>, Option<StreamHead>), NodeError> {
         let (from_sequence, max_count) = match query {
             StreamQuery::Range { from_sequence, max_count } => (Some(from_sequence), max_count),
@@ -155,7 +156,7 @@ impl Node {
         };
         let known = self.client.get_trusted_checkpoint();
         let request = proto::ReadStreamRequest {
-            freshness: Some(self.build_freshness(&known, 0)),
+            freshness: Some(self.build_freshness(&known, min_size)),
             member_id: stream.member_id.0,
             stream_id: stream.stream_id.0,
             from_sequence,
@@ -173,7 +174,7 @@ impl Node {
                 Some(StreamHead { next_sequence: head.next_sequence, last_leaf_hash }),
             ));
         }
-        let min_size = known.checkpoint.size;
+        let min_size = min_size.max(known.checkpoint.size);
         let base = known.get_proof_base(response.omits_consistency_proof);
         let certificate = self.verify_prefix(response.prefix, &base, min_size).await?;
         let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;

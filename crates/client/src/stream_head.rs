@@ -10,6 +10,7 @@ use nuvale_flow::StreamQuery;
 use nuvale_types::{StreamHead, StreamKey};
 
 use crate::client::Node;
+use crate::quorum_rounds::QuorumAccess;
 use crate::read_stream::CertificateChoice;
 use crate::{Client, Error, NodeError};
 
@@ -61,7 +62,8 @@ impl Client {
             Some(0) => return Ok(StreamHead::EMPTY),
             Some(sequence) => sequence,
         };
-        let answer = self.retry_for_stream(stream.stream_id, |node| node.read_head(stream)).await?;
+        let answer =
+            self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
         let is_usable = answer.is_proved && first_sequence <= answer.head.next_sequence;
         let head = if is_usable { answer.head } else { self.confirm_head(stream).await? };
         let next_sequence = head.next_sequence;
@@ -75,7 +77,16 @@ impl Client {
     }
 
     async fn confirm_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
-        let answers = self.read_from_quorum(|node| node.read_head(stream), |_| false).await?;
+        let _guard = match self.acquire_quorum_access().await? {
+            QuorumAccess::Direct(guard) => guard,
+            QuorumAccess::SharedSize(size) => {
+                match Box::pin(self.confirm_head_at_size(stream, size)).await? {
+                    Some(head) => return Ok(head),
+                    None => None,
+                }
+            }
+        };
+        let answers = self.read_from_quorum(|node| node.read_head(stream, 0), |_| false).await?;
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
         // Too few nodes claim a later head: they are faulty, or the others are behind.
@@ -94,6 +105,35 @@ impl Client {
         }
         Ok(head)
     }
+
+    /// Asks `max_faulty + 1` nodes that have `min_size` leaves. One of them is honest, so the highest answer
+    /// includes the stream's entries below that size. Returns `None` if that answer is an unconfirmed claim.
+    async fn confirm_head_at_size(
+        &self,
+        stream: StreamKey,
+        min_size: u64,
+    ) -> Result<Option<StreamHead>, Error> {
+        let connected_nodes = self.0.connections.list_read_channel_nodes();
+        let read = |node: Node| node.read_head(stream, min_size);
+        let read_with_origin = |node: Node| async move { Ok((node.id, read(node).await?)) };
+        let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
+        let (mut answers, mut node_ids) = (vec![answer], Vec::new());
+        let record_answer = |node_id, answer| {
+            answers.push(answer);
+            node_ids.push(node_id);
+            node_ids.clone()
+        };
+        let required_count = self.count_required_confirmations(origin);
+        let result =
+            self.collect_confirmations(Some(origin), required_count, read, record_answer).await;
+        // A client that only appends has no further use for them.
+        self.0
+            .connections
+            .close_read_channels_unless(|id| id == origin || connected_nodes.contains(&id));
+        result?;
+        let head = select_head(&answers, answers.len());
+        Ok(answers.iter().all(|it| it.head.next_sequence <= head.next_sequence).then_some(head))
+    }
 }
 
 /// The latest head that is proved, or that `required_count` of `answers` have.
@@ -105,8 +145,13 @@ fn select_head(answers: &[HeadAnswer], required_count: usize) -> StreamHead {
 }
 
 impl Node {
-    async fn read_head(self, stream: StreamKey) -> Result<HeadAnswer, NodeError> {
-        let page = self.read_stream_page(stream, StreamQuery::LastEntry, CertificateChoice::Newest);
+    async fn read_head(self, stream: StreamKey, min_size: u64) -> Result<HeadAnswer, NodeError> {
+        let page = self.read_stream_page(
+            stream,
+            StreamQuery::LastEntry,
+            CertificateChoice::Newest,
+            min_size,
+        );
         let (entries, claimed_head) = page.await?;
         let proved_head = entries.last().map_or(StreamHead::EMPTY, |entry| entry.get_next_head());
         Ok(HeadAnswer {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use nuvale_client::{ClientOptions, Error, StreamOptions, TimeRange};
 use nuvale_types::fixtures::derive_member_key;
 use nuvale_types::{ClientIdentity, Epoch, MemberId, NodeId, Position, StreamId, StreamKey};
@@ -52,6 +53,25 @@ async fn a_pinned_node_does_not_decide_first_sequence() {
     let writer = writer.unwrap();
     assert!(matches!(writer.first_sequence(), Err(Error::UnconfirmedFirstSequence)));
     assert_eq!(writer.append("entry".into()).await.unwrap().sequence, 3);
+}
+
+#[tokio::test]
+async fn concurrent_clients_share_a_quorum_and_get_the_current_head() {
+    const CLIENT_COUNT: usize = 12;
+    let mock = start_with_lagging_node().await;
+    for (behavior, expected_sequence) in [(None, 3), (Some(Behavior::HideStreams), 4)] {
+        behavior.into_iter().for_each(|behavior| mock.set_behavior(0, behavior));
+        let clients = Vec::from_iter((0..CLIENT_COUNT).map(|_| mock.build_client()));
+        let previous_count = mock.count_barrier_requests();
+        let openings =
+            clients.iter().map(|it| it.open_stream(STREAM.stream_id, Default::default()));
+        for writer in try_join_all(openings).await.unwrap() {
+            assert_eq!(writer.first_sequence().unwrap(), expected_sequence);
+        }
+        let request_count = mock.count_barrier_requests() - previous_count;
+        assert!(request_count < 3 * CLIENT_COUNT, "each client asked a quorum: {request_count}");
+        mock.lock_ledger().commit_entries(STREAM, &build_payloads("later", 1));
+    }
 }
 
 #[tokio::test]

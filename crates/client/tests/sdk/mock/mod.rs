@@ -64,6 +64,7 @@ pub struct MockNode {
     /// The leaves that reads by position have returned.
     leaf_count: AtomicUsize,
     short_page_count: AtomicUsize,
+    barrier_count: AtomicUsize,
     link: Arc<link::SharedLink>,
 }
 
@@ -95,6 +96,7 @@ impl MockCluster {
                 submission_count,
                 leaf_count: 0.into(),
                 short_page_count: 0.into(),
+                barrier_count: 0.into(),
                 link: link.clone(),
             });
             tokio::spawn(serve_node(node.clone(), listener));
@@ -129,6 +131,11 @@ impl MockCluster {
 
     pub fn count_short_pages(&self) -> usize {
         self.nodes.iter().map(|node| node.short_page_count.load(Ordering::Relaxed)).sum()
+    }
+
+    /// The requests that have asked a node for its read barrier.
+    pub fn count_barrier_requests(&self) -> usize {
+        self.nodes.iter().map(|node| node.barrier_count.load(Ordering::Relaxed)).sum()
     }
 
     pub fn get_link(&self) -> &link::SharedLink {

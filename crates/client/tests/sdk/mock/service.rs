@@ -45,6 +45,7 @@ impl MockService {
     }
 
     fn pass_read_barrier(&self, is_requested: bool) -> Result<(), Status> {
+        self.0.barrier_count.fetch_add(is_requested.into(), Ordering::Relaxed);
         match self.get_behavior() {
             Behavior::AwaitCommit(_) if is_requested => {
                 Err(Status::unavailable("the node has uncommitted blocks"))

@@ -1,0 +1,60 @@
+//! Lets the concurrent requests of a process share one query of a quorum.
+//!
+//! A connection belongs to one key, so each client that asks a quorum connects to every voter. The size
+//! that a quorum reports is the same for all keys.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::{Client, Error};
+
+/// The longest wait for another request's query, whose client may be stalled or have a revoked key.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct QuorumRounds {
+    started_count: AtomicU64,
+    /// Locked while a request asks a quorum.
+    last_round: Mutex<Option<Round>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Round {
+    index: u64,
+    size: u64,
+}
+
+pub(crate) enum QuorumAccess<'cluster> {
+    /// The caller asks a quorum itself. Other requests wait while it holds the guard.
+    Direct(Option<MutexGuard<'cluster, Option<Round>>>),
+    /// A committed size that includes every entry that was acknowledged before the call.
+    SharedSize(u64),
+}
+
+impl Client {
+    pub(crate) async fn acquire_quorum_access(&self) -> Result<QuorumAccess<'_>, Error> {
+        if self.is_pinned() {
+            return Ok(QuorumAccess::Direct(None));
+        }
+        let rounds = self.cluster().get_quorum_rounds();
+        // A round that started before this call may lack an entry that was acknowledged since.
+        let min_index = rounds.started_count.load(Ordering::SeqCst);
+        if let Ok(guard) = rounds.last_round.try_lock() {
+            return Ok(QuorumAccess::Direct(Some(guard)));
+        }
+        let max_wait = MAX_WAIT.min(self.0.options.timeout / 4);
+        let Ok(mut last_round) = tokio::time::timeout(max_wait, rounds.last_round.lock()).await
+        else {
+            return Ok(QuorumAccess::Direct(None));
+        };
+        if let Some(round) = last_round.filter(|round| round.index >= min_index) {
+            return Ok(QuorumAccess::SharedSize(round.size));
+        }
+        let index = rounds.started_count.fetch_add(1, Ordering::SeqCst);
+        let size = Box::pin(self.fetch_highest_certificate(u64::MAX)).await?.checkpoint().size;
+        *last_round = Some(Round { index, size });
+        Ok(QuorumAccess::SharedSize(size))
+    }
+}
