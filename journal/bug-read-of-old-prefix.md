@@ -14,8 +14,7 @@ highest of a quorum after the [read barrier](bug-stale-first-sequence.md). Gatew
 No fix reaches a pinned client. It sees only its node's bytes, and those are equal in two runs that need different answers. An old
 prefix is what an honest node sends while the ledger is idle. A bare hash of the member's own entry is what an honest node sends
 for another member's, because the hash is salted and names no owner. The client can tell them apart only for appends that it
-remembers, and it cannot know those of another machine. A pinned process remembers its last 65,536 submissions. Saving that list beside the checkpoint file
-would extend the check to earlier commands. That part can be fixed, and is still open.
+remembers, and it cannot know those of another machine. [The rest](bug-pinned-node-hides-own-entry.md) is fixed.
 
 **Cost:** A read to the end takes two more round trips, and is unavailable without a quorum. Reads of existing entries, followers
 and `--node` are unchanged.

@@ -6,12 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use nuvale_flow::Router;
-use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey};
+use nuvale_types::{Checkpoint, ClientRole, MemberId, NodeId, PublicKey, SigningKey, StreamId};
 use parking_lot::Mutex;
 
 use crate::checkpoints::Checkpoints;
 use crate::clock::read_time;
 use crate::connection::{ConnectionPool, Rpc};
+use crate::own_entries::KnownEntries;
 use crate::read_confirmation::ConfirmationState;
 use crate::{Cluster, Error, Fork, NodeError};
 
@@ -60,6 +61,7 @@ pub(crate) struct ClientState {
     pub is_confirmation_unavailable: AtomicBool,
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
+    pub known_entries: Mutex<BTreeMap<StreamId, KnownEntries>>,
     epoch_search_times: Mutex<BTreeMap<NodeId, Instant>>,
     unpinned_client: OnceLock<Client>,
 }
@@ -97,6 +99,7 @@ impl Client {
             is_linking: AtomicBool::new(false),
             is_confirmation_unavailable: AtomicBool::new(false),
             confirmation: Mutex::default(),
+            known_entries: Mutex::default(),
             epoch_search_times: Mutex::default(),
             unpinned_client: OnceLock::new(),
         }))

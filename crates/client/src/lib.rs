@@ -33,6 +33,7 @@ mod error;
 mod line_formatter;
 mod line_reader;
 mod member_reader;
+mod own_entries;
 mod proof_documents;
 mod proofs;
 mod queries;
@@ -76,6 +77,7 @@ pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
     StreamId, StreamKey,
 };
+pub use own_entries::EntryLocation;
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};

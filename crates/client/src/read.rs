@@ -332,7 +332,9 @@ impl Node {
             let runs = [(from.0, &leaf_hashes[..])];
             range_proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
         }
-        self.client.check_acknowledged(&leaves)?;
+        if self.client.is_pinned() {
+            Box::pin(self.check_own_entries(&leaves)).await?;
+        }
         let entries = leaves.iter().filter_map(|leaf| leaf.entry.as_ref());
         if leaf_count < available_count
             && is_short_page(leaves.len(), entries.map(|entry| entry.payload.len()).sum())

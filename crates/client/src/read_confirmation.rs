@@ -3,53 +3,24 @@
 //! A leaf hash does not show whose entry it is, so no proof tells a reader that it may not see the
 //! leaf. Of `max_faulty + 1` nodes one is honest, and sends every content that the reader may see.
 
-use std::collections::VecDeque;
-use std::ops::Range;
-
 use nuvale_types::NodeId;
 
 use crate::client::Node;
-use crate::{Client, Error, Leaf, NodeError, Page};
-
-/// How many acknowledged submissions a pinned client remembers, at 16 bytes each.
-const MAX_ACKNOWLEDGED_RANGES: usize = 65_536;
+use crate::{Client, Error, Leaf, Page};
 
 #[derive(Default)]
 pub(crate) struct ConfirmationState {
     /// The nodes that confirmed the last answer, and are asked first.
     pub responsive_nodes: Vec<NodeId>,
-    /// Of a pinned client, which can ask no other node: the positions of its newest appends.
-    acknowledged_ranges: VecDeque<Range<u64>>,
 }
 
 impl Leaf {
-    fn is_hash_only(&self) -> bool {
+    pub(crate) fn is_hash_only(&self) -> bool {
         self.entry.is_none() && self.configuration_record.is_none()
     }
 }
 
 impl Client {
-    pub(crate) fn record_acknowledged(&self, ranges: impl Iterator<Item = Range<u64>>) {
-        if self.0.options.pinned_node.is_some() {
-            let known = &mut self.0.confirmation.lock().acknowledged_ranges;
-            known.extend(ranges);
-            known.drain(..known.len().saturating_sub(MAX_ACKNOWLEDGED_RANGES));
-        }
-    }
-
-    /// Fails if `leaves`, which are consecutive, lack an entry that this pinned client appended.
-    pub(crate) fn check_acknowledged(&self, leaves: &[Leaf]) -> Result<(), NodeError> {
-        let Some(start) = leaves.first().map(|leaf| leaf.position.0) else { return Ok(()) };
-        let to_index =
-            |position: u64| position.saturating_sub(start).min(leaves.len() as u64) as usize;
-        let state = self.0.confirmation.lock();
-        let mut own = (state.acknowledged_ranges.iter())
-            .flat_map(|range| &leaves[to_index(range.start)..to_index(range.end)]);
-        own.find(|leaf| leaf.is_hash_only()).map_or(Ok(()), |Leaf { position, .. }| {
-            Err(NodeError::from_violation(format!("it hides this client's entry at {position}")))
-        })
-    }
-
     /// Completes `page`, which `origin` sent, with the content that `max_faulty` other nodes send.
     pub(crate) async fn confirm_page(&self, origin: NodeId, mut page: Page) -> Result<Page, Error> {
         if self.0.options.pinned_node.is_some() || !page.leaves.iter().any(Leaf::is_hash_only) {

@@ -199,6 +199,9 @@ impl Node {
         if !is_requested_range {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
         }
+        if let Some(last) = entries.last() {
+            self.client.record_own_entry(stream, last.get_location());
+        }
         Ok((entries, None))
     }
 }

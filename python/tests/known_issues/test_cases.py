@@ -11,7 +11,6 @@ import pytest
 from support import BINARY, REPOSITORY
 
 SCRIPT_PATTERNS = [
-    "clients/*pinned-node-hides-own-entry",
     "consensus/*withheld-batches-delay-writers",
     "review/slow-counter-writes-stop-commits",
 ]

@@ -11,9 +11,9 @@ use nuvale_types::{Checkpoint, NodeId, Position, StreamKey, VerifiedCertificate}
 
 use super::event_loop::TaskHandle;
 use super::transport::Transport;
-use crate::NodeError;
 use crate::client::Node;
 use crate::committed::StreamProof;
+use crate::{EntryLocation, NodeError};
 
 /// A node that leaves more than this unanswered loses the call.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 4096;
@@ -106,12 +106,16 @@ impl Call {
             .map(|(transmission, position)| (position.0, transmission.submission.leaf_hashes()));
         let tree = RangeProof { hashes: decode_hashes(&response.hashes)? }.verify(
             std::mem::take(&mut self.frontier),
-            runs.clone(),
+            runs,
             certificate.checkpoint(),
         )?;
         self.node.client.record_extension(self.checkpoint, &certificate)?;
-        let ranges = runs.map(|(start, leaf_hashes)| start..start + leaf_hashes.len() as u64);
-        self.node.client.record_acknowledged(ranges);
+        if let Some((Transmission { submission, .. }, first_position)) = appended.last() {
+            let offset = submission.entry_count() - 1;
+            let (sequence, position) =
+                (submission.first_sequence() + offset, Position(first_position.0 + offset));
+            self.node.client.record_own_entry(self.stream, EntryLocation { sequence, position });
+        }
         (self.frontier, self.checkpoint) = (tree.frontier().clone(), certificate.checkpoint());
         let proof = Arc::new(StreamProof { stream: self.stream, tree, certificate });
         answers.appended = (appended.into_iter())

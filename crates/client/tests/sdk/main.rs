@@ -5,5 +5,6 @@ mod audit;
 mod backpressure;
 mod freshness;
 mod mock;
+mod own_entries;
 mod read;
 mod slow_transfers;

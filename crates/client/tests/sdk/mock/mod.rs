@@ -41,6 +41,8 @@ pub enum Behavior {
     OmitConsistencyProofs,
     /// Sends each leaf of a read as its hash.
     HideContent,
+    /// Sends the leaves at these positions as their hashes.
+    HidePositions(Vec<u64>),
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
     IgnoreEvidenceRequests,

@@ -156,9 +156,12 @@ impl Ledger for MockService {
         {
             entry.payload = "forged".into();
         }
-        if let Behavior::HideContent = self.get_behavior() {
-            let ledger = self.0.ledger.lock();
-            for (position, leaf) in (from_position..).zip(&mut response.leaves) {
+        let behavior = self.get_behavior();
+        for (position, leaf) in (from_position..).zip(&mut response.leaves) {
+            if matches!(behavior, Behavior::HideContent)
+                || matches!(&behavior, Behavior::HidePositions(all) if all.contains(&position))
+            {
+                let ledger = self.0.ledger.lock();
                 let hashes = ledger.tree.get_range_hashes(position..position + 1).unwrap();
                 leaf.content = Some(leaf::Content::LeafHash(encode_hashes(&hashes)));
             }

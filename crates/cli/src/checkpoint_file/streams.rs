@@ -1,0 +1,77 @@
+//! The newest entry that a command has appended to each stream, which a pinned node must not hide (P3).
+//!
+//! Each is an empty file named `MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use nuvale_client::EntryLocation;
+use nuvale_types::{MemberId, Position, StreamId, StreamKey};
+
+use super::{CheckpointFile, create_directory};
+
+impl CheckpointFile {
+    fn get_stream_directory(&self) -> PathBuf {
+        self.get_ledger_file("streams").with_extension("")
+    }
+
+    fn get_entry_file(&self, stream: StreamKey, location: EntryLocation) -> PathBuf {
+        let (StreamKey { member_id, stream_id }, EntryLocation { sequence, position }) =
+            (stream, location);
+        self.get_stream_directory().join(format!("{member_id}-{stream_id}-{sequence}-{position}"))
+    }
+
+    /// Call it before [`CheckpointFile::load`], whose checkpoint then includes the entries.
+    pub fn list_own_entries(&self) -> anyhow::Result<Vec<(StreamKey, EntryLocation)>> {
+        let directory = self.get_stream_directory();
+        let files: Vec<_> = match fs::read_dir(&directory).and_then(Iterator::collect) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {directory:?}"))?,
+        };
+        let names = files.iter().map(fs::DirEntry::file_name);
+        Ok(names.filter_map(|name| parse_file_name(name.to_str()?)).collect())
+    }
+
+    /// A saved checkpoint must include the entry.
+    pub fn save_own_entry(&self, stream: StreamKey, location: EntryLocation) -> anyhow::Result<()> {
+        let (directory, path) =
+            (self.get_stream_directory(), self.get_entry_file(stream, location));
+        let create_file = || -> io::Result<()> {
+            if !directory.try_exists()? {
+                create_directory(&directory)?;
+            }
+            match File::create_new(&path) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+                _ => File::open(&directory)?.sync_all(),
+            }
+        };
+        create_file().with_context(|| format!("cannot create {path:?}"))?;
+        let mut entries = self.list_own_entries()?;
+        entries.retain(|(other_stream, _)| *other_stream == stream);
+        entries.sort_unstable_by_key(|(_, location)| *location);
+        for (_, superseded) in entries.into_iter().rev().skip(1) {
+            fs::remove_file(self.get_entry_file(stream, superseded)).ok();
+        }
+        Ok(())
+    }
+
+    /// A user who deletes the checkpoint file, as after a recovery that dropped entries, forgets these too.
+    pub(super) fn clear_own_entries(&self) -> io::Result<()> {
+        match fs::remove_dir_all(self.get_stream_directory()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn parse_file_name(name: &str) -> Option<(StreamKey, EntryLocation)> {
+    let [member_id, stream_id, sequence, position] = Vec::from_iter(name.split('-'))[..] else {
+        return None;
+    };
+    let (member_id, stream_id) =
+        (MemberId(member_id.parse().ok()?), StreamId(stream_id.parse().ok()?));
+    let (sequence, position) = (sequence.parse().ok()?, Position(position.parse().ok()?));
+    Some((StreamKey { member_id, stream_id }, EntryLocation { sequence, position }))
+}

@@ -1,0 +1,155 @@
+//! Keeps a pinned node from hiding the member's entries behind their hashes (P3).
+//!
+//! A stream's sequence numbers have no gap, and its positions ascend. One known entry therefore shows how
+//! many precede it, and the node must prove that each of those is visible in a page or lies outside it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt};
+use nuvale_flow::StreamQuery;
+use nuvale_types::{ClientRole, MemberId, Position, StreamId, StreamKey};
+
+use crate::client::Node;
+use crate::read_stream::CertificateChoice;
+use crate::{Client, Leaf, NodeError};
+
+const MAX_CONCURRENT_STREAMS: usize = 16;
+
+/// Where the ledger has an entry of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryLocation {
+    pub sequence: u64,
+    pub position: Position,
+}
+
+/// What a pinned client knows of one of its member's streams.
+#[derive(Default)]
+pub(crate) struct KnownEntries {
+    newest: Option<EntryLocation>,
+    /// The two around the end of the last page, which spare the next page a search.
+    cursor: Vec<EntryLocation>,
+}
+
+impl Client {
+    /// Adds an entry that another process has appended, and that the highest checkpoint includes. A pinned
+    /// node can then hide neither it nor an earlier entry of `stream`. Other clients do not need this.
+    pub fn record_own_entry(&self, stream: StreamKey, location: EntryLocation) {
+        if self.find_pinned_member() == Some(stream.member_id) {
+            let mut streams = self.0.known_entries.lock();
+            let newest = &mut streams.entry(stream.stream_id).or_default().newest;
+            *newest = Some(location).max(*newest);
+        }
+    }
+
+    fn find_pinned_member(&self) -> Option<MemberId> {
+        match self.0.options.pinned_node.and_then(|_| self.find_role()) {
+            Some(ClientRole::Member(member_id)) => Some(member_id),
+            _ => None,
+        }
+    }
+}
+
+impl Node {
+    /// Fails if `leaves`, which are consecutive, hide an entry up to the newest known one of its stream.
+    pub(crate) async fn check_own_entries(&self, leaves: &[Leaf]) -> Result<(), NodeError> {
+        let (Some(member_id), [first, .., last] | [first @ last]) =
+            (self.client.find_pinned_member(), leaves)
+        else {
+            return Ok(());
+        };
+        let mut streams = BTreeMap::<StreamId, Vec<EntryLocation>>::new();
+        for Leaf { position, entry, .. } in leaves {
+            if let Some(entry) = entry.as_ref().filter(|entry| entry.member_id == member_id) {
+                let location = EntryLocation { sequence: entry.sequence, position: *position };
+                streams.entry(entry.stream_id).or_default().push(location);
+            }
+        }
+        for (stream_id, known) in self.client.0.known_entries.lock().iter() {
+            if known.newest.is_some_and(|newest| newest.position >= first.position) {
+                streams.entry(*stream_id).or_default();
+            }
+            if let Some(locations) = streams.get_mut(stream_id) {
+                locations.extend(known.newest.iter().chain(&known.cursor));
+            }
+        }
+        // C7: earlier entries with this ID are another party's.
+        let visible_start = self.client.cluster().get_epochs().get_member_start(member_id);
+        let hashes = leaves.iter().filter(|it| it.is_hash_only() && it.position >= visible_start);
+        let page = &PageSummary {
+            positions: first.position..last.position.next(),
+            hash_positions: hashes.map(|leaf| leaf.position).collect(),
+        };
+        let checks = Vec::from_iter(streams.into_iter().map(|(stream_id, locations)| {
+            self.check_stream(StreamKey { member_id, stream_id }, locations, page)
+        }));
+        futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_STREAMS).try_collect().await
+    }
+
+    /// Fetches entries between those of `locations` until no gap spans a bare hash of `page`.
+    async fn check_stream(
+        &self,
+        stream: StreamKey,
+        mut locations: Vec<EntryLocation>,
+        page: &PageSummary,
+    ) -> Result<(), NodeError> {
+        locations.sort_unstable();
+        // The search starts near the later entry, because old ones may be archived.
+        let (mut index, mut max_distance) = (0, 1u64);
+        while let Some(&upper) = locations.get(index) {
+            if page.has_hash_in(upper.position..upper.position.next()) {
+                let position = upper.position;
+                return Err(NodeError::from_violation(format!(
+                    "it hides this member's entry at {position}"
+                )));
+            }
+            let lower = locations[..index].last();
+            let gap = lower.map_or(0, |lower| lower.sequence.saturating_add(1))..upper.sequence;
+            let start = lower.map_or(Position(0), |lower| lower.position);
+            if gap.is_empty() || !page.has_hash_in(start..upper.position) {
+                (index, max_distance) = (index + 1, if gap.is_empty() { 1 } else { max_distance });
+                continue;
+            }
+            let sequence = match lower {
+                Some(lower) if page.positions.contains(&lower.position) => gap.start,
+                _ if page.positions.contains(&upper.position) => gap.end - 1,
+                _ => gap.start.midpoint(gap.end).max(gap.end.saturating_sub(max_distance)),
+            };
+            max_distance = max_distance.saturating_mul(2);
+            locations.insert(index, self.locate_entry(stream, sequence).await?);
+        }
+        let end_index = locations.partition_point(|it| it.position < page.positions.end);
+        let cursor = locations.iter().skip(end_index.saturating_sub(1)).take(2).copied().collect();
+        let mut streams = self.client.0.known_entries.lock();
+        let known = streams.entry(stream.stream_id).or_default();
+        *known = KnownEntries { newest: locations.last().copied().max(known.newest), cursor };
+        Ok(())
+    }
+
+    async fn locate_entry(
+        &self,
+        stream: StreamKey,
+        sequence: u64,
+    ) -> Result<EntryLocation, NodeError> {
+        let query = StreamQuery::Range { from_sequence: sequence, max_count: 1 };
+        let entries = self.clone().read_stream(stream, query, CertificateChoice::Newest).await?;
+        let entry = entries.first().ok_or_else(|| {
+            let stream_id = stream.stream_id;
+            NodeError::from_violation(format!("it omits sequence {sequence} of stream {stream_id}"))
+        })?;
+        Ok(entry.get_location())
+    }
+}
+
+struct PageSummary {
+    positions: Range<Position>,
+    /// Of the leaves without content, ascending.
+    hash_positions: Vec<Position>,
+}
+
+impl PageSummary {
+    fn has_hash_in(&self, range: Range<Position>) -> bool {
+        let index = self.hash_positions.partition_point(|position| *position < range.start);
+        self.hash_positions.get(index).is_some_and(|position| *position < range.end)
+    }
+}
