@@ -208,6 +208,20 @@ impl PagedFile {
             .context("preallocate", &self.path)
     }
 
+    /// Extends the file from `length` to `min_length`, and undoes no concurrent [`PagedFile::allocate`].
+    pub fn extend(&self, length: u64, min_length: u64) -> Result<(), StorageError> {
+        match rustix::fs::fallocate(
+            &self.file,
+            FallocateFlags::empty(),
+            length,
+            min_length - length,
+        ) {
+            // The file system then refuses every other allocation too.
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.truncate(min_length),
+            result => result.context("write", &self.path),
+        }
+    }
+
     pub fn get_length(&self) -> Result<u64, StorageError> {
         Ok(self.file.metadata().context("inspect", &self.path)?.len())
     }

@@ -92,6 +92,9 @@ pub(crate) fn recover(
         segments.save_damaged_bytes(log_end, None)?;
         // A log without a recorded end may be a restored backup, which is no survivor either.
         has_lost_records |= read_end_file(&segments.tiers)?.is_some();
+    } else if let Some(cause) = segments.find_missing_trailer(log_end)? {
+        // The removed bytes may not have been durable, and the counter shows whether a vote covers them.
+        record_loss(segments, options, &cause)?;
     }
     match segments.rewrite_records(&last_write) {
         // No vote or append follows, and the next start repeats the write.

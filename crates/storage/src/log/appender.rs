@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use super::open_segments::OpenSegments;
+use super::trailer::compute_length_with_trailer;
 use super::{LogOffset, MAX_RECORD_BYTES, RecordContent};
 use crate::StorageError;
 use crate::disk::{MediaErrorPolicy, PagedFile};
-use crate::file::{AlignedBuffer, PAGE_BYTES, align_down};
+use crate::file::{AlignedBuffer, PAGE_BYTES, align_down, align_up};
 
 /// A write takes no more records once it has this length.
 const TARGET_WRITE_BYTES: usize = 4 << 20;
@@ -17,6 +18,10 @@ pub(super) struct Appender {
     segments: Arc<OpenSegments>,
     segment: Arc<PagedFile>,
     durable_end: LogOffset,
+    /// A length that `segment` has even after a power loss.
+    synced_length: u64,
+    /// Whether the last pushed record is a seal, which needs no trailer.
+    is_sealed: bool,
     /// The bytes from the page boundary at or below `durable_end`.
     buffer: AlignedBuffer,
 }
@@ -28,7 +33,7 @@ impl Appender {
         let (start, length) = (align_down(end.byte.into()), end.byte as usize % PAGE_BYTES);
         let last_page = segment.read_with_policy(start, length, MediaErrorPolicy::Fail)?;
         buffer.append_with(|buffer| buffer.extend_from_slice(&last_page));
-        Ok(Self { segments, segment, durable_end: end, buffer })
+        Ok(Self { segments, segment, durable_end: end, synced_length: 0, is_sealed: false, buffer })
     }
 
     pub fn is_full(&self) -> bool {
@@ -44,15 +49,23 @@ impl Appender {
         if offset.segment != self.durable_end.segment {
             self.flush()?;
             self.segment = self.segments.get_or_open(offset.segment)?;
-            self.durable_end = offset;
+            (self.durable_end, self.synced_length) = (offset, 0);
             let header = self.segments.directory.encode_header(offset.segment);
             self.buffer.resize(0);
             self.buffer.append_with(|buffer| buffer.extend_from_slice(&header));
         }
         // A start can then tell that a seal without a next segment is no crash, but a loss.
-        if matches!(content, RecordContent::Seal) {
-            self.segments.get_or_open(offset.segment + 1)?;
+        let is_seal = matches!(content, RecordContent::Seal);
+        if is_seal {
+            let start = LogOffset::from_segment(offset.segment + 1);
+            let next_segment = self.segments.get_or_open(start.segment)?;
+            self.segments.extend_durably(
+                &next_segment,
+                start,
+                compute_length_with_trailer(start),
+            )?;
         }
+        self.is_sealed = is_seal;
         assert_eq!(offset, self.get_buffer_start().advance(self.buffer.len()));
         let (log_id, write_start) = (self.segments.directory.log_id, self.durable_end.byte);
         self.buffer.append_with(|buffer| content.encode(log_id, offset, write_start, buffer));
@@ -64,6 +77,7 @@ impl Appender {
         let (start, length) = (self.get_buffer_start(), self.buffer.len());
         if start.advance(length) > self.durable_end {
             self.segments.check_length(&self.segment, self.durable_end)?;
+            self.reserve_trailer(start.advance(length))?;
             self.buffer.resize(length.next_multiple_of(PAGE_BYTES));
             let result = self.segment.write_pages(start.byte.into(), &self.buffer);
             let result = result.and_then(|()| self.relink_up_to(start.advance(length)));
@@ -75,6 +89,20 @@ impl Appender {
         Ok(self.durable_end)
     }
 
+    fn compute_min_length(&self, end: LogOffset) -> u64 {
+        if self.is_sealed { align_up(end.byte.into()) } else { compute_length_with_trailer(end) }
+    }
+
+    /// Must precede a write up to `end`. After a preallocation it only syncs.
+    fn reserve_trailer(&mut self, end: LogOffset) -> Result<(), StorageError> {
+        let min_length = self.compute_min_length(end);
+        if self.synced_length < min_length {
+            self.synced_length =
+                self.segments.extend_durably(&self.segment, self.durable_end, min_length)?;
+        }
+        Ok(())
+    }
+
     /// Restores the last segment if it was deleted or replaced.
     pub fn relink_segment(&mut self) -> Result<(), StorageError> {
         self.relink_up_to(self.durable_end)
@@ -82,7 +110,9 @@ impl Appender {
 
     fn relink_up_to(&mut self, end: LogOffset) -> Result<(), StorageError> {
         if !self.segment.is_linked()? {
-            self.segment = self.segments.restore_segment(&self.segment, end)?;
+            let length = self.compute_min_length(end);
+            self.segment = self.segments.restore_segment(&self.segment, end, length)?;
+            self.synced_length = 0;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod reader;
 mod record;
 mod salvage;
 mod segment;
+mod trailer;
 mod writer;
 
 use std::sync::Arc;

@@ -52,6 +52,21 @@ impl OpenSegments {
         Ok(length)
     }
 
+    /// Extends `segment` to at least `min_length`, and returns a length that is durable.
+    pub fn extend_durably(
+        &self,
+        segment: &PagedFile,
+        durable_end: LogOffset,
+        min_length: u64,
+    ) -> Result<u64, StorageError> {
+        let mut length = self.check_length(segment, durable_end)?;
+        if length < min_length {
+            segment.extend(length, min_length)?;
+            length = self.check_length(segment, durable_end)?;
+        }
+        segment.sync().map(|()| length)
+    }
+
     pub fn get_or_open(&self, index: u32) -> Result<Arc<PagedFile>, StorageError> {
         Ok(self.open_unless_sealed(index)?.expect("the appender's segment is among the last two"))
     }
@@ -70,12 +85,13 @@ impl OpenSegments {
         Ok(Some(segment))
     }
 
-    /// Copies `unlinked` up to `end` back to its path, and opens the copy. A file that has replaced
-    /// it is kept in `damaged/`.
+    /// Copies `unlinked` up to `end` back to its path, and opens the copy, which has `length` bytes.
+    /// A file that has replaced it is kept in `damaged/`.
     pub fn restore_segment(
         &self,
         unlinked: &PagedFile,
         end: LogOffset,
+        length: u64,
     ) -> Result<Arc<PagedFile>, StorageError> {
         let mut segments = self.segments.lock();
         let (path, temporary) = (&unlinked.path, unlinked.path.with_extension("tmp"));
@@ -84,6 +100,7 @@ impl OpenSegments {
             let bytes = unlinked.read(start.into(), COPY_BYTES.min(end.byte - start) as usize)?;
             copy.write_all(&bytes).context("write", &temporary)?;
         }
+        copy.set_len(length).context("extend", &temporary)?;
         copy.sync_data().context("sync", &temporary)?;
         self.directory.save_damaged_bytes(LogOffset { byte: 0, ..end }, None)?;
         fs::rename(&temporary, path).context("rename", &temporary)?;

@@ -243,9 +243,7 @@ impl SegmentDirectory {
         {
             self.open_for_writing(previous)?.sync()?;
         }
-        let segment = self.open_for_writing(end.segment)?;
-        segment.truncate(end.byte.into())?;
-        segment.sync()
+        self.reset_trailer(end)
     }
 
     /// R5: like [`SegmentDirectory::truncate`], and keeps the removed bytes for the operator.

@@ -156,12 +156,61 @@ fn opening_for_an_export_keeps_a_partial_record_and_records_no_end() {
     remove_clean_stop_record(directory.path());
     let end = find_records(directory.path(), RecordKind::Block).pop().unwrap().extent.get_end();
     let path = get_segment_path(directory.path(), end.segment);
-    let expected_bytes = &fs::read(&path).unwrap()[..end.byte as usize - 1];
-    fs::write(&path, expected_bytes).unwrap();
+    let mut expected_bytes = fs::read(&path).unwrap();
+    expected_bytes[end.byte as usize - 1..].fill(0);
+    fs::write(&path, &expected_bytes).unwrap();
     let options = StorageOptions { refuses_lost_records: true, ..build_options() };
     drop(TestNode::open(directory.path(), options));
-    assert!(fs::read(&path).unwrap().starts_with(expected_bytes));
+    assert!(fs::read(&path).unwrap() == expected_bytes);
     assert!(!directory.path().join("log.end").exists());
+}
+
+/// Each copy is that of a crash, because the node still runs.
+#[test]
+fn truncation_after_a_crash_is_visible_at_every_record() {
+    let (history, running) = (History::with_blocks(8), tempdir().unwrap());
+    let options = StorageOptions { segment_bytes: 16 << 10, ..build_options() };
+    let export_options = StorageOptions { refuses_lost_records: true, ..options.clone() };
+    let open_for_export =
+        |path: &Path| nuvale_storage::open(path, build_genesis(), export_options.clone(), drop);
+    let mut node = TestNode::open(running.path(), options.clone());
+    open_for_export(copy_directory(running.path()).path()).unwrap();
+    for commit in history.commits.chunks(1) {
+        let start = node.storage.ledger.get_log_end();
+        node.commit(commit);
+        let crashed = copy_directory(running.path());
+        open_for_export(crashed.path()).unwrap();
+        for record in read_records(crashed.path()).iter().filter(|it| it.extent.offset >= start) {
+            let (offset, end) = (record.extent.offset, record.extent.get_end());
+            let page_start = ((end.byte - 1) / 4096 * 4096).max(offset.byte);
+            for length in [offset.byte, offset.byte + 15, page_start, end.byte - 1] {
+                let directory = copy_directory(crashed.path());
+                let path = get_segment_path(directory.path(), offset.segment);
+                fs::File::options().write(true).open(path).unwrap().set_len(length.into()).unwrap();
+                let result = open_for_export(directory.path()).map(drop);
+                assert!(matches!(result, Err(StorageError::LostRecords(_))), "{length}, {offset}");
+                if length == offset.byte {
+                    TestNode::open(directory.path(), options.clone());
+                    assert!(directory.path().join("damaged/lost-records.txt").exists());
+                }
+            }
+        }
+    }
+    assert!(node.storage.ledger.get_log_end().segment > 0);
+}
+
+#[test]
+fn log_of_an_earlier_release_needs_no_trailer() {
+    let (history, directory) = (History::with_blocks(3), tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    let end = read_records(directory.path()).pop().unwrap().extent.get_end();
+    let path = get_segment_path(directory.path(), end.segment);
+    fs::File::options().write(true).open(path).unwrap().set_len(end.byte.into()).unwrap();
+    delete_file(&directory.path().join("log.trailer"));
+    for _ in 0..2 {
+        history.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
+        assert!(!directory.path().join("damaged").exists());
+    }
 }
 
 #[test]

@@ -32,18 +32,6 @@ async fn commit_payload() -> (TestCluster, File, u64) {
 }
 
 #[tokio::test]
-async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_crash() {
-    expect_failure(async {
-        let (mut cluster, segment, offset) = commit_payload().await;
-        cluster.kill_all_nodes();
-        segment.set_len(offset).unwrap();
-        let export = "recovery export --cluster-dir . --node 0 --output 0.report --ignore-counter";
-        cluster.invoke_as_operator(export).run().await.exit_code == Some(1)
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn a_node_with_an_altered_entry_is_no_complete_copy() {
     expect_failure(async {
         let (cluster, segment, offset) = commit_payload().await;

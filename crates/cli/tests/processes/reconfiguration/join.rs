@@ -177,6 +177,7 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
         fs::remove_file(entry.path()).unwrap();
     }
     fs::remove_file(data_directory.join("joined-log.end")).unwrap();
+    fs::remove_file(data_directory.join("joined-log.trailer")).unwrap();
     let export = format_export(node_id);
     cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
     // Without its votes, node 0 is like a new node.
