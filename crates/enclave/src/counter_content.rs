@@ -62,7 +62,7 @@ impl<'file> Content<'file> {
             }
             _ => slot.record,
         });
-        // The mirror may lag after a power loss, so it counts only if it is newer than an intact slot.
+        // A torn write can leave the mirror behind, so it counts only if it is newer than an intact slot.
         let mirror =
             list_records(file, MIRROR_START..MIRROR_START + PAGE_BYTES).pop().filter(|it| {
                 (it.record.magic, it.record.secret) == (MAGIC, secret)

@@ -1,27 +1,26 @@
 //! The counter on disk: two slots that are overwritten in turn. No write touches the newest counter, so a
 //! torn one leaves it intact. A slot has two copies, so a damaged page does not bring an old counter back.
-//! A distant mirror covers damage to both.
+//! A distant mirror, which is durable before each response too, covers damage to both.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use nuvale_types::{Digest, LedgerId, PublicKey, generate_random_bytes};
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_getfl, fcntl_setfl};
-use rustix::io::Errno;
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
-use crate::counter_pages::{is_media_error, read_pages};
+use crate::counter_pages::{is_media_error, read_file_pages};
 use crate::counter_record::{
-    FIRST_MAGIC, HEADER_BYTES, MAGIC, MIRROR_START, Owner, PAGE_BYTES, Record, SLOT_BYTES,
-    SLOT_COUNT, SLOTS_START,
+    FIRST_MAGIC, MAGIC, MIRROR_START, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT,
+    SLOTS_START,
 };
+use crate::counter_writer::{MirrorWriter, PageWriter, Slot};
 
 pub(crate) const FILE_NAME: &str = "counter";
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The enclave of a killed host can take a moment to exit and release the lock.
 const LOCK_ATTEMPT_COUNT: u32 = 100;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,7 +28,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Returns the newest intact counter in `directory` and the attachments, oldest first. It neither
 /// locks nor changes the file.
 pub fn read_counter(directory: &Path) -> io::Result<Option<(Counter, Vec<Vec<u8>>)>> {
-    let bytes = read_pages(&File::open(directory.join(FILE_NAME))?)?;
+    let bytes = read_file_pages(&File::open(directory.join(FILE_NAME))?)?;
     Ok(Content::decode(&bytes).map(|content| (content.newest.counter, content.copy_attachments())))
 }
 
@@ -46,7 +45,7 @@ pub fn create_counter(directory: &Path, key: PublicKey) -> io::Result<()> {
     let (counter, owner) = (Counter::default(), Owner::new(key, LedgerId::ZERO));
     let record =
         Record { magic: FIRST_MAGIC, write_count: 1, counter, owner, secret: Digest::ZERO };
-    file.write_pages(&Slot::from_record(&record).0, 0)
+    file.writer.write_pages(&Slot::from_record(&record).0, 0)
 }
 
 /// Gives `key`, which has never signed, a fresh counter (R2), and then calls `replace_key`, which durably
@@ -80,22 +79,9 @@ pub fn adopt_counter(
     file.replace_owner(Counter::from_lost_state(), key).map(|()| true)
 }
 
-/// Aligned for direct I/O.
-#[repr(align(4096))]
-struct Slot([u8; SLOT_BYTES]);
-
-impl Slot {
-    fn from_record(record: &Record) -> Self {
-        let (mut slot, header) = (Self([0; SLOT_BYTES]), record.encode(&[]));
-        slot.0
-            .chunks_mut(PAGE_BYTES)
-            .for_each(|page| page[..HEADER_BYTES].copy_from_slice(&header));
-        slot
-    }
-}
-
 pub(crate) struct CounterFile {
-    writer: File,
+    writer: PageWriter,
+    mirror: MirrorWriter,
     /// Of the counter, and of an unreadable predecessor that another process may be waiting for.
     locks: Vec<File>,
     /// The newest counter in the file.
@@ -128,7 +114,7 @@ impl CounterFile {
         let sync_result = lock.sync_all();
         // The pages of a failed write stay in the cache too, where no sync writes them again.
         fadvise(&lock, 0, None, Advice::DontNeed).ok();
-        let bytes = match read_pages(&lock) {
+        let bytes = match read_file_pages(&lock) {
             Ok(bytes) => bytes,
             Err(error) => return Self::replace_unreadable(directory, lock, error),
         };
@@ -141,16 +127,12 @@ impl CounterFile {
             File::open(directory)?.sync_all()?;
         }
 
-        let open = |flags: OFlags| {
-            OpenOptions::new().write(true).custom_flags(flags.bits() as i32).open(&path)
-        };
-        // Some file systems refuse O_DIRECT. O_DSYNC alone is as durable, and slower.
-        let writer = open(OFlags::DSYNC | OFlags::DIRECT).or_else(|_| open(OFlags::DSYNC))?;
         let content = Content::decode(&bytes);
         let content = content.as_ref();
         let secret = content.map(|it| it.newest.secret).filter(|secret| *secret != Digest::ZERO);
         Ok(Self {
-            writer,
+            writer: PageWriter::open(&path)?,
+            mirror: MirrorWriter::start(PageWriter::open(&path)?)?,
             locks: vec![lock],
             stored: content.map(|it| (it.newest.counter, it.newest.owner)),
             secret: secret.unwrap_or_else(|| Digest(generate_random_bytes())),
@@ -178,38 +160,15 @@ impl CounterFile {
 
     /// Later writes go through the page cache, and stay synchronous.
     pub(crate) fn disable_direct_io(&self) -> io::Result<()> {
-        Ok(fcntl_setfl(&self.writer, fcntl_getfl(&self.writer)? - OFlags::DIRECT)?)
+        self.writer.disable_direct_io().and_then(|()| self.mirror.writer.disable_direct_io())
     }
 
-    /// A file system that needs more alignment than a page has fails a direct write with `EINVAL`.
-    fn write_pages(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        match self.writer.write_all_at(bytes, offset) {
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
-                self.disable_direct_io()?;
-                self.writer.write_all_at(bytes, offset)
-            }
-            result => result,
-        }
-    }
-
-    /// R5: repeats a write that lacks space, as an overwrite can on a copy-on-write file system.
-    fn write_durably(&mut self, bytes: &[u8], offset: usize) -> io::Result<()> {
+    /// R5: runs `write` unless an earlier one has failed.
+    fn write_durably(&mut self, write: impl FnOnce(&Self) -> io::Result<()>) -> io::Result<()> {
         if self.has_failed {
             return Err(io::Error::other("an earlier write has failed"));
         }
-        loop {
-            match self.write_pages(bytes, offset as u64) {
-                Err(error)
-                    if matches!(
-                        Errno::from_io_error(&error),
-                        Some(Errno::NOSPC | Errno::DQUOT)
-                    ) =>
-                {
-                    std::thread::sleep(FULL_DISK_RETRY_INTERVAL)
-                }
-                result => return result.inspect_err(|_| self.has_failed = true),
-            }
-        }
+        write(self).inspect_err(|_| self.has_failed = true)
     }
 
     fn write_record(&mut self, (counter, owner): (Counter, Owner)) -> io::Result<()> {
@@ -223,9 +182,14 @@ impl CounterFile {
         };
         let offset = SLOTS_START + self.next_slot_index * SLOT_BYTES;
         let slot = Slot::from_record(&record);
-        self.write_durably(&slot.0, offset)?;
-        // The slot is durable, so the mirror needs no sync, and its failure loses only redundancy.
-        self.locks[0].write_all_at(&slot.0[..PAGE_BYTES], MIRROR_START as u64).ok();
+        self.write_durably(|file| {
+            let write_slot = || file.writer.write_with_retries(&slot.0, offset);
+            match file.written_at {
+                // After a start, the mirror may be the only intact copy of the newest record.
+                None => write_slot().and_then(|()| file.mirror.write_during(record, || Ok(()))),
+                Some(_) => file.mirror.write_during(record, write_slot),
+            }
+        })?;
         self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
         (self.stored, self.written_at) = (Some((counter, owner)), Some(Instant::now()));
         Ok(())
@@ -238,7 +202,10 @@ impl CounterFile {
             self.write_record(self.stored.unwrap_or(stored))?;
             let guard = Slot::from_record(&Record::build_downgrade_guard());
             for index in [(newest_index + 1) % SLOT_COUNT, newest_index] {
-                self.write_durably(&guard.0[..PAGE_BYTES], index * PAGE_BYTES)?;
+                let page = &guard.0[..PAGE_BYTES];
+                self.write_durably(|file| {
+                    file.writer.write_with_retries(page, index * PAGE_BYTES)
+                })?;
             }
         }
         self.write_record(stored)
@@ -251,7 +218,7 @@ impl CounterFile {
     }
 
     pub(crate) fn read_attachments(&self) -> io::Result<Vec<Vec<u8>>> {
-        let bytes = read_pages(&self.locks[0])?;
+        let bytes = read_file_pages(&self.locks[0])?;
         Ok(Content::decode(&bytes).map_or_else(Vec::new, |content| content.copy_attachments()))
     }
 }
@@ -269,15 +236,29 @@ fn acquire_lock(file: &File, path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use rustix::fs::{OFlags, fcntl_getfl};
+
     use super::*;
 
     #[test]
     fn a_write_that_direct_io_refuses_goes_through_the_page_cache_and_stays_synchronous() {
         let directory = tempfile::tempdir().unwrap();
         let file = CounterFile::open(directory.path()).unwrap();
-        file.write_pages(b"shorter than a sector", 0).unwrap();
+        file.writer.write_pages(b"shorter than a sector", 0).unwrap();
         assert_eq!(fs::read(directory.path().join(FILE_NAME)).unwrap(), b"shorter than a sector");
-        assert!(fcntl_getfl(&file.writer).unwrap().contains(OFlags::DSYNC));
+        assert!(fcntl_getfl(&file.writer.0).unwrap().contains(OFlags::DSYNC));
+    }
+
+    #[test]
+    fn a_write_succeeds_only_once_the_mirror_is_durable() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = CounterFile::open(directory.path()).unwrap();
+        let stored = (Counter::default(), Owner { key: Digest::ZERO, ledger_id: Digest::ZERO });
+        file.write_slot(stored).unwrap();
+        assert!(fcntl_getfl(&file.mirror.writer.0).unwrap().contains(OFlags::DSYNC));
+        let read_only = File::open(directory.path().join(FILE_NAME)).unwrap();
+        file.mirror = MirrorWriter::start(PageWriter(read_only)).unwrap();
+        file.write_slot(stored).unwrap_err();
     }
 
     /// Address 0 of a process is not mapped, so a read of that file fails with a real `EIO`.

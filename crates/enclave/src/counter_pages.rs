@@ -1,19 +1,35 @@
 //! Reads a counter file that may have unreadable pages.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use crate::counter_content::has_record_in_each_slot;
-use crate::counter_record::{MIRROR_START, PAGE_BYTES};
+use crate::counter_record::{MIRROR_START, PAGE_BYTES, SLOT_BYTES};
+use crate::counter_writer::Slot;
 
 pub(crate) fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
+/// Like [`read_pages`], with direct I/O if the file system allows it. The page cache may read many pages
+/// as one unit, and then fails them all for one unreadable page.
+pub(crate) fn read_file_pages(file: &File) -> io::Result<Vec<u8>> {
+    let flags = fcntl_getfl(file)?;
+    fcntl_setfl(file, flags | OFlags::DIRECT).ok();
+    let result = read_pages(file);
+    fcntl_setfl(file, flags)?;
+    match result {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => read_pages(file),
+        result => result,
+    }
+}
+
 /// Returns zeros for an unreadable page, or its error if it may have the newest record (R2).
-pub(crate) fn read_pages(file: &impl FileExt) -> io::Result<Vec<u8>> {
+fn read_pages(file: &impl FileExt) -> io::Result<Vec<u8>> {
     let (mut bytes, mut media_error) = (vec![0; MIRROR_START + PAGE_BYTES], None);
     for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
         match read_page(file, page, offset).or_else(|_| read_page(file, page, offset)) {
@@ -29,19 +45,21 @@ pub(crate) fn read_pages(file: &impl FileExt) -> io::Result<Vec<u8>> {
 
 /// Fills `page` up to the end of `file`.
 fn read_page(file: &impl FileExt, page: &mut [u8], offset: u64) -> io::Result<()> {
-    let mut filled_bytes = 0;
+    let (mut aligned, mut filled_bytes) = (Slot([0; SLOT_BYTES]), 0);
     while filled_bytes < page.len() {
-        match file.read_at(&mut page[filled_bytes..], offset + filled_bytes as u64)? {
+        match file
+            .read_at(&mut aligned.0[filled_bytes..page.len()], offset + filled_bytes as u64)?
+        {
             0 => break,
             byte_count => filled_bytes += byte_count,
         }
     }
+    page.copy_from_slice(&aligned.0[..page.len()]);
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
     use std::ops::Range;
 
     use nuvale_types::{Digest, View};
@@ -50,7 +68,7 @@ mod tests {
     use crate::Counter;
     use crate::counter_content::Content;
     use crate::counter_file::{CounterFile, FILE_NAME};
-    use crate::counter_record::{Owner, RING_START, SLOT_BYTES, SLOTS_START};
+    use crate::counter_record::{Owner, RING_START, SLOTS_START};
 
     /// Fails the reads that start in the range.
     struct FaultyFile(File, Range<usize>);

@@ -9,6 +9,7 @@ mod counter_content;
 mod counter_file;
 mod counter_pages;
 mod counter_record;
+mod counter_writer;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod process;

@@ -99,7 +99,7 @@ fn a_torn_write_leaves_the_previous_counter() {
 fn damage_to_any_page_of_a_completed_write_leaves_the_newest_counter() {
     for view in [2, 3] {
         let (before, mut after, written) = record_write(view);
-        // The mirror lags, as after a power loss, so only the slot has the newest counter.
+        // The mirror lags, as release 0.4.0 could leave it, so only the slot has the newest counter.
         after[written.end..].copy_from_slice(&before[written.end..]);
         for offset in written.step_by(PAGE_BYTES) {
             let mut bytes = after.clone();

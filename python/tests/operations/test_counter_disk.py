@@ -1,4 +1,4 @@
-"""One unreadable page of a counter slot on XFS. Needs root, mkfs.btrfs and mkfs.xfs."""
+"""Faults of the disk under a counter on XFS. Needs root, mkfs.btrfs and mkfs.xfs."""
 
 import mmap
 import os
@@ -7,12 +7,13 @@ import signal
 import subprocess
 from contextlib import ExitStack
 
-import pytest
-
+from full_disk_support import run_or_skip
 from support import run_command, wait_until
 
 PAGE_BYTES = 4096
 SLOTS_START = (6 << 20) + 4 * PAGE_BYTES
+SLOT_BYTES = 2 * PAGE_BYTES
+MIRROR_START = SLOTS_START + (256 << 10)
 
 
 def unmount_disk(path):
@@ -22,10 +23,11 @@ def unmount_disk(path):
 def mount_disk(resources, image, path, format_command=(), size_bytes=0):
     if format_command:
         run_command("truncate", "--size", size_bytes, image)
-        run_command(*format_command, "-q", image)
+        run_or_skip(*format_command, "-q", image)
+    run_or_skip("losetup", "--find")
     device = run_command("losetup", "--find", "--show", "--direct-io=on", image).strip()
     try:
-        run_command("mount", "--mkdir", device, path)
+        run_or_skip("mount", "--mkdir", device, path)
         resources.callback(unmount_disk, path)
     finally:
         # Takes effect at the unmount.
@@ -68,10 +70,30 @@ def restart_after_damage(cluster, file_system, has_damage):
     return '"has_lost_state":true' in (cluster.directory / "0.log").read_text()
 
 
-@pytest.mark.xfail(reason="a known issue")
 def test_counter_survives_one_unreadable_page(stopped_cluster):
-    try:
-        has_lost_state = restart_after_damage(stopped_cluster, "xfs", has_damage=True)
-    except (AssertionError, OSError, subprocess.TimeoutExpired) as error:
-        pytest.skip(f"the setup failed: {error}")
-    assert not has_lost_state
+    assert not restart_after_damage(stopped_cluster, "xfs", has_damage=True)
+
+
+def test_mirror_has_the_newest_released_counter_after_a_power_loss(stopped_cluster):
+    cluster = stopped_cluster
+    image, counter = cluster.directory / "image", cluster.directory / "nodes/0/enclave/counter"
+    initial_counter = shutil.copy(counter, cluster.directory)
+    with ExitStack() as mounts:
+        mount_disk(mounts, image, counter.parent, ["mkfs.xfs"], 320 << 20)
+        shutil.copy(initial_counter, counter)
+        mounts.callback(cluster.stop_process, 0)
+        cluster.start_all_nodes()
+        cluster.stop_process(3)
+        writer = cluster.create_client(pinned_node=0).open_stream()
+        for _ in range(3):
+            writer.append(b"needs the vote of node 0")
+        # Discards the page cache's dirty pages and the unwritten metadata.
+        run_command("xfs_io", "-x", "-c", "shutdown", counter.parent)
+    mount_disk(cluster, image, counter.parent)
+    content = counter.read_bytes()
+    *slot_counts, mirror_count = (
+        int.from_bytes(content[offset + 8 : offset + 16], "little")
+        for offset in (SLOTS_START, SLOTS_START + SLOT_BYTES, MIRROR_START)
+    )
+    # The newest slot may be of a write in progress, whose signature was not released.
+    assert mirror_count >= min(slot_counts) >= 3
