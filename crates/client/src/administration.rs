@@ -185,22 +185,6 @@ impl Client {
         self.retry(|node| node.read_blocks(request)).await
     }
 
-    /// Operators only. Has the node hash entries among the first `size`, which `nonce` selects (J5).
-    pub async fn challenge_history(
-        &self,
-        node_id: NodeId,
-        nonce: Digest,
-        size: u64,
-    ) -> Result<ChallengeAnswer, Error> {
-        let challenge = |mut node: Node| async move {
-            let request = proto::ChallengeHistoryRequest { nonce: encode(&nonce).into(), size };
-            let response = node.rpc.challenge_history(request).await?.into_inner();
-            let archive_id = nuvale_api::decode_hashes(&response.archive_id)?.pop();
-            Ok(ChallengeAnswer { digest: decode(&response.digest)?, archive_id })
-        };
-        self.retry_on_node(node_id, challenge).await
-    }
-
     /// Operators of a test ledger only. Makes a node misbehave.
     pub async fn set_fault(&self, node_id: NodeId, behavior: &str) -> Result<(), Error> {
         let set_fault = |mut node: Node| async move {

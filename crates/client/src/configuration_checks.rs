@@ -30,10 +30,11 @@ impl Client {
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
         let (size, versions) = wait_until_ready(self, current, next).await?;
-        match HistoryChallenge::new(current.configuration(), next, min_history_copies) {
-            Some(challenge) => run_challenge(self, challenge.with_versions(versions), size).await,
-            None => Ok(()),
-        }
+        let challenge = HistoryChallenge::new(current.configuration(), next, min_history_copies);
+        let Some(challenge) = challenge else { return Ok(()) };
+        run_challenge(self, challenge.with_versions(versions), size).await?;
+        // The nodes may have read their copies for hours.
+        wait_until_ready(self, current, next).await.map(drop)
     }
 }
 
@@ -95,7 +96,7 @@ async fn run_challenge(
 ) -> Result<(), Error> {
     let nonce = Digest(generate_random_bytes());
     let send_request =
-        async |node_id| (node_id, client.challenge_history(node_id, nonce, size).await);
+        async |node_id| (node_id, client.challenge_verified_copy(node_id, nonce, size, true).await);
     let mut requests: FuturesUnordered<_> =
         challenge.remaining_ids().iter().copied().map(send_request).collect();
     let mut failures = String::new();

@@ -28,6 +28,7 @@ mod configuration_checks;
 mod confirmations;
 mod conflicting_epochs;
 mod connection;
+mod copy_verification;
 mod documents;
 mod error;
 mod line_formatter;

@@ -20,7 +20,8 @@ use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::Channel;
 use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{
-    EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile, Storage,
+    CopyVerifier, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile,
+    Storage,
 };
 use nuvale_types::{Committee, Digest, EpochChain};
 use parking_lot::Mutex;
@@ -470,6 +471,7 @@ impl Wiring {
             read_pool: ReadPool::start()?,
         });
         let admin = Admin {
+            copy_verifier: CopyVerifier::new(self.ledger.clone()),
             health: self.health.clone(),
             clock: self.clock,
             evidence: self.evidence.clone(),

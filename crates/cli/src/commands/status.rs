@@ -3,20 +3,21 @@
 use std::fmt;
 
 use anyhow::{anyhow, ensure};
-use nuvale_client::{NodeReport, NodeState, NodeStatus, find_newest_status};
+use futures::future::join_all;
+use nuvale_client::{Client, NodeReport, NodeState, NodeStatus, find_newest_status};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
 use crate::exit::UnavailableError;
 use crate::options::ClientOptions;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_progress};
 use crate::session::Session;
 
 /// Show whether appends commit, and whether each node is ready
 #[derive(clap::Args)]
 #[command(after_help = "\
 The values are the nodes' own claims, without proof. Exits 3 if no node answers, 1 if a node lacks
-history and too few others have all of it, and otherwise 0.
+history and too few others have all of it or if --verify fails on a node, and otherwise 0.
 
 Example:
   nuvale status --json")]
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// Print one JSON object instead of a table
     #[arg(long)]
     json: bool,
+    /// First have each node read its whole log and archive, as a wipe requires. Needs an operator's key
+    #[arg(long)]
+    verify: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -53,6 +57,9 @@ struct NodeSummary {
     evidence_count: Option<u32>,
     version: Option<String>,
     is_ready: bool,
+    /// Set with `--verify`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_copy_verified: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -63,18 +70,47 @@ struct NodeSummary {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = Session::open_client(&arguments.client).await?;
-    let mut reports = client.get_status().await;
-    if let Some(node_id) = arguments.client.node {
-        reports.retain(|report| report.node_id == node_id);
+    let fetch_reports = async || {
+        let mut reports = client.get_status().await;
+        reports.retain(|report| arguments.client.node.is_none_or(|id| report.node_id == id));
+        reports
+    };
+    let (mut reports, mut verified_ids) = (fetch_reports().await, None);
+    if arguments.verify {
+        verified_ids = Some(verify_copies(&client, &reports).await);
+        reports = fetch_reports().await;
     }
-    let summary = summarize_cluster(&reports);
+    let mut summary = summarize_cluster(&reports);
+    for node in &mut summary.nodes {
+        node.is_copy_verified = verified_ids.as_ref().map(|ids| ids.contains(&node.node_id));
+    }
     if arguments.json { print_json(&summary) } else { print_line(&summary) }?;
     ensure!(
         reports.iter().any(|report| report.status.is_ok()),
         UnavailableError(anyhow!("no node answered; check that the cluster is running"))
     );
     ensure!(!summary.is_history_at_risk, "too few nodes have the whole ledger; erase no disk");
+    ensure!(
+        summary.nodes.iter().all(|node| node.is_copy_verified != Some(false)),
+        "not every node has verified its copy; erase no disk"
+    );
     Ok(())
+}
+
+/// Returns the nodes that have verified their copies, and prints the outcome of each.
+async fn verify_copies(client: &Client, reports: &[NodeReport]) -> Vec<NodeId> {
+    let verify_copy = async |node_id| {
+        let result = client.verify_copy(node_id).await;
+        let outcome = match &result {
+            Ok(()) => "has verified its copy".to_owned(),
+            Err(error) => format!("has not verified its copy: {}", format_cell(Some(error))),
+        };
+        print_progress(format_args!("node {node_id} {outcome}"));
+        result.ok().map(|()| node_id)
+    };
+    let answered = reports.iter().filter(|report| report.status.is_ok());
+    let requests = answered.map(|report| verify_copy(report.node_id));
+    join_all(requests).await.into_iter().flatten().collect()
 }
 
 fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
@@ -131,6 +167,7 @@ fn summarize_node(report: &NodeReport) -> NodeSummary {
         evidence_count: started.map(|status| status.evidence_count),
         version: status.map(|status| status.version.clone()),
         is_ready: cause.is_none(),
+        is_copy_verified: None,
         cause,
         missing_entry_count: status.and_then(|status| status.missing_entry_count),
         error,

@@ -249,3 +249,44 @@ async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_
     let export = "recovery export --cluster-dir . --node 0 --output 0.report --ignore-counter";
     cluster.invoke_as_operator(export).expect_error(1, "has lost records").await;
 }
+
+#[tokio::test]
+async fn altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal() {
+    const PAYLOAD: &str = "an entry that no challenge is likely to select";
+    let mut cluster = TestCluster::create(4).await;
+    for node_id in cluster.list_nodes() {
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        fs::write(settings_file, format!("[storage]\n{NO_SCRUBBER}\n")).unwrap();
+    }
+    cluster.start_and_wait().await;
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.append_lines(0, PAYLOAD).await;
+    cluster.append_lines(0, &"entry\n".repeat(3000)).await;
+    cluster.prepare_change("--replace 3=4").await;
+    let alter_copy = |node_id| {
+        let path = cluster.get_state_path(NodeId(node_id), StatePart::Data);
+        let path = path.join("log/0000000000.segment");
+        let find_payload = || memchr::memmem::find(&fs::read(&path).unwrap(), PAYLOAD.as_bytes());
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(b"altered", find_payload().unwrap() as u64).unwrap();
+        file.sync_all().unwrap();
+        assert_eq!(find_payload(), None);
+        path
+    };
+    let verify_copies = async || {
+        let status = cluster.invoke_as_operator("status --verify --json --timeout 60s");
+        let nodes = status.read_json().await.remove(0)["nodes"].take();
+        assert!(nodes.as_array().unwrap().iter().all(|node| node["is_copy_verified"] == true));
+    };
+    let is_intact =
+        |path| memchr::memmem::find(&fs::read(path).unwrap(), PAYLOAD.as_bytes()).is_some();
+
+    verify_copies().await;
+    let paths = [0, 1, 2].map(alter_copy);
+    verify_copies().await;
+    assert!(paths.into_iter().all(is_intact));
+
+    let paths = [0, 1, 2, 4].map(alter_copy);
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    assert!(paths.into_iter().filter(|path| is_intact(path.clone())).count() >= 2);
+}

@@ -6,6 +6,7 @@ use nuvale_api::{encode_hashes, proto};
 use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
+use nuvale_storage::CopyVerifier;
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError};
 use tonic::Status;
@@ -47,6 +48,7 @@ pub fn build_health_status(node_id: NodeId, health: &SharedHealth) -> proto::Get
 
 pub struct Admin {
     pub clock: Clock,
+    pub copy_verifier: CopyVerifier,
     pub evidence: SharedEvidence,
     pub health: SharedHealth,
     pub peers: Arc<Peers>,
@@ -172,11 +174,15 @@ impl Admin {
 /// J5.
 pub async fn challenge_history(
     call: Call,
+    copy_verifier: &CopyVerifier,
     request: proto::ChallengeHistoryRequest,
 ) -> Result<proto::ChallengeHistoryResponse, Status> {
     call.require(matches!(call.role, ClientRole::Operator(_)), "only an operator may challenge")?;
     let nonce = decode(&request.nonce).map_err(convert_invalid)?;
     call.wait_for_size(proto::Freshness { min_size: request.size, ..Default::default() }).await?;
+    // The status comes second, so that it has all the damage that a finished pass has found.
+    let progress = request.verifies_copy.then(|| copy_verifier.poll_pass(nonce)).transpose();
+    let progress = progress.map_err(|error| Status::unavailable(error.to_string()))?;
     let status = call.served.ledger.get_status();
     if status.has_local_damage() || status.archive.is_some_and(|it| it.damaged_file_count > 0) {
         return Err(Status::unavailable("the node has damage that is not yet repaired"));
@@ -185,6 +191,8 @@ pub async fn challenge_history(
         Ok(proto::ChallengeHistoryResponse {
             digest: encode_hashes(&[reader.answer_challenge(nonce, request.size)?]),
             archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
+            verified_bytes: progress.map(|progress| progress.verified_bytes),
+            is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
         })
     })
     .await

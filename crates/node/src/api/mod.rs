@@ -210,7 +210,8 @@ impl Ledger for Service {
         request: Request<ChallengeHistoryRequest>,
     ) -> Reply<ChallengeHistoryResponse> {
         let call = Call::start(&self.served, &request)?;
-        Ok(Response::new(admin::challenge_history(call, request.into_inner()).await?))
+        let verifier = &self.admin.copy_verifier;
+        Ok(Response::new(admin::challenge_history(call, verifier, request.into_inner()).await?))
     }
 
     async fn set_fault(&self, request: Request<SetFaultRequest>) -> Reply<SetFaultResponse> {

@@ -25,6 +25,7 @@ mod status;
 mod time_index;
 mod times;
 mod uncommitted_blocks;
+mod verifier;
 mod vote_chain;
 mod writer;
 
@@ -49,6 +50,7 @@ use recent_batches::RecentBatches;
 pub use status::StorageStatus;
 use time_index::TimeIndex;
 pub use times::BlockSpan;
+pub use verifier::{CopyVerifier, VerificationError, VerificationProgress};
 pub use writer::LedgerWriter;
 
 use crate::file_id::FileId;

@@ -10,7 +10,7 @@ use nuvale_types::fixtures::build_committee;
 use nuvale_types::{Epoch, Height, MemberId, NodeId, StreamId, StreamKey};
 
 use super::expect_failure;
-use crate::support::{TestCluster, wait_until};
+use crate::support::TestCluster;
 use crate::system_faults::prepare_fault;
 
 const NODE: NodeId = NodeId(0);
@@ -29,22 +29,6 @@ async fn commit_payload() -> (TestCluster, File, u64) {
     let path = cluster.get_state_path(NODE, StatePart::Data).join(FIRST_SEGMENT);
     let offset = memchr::memmem::find(&fs::read(&path).unwrap(), PAYLOAD.as_bytes()).unwrap();
     (cluster, File::options().write(true).open(path).unwrap(), offset as u64)
-}
-
-#[tokio::test]
-async fn a_node_with_an_altered_entry_is_no_complete_copy() {
-    expect_failure(async {
-        let (cluster, segment, offset) = commit_payload().await;
-        let counts_all_copies = async || {
-            let status = cluster.invoke_as_auditor("status --json").run().await.parse_lines();
-            status[0]["complete_copy_count"] == 3
-        };
-        wait_until("complete_copy_count is 3", counts_all_copies).await;
-        segment.write_all_at(b"altered", offset).unwrap();
-        segment.sync_all().unwrap();
-        !counts_all_copies().await
-    })
-    .await;
 }
 
 #[tokio::test]

@@ -71,3 +71,17 @@ fn a_missing_object_counts_without_a_read_or_the_scrubber() {
     restore_from_peers(&node, 3);
     HISTORY.assert_matches(&node.storage.ledger);
 }
+
+#[test]
+fn a_verification_finds_an_altered_object_that_nothing_has_read() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.build_options());
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let run_pass =
+        |nonce| wait_until("the pass ends", || verifier.poll_pass(nonce).unwrap().is_finished);
+    run_pass(Digest([1; 32]));
+    assert_eq!(get_status(&node).damaged_file_count, 0);
+    flip_bit(&tiers.get_object_path(SEGMENT), 5000);
+    run_pass(Digest([2; 32]));
+    assert_eq!(get_status(&node).damaged_file_count, 1);
+}
