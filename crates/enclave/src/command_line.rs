@@ -51,7 +51,10 @@ pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
     };
     // The process must end even if nobody reads its stderr.
     let (sender, written) = mpsc::channel();
-    std::thread::spawn(move || sender.send(writeln!(stderr(), "error: {message}")));
+    let write_message = move || sender.send(writeln!(stderr(), "error: {message}"));
+    if std::thread::Builder::new().spawn(write_message.clone()).is_err() {
+        write_message().ok();
+    }
     let _ = written.recv_timeout(STDERR_TIMEOUT);
     ExitCode::from(exit_code)
 }

@@ -2,9 +2,10 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,7 @@ use crate::{Enclave, write_frame};
 
 /// Changes with the encoding of [`Identity`], of a request or of a response.
 pub const PROTOCOL_VERSION: u32 = 5;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The enclave starts each connection with a frame that holds [`PROTOCOL_VERSION`], and then this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,9 +84,14 @@ pub fn run_process(options: &ProcessOptions) -> Result<(), ProcessError> {
     let (outcomes, first_outcome) = mpsc::channel();
     if options.exit_with_parent {
         let outcomes = outcomes.clone();
-        thread::spawn(move || outcomes.send(io::copy(&mut io::stdin(), &mut io::sink()).map(drop)));
+        let await_parent =
+            move || outcomes.send(io::copy(&mut io::stdin(), &mut io::sink()).map(drop));
+        thread::Builder::new()
+            .spawn(await_parent)
+            .map_err(describe_failure("start a thread for", socket))?;
     }
-    thread::spawn(move || accept_connections(&listener, &Arc::new(enclave), identity, &outcomes));
+    let accept = move || accept_connections(&listener, &Arc::new(enclave), identity, &outcomes);
+    thread::Builder::new().spawn(accept).map_err(describe_failure("start a thread for", socket))?;
     let outcome = first_outcome.recv().expect("the listener's thread holds a sender");
     outcome.map_err(describe_failure("write the counter in", &counter_directory))
 }
@@ -95,14 +102,18 @@ fn accept_connections(
     identity: Identity,
     outcomes: &mpsc::Sender<io::Result<()>>,
 ) {
-    for stream in listener.incoming().flatten() {
+    for stream in listener.incoming() {
         let (enclave, outcomes) = (enclave.clone(), outcomes.clone());
-        thread::spawn(move || {
+        let serve_stream = move |stream: UnixStream| {
             write_frame(&stream, &PROTOCOL_VERSION).ok()?;
             let is_counter_unowned = identity.is_counter_unowned && enclave.is_counter_unowned();
             write_frame(&stream, &Identity { is_counter_unowned, ..identity }).ok()?;
             outcomes.send(Err(enclave.serve_connection(&stream).err()?)).ok()
-        });
+        };
+        // Without a descriptor or a thread, the connection waits or is closed, and the host tries again.
+        if stream.and_then(|it| thread::Builder::new().spawn(move || serve_stream(it))).is_err() {
+            thread::sleep(ACCEPT_RETRY_INTERVAL);
+        }
     }
 }
 

@@ -55,3 +55,4 @@ pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};
+pub use self::threads::build_runtime;

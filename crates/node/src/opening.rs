@@ -16,6 +16,7 @@ use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::monitor::{Monitor, SnapshotSources};
 use crate::resources::{NodeOptions, Resources};
+use crate::threads::spawn_thread;
 
 /// During a shorter start the client port stays closed, which clients notice soonest.
 const MIN_LONG_START: Duration = Duration::from_secs(1);
@@ -54,7 +55,8 @@ pub async fn open_resources(
 ) -> anyhow::Result<(NodeOptions, Resources)> {
     let reporting = futures::future::join(serve_progress(&options, health), log_progress(health));
     let (events, health) = (events.clone(), health.clone());
-    let opening = tokio::task::spawn_blocking(move || {
+    // Without a free thread, `spawn_blocking` would wait forever.
+    let opening = spawn_thread("open", move || {
         // `recovery export` and other node processes detect a running node by this lock.
         let mut retained_lock = RetainedLock::default();
         loop {
@@ -66,7 +68,7 @@ pub async fn open_resources(
         }
     });
     tokio::select! {
-        opened = opening => opened?,
+        opened = opening => opened,
         ((), never) = reporting => match never {},
     }
 }

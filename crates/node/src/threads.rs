@@ -1,11 +1,18 @@
 //! Threads that are set aside for one kind of work, so that other kinds never wait behind it.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::anyhow;
+use anyhow::{Context as _, anyhow};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// Like [`Builder::build`], which panics if it cannot start its first thread.
+pub fn build_runtime(builder: &mut Builder) -> io::Result<Runtime> {
+    catch_unwind(AssertUnwindSafe(|| builder.build()))
+        .unwrap_or_else(|_| Err(io::Error::other("cannot start the threads of a runtime")))
+}
 
 /// Dropping it ends its tasks, and does not block.
 pub struct DedicatedRuntime(Option<Runtime>);
@@ -14,7 +21,7 @@ impl DedicatedRuntime {
     pub fn start(thread_name: &str, thread_count: usize) -> io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.thread_name(thread_name).worker_threads(thread_count).enable_all();
-        Ok(Self(Some(builder.build()?)))
+        Ok(Self(Some(build_runtime(&mut builder)?)))
     }
 
     pub fn get_handle(&self) -> &Handle {
@@ -65,12 +72,13 @@ impl ConnectionThreads {
 }
 
 /// Runs `body` on a new thread that may use the Tokio runtime. The future completes when it ends.
-pub fn spawn_thread<F>(
+pub fn spawn_thread<T, F>(
     name: &'static str,
     body: F,
-) -> impl Future<Output = anyhow::Result<()>> + use<F>
+) -> impl Future<Output = anyhow::Result<T>> + use<T, F>
 where
-    F: FnOnce() -> anyhow::Result<()> + Send + 'static,
+    T: Send + 'static,
+    F: FnOnce() -> anyhow::Result<T> + Send + 'static,
 {
     let runtime = Handle::current();
     let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -79,7 +87,7 @@ where
         let _ = sender.send(body());
     });
     async move {
-        spawned?;
+        spawned.with_context(|| format!("cannot start the {name} thread"))?;
         receiver.await.map_err(|_| anyhow!("the {name} thread panicked"))?
     }
 }

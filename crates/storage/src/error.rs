@@ -10,6 +10,8 @@ use crate::{ArchiveError, LogOffset, STORAGE_VERSION};
 pub enum StorageError {
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("cannot start a storage thread: {0}: raise the limit on threads or on memory")]
+    ThreadSpawn(io::Error),
     #[error("another process uses the data directory {0}: stop it, or choose another directory")]
     Locked(PathBuf),
     #[error(

@@ -75,10 +75,11 @@ fn replay_parts(
     thread::scope(|scope| {
         let start_replay = |(index, (part, state))| {
             let options = divide_options(options, part, index, snapshots.len());
-            scope.spawn(move || ReplayedStore::replay_log(data_directory, part, state, options))
+            let replay = move || ReplayedStore::replay_log(data_directory, part, state, options);
+            thread::Builder::new().spawn_scoped(scope, replay).map_err(StorageError::ThreadSpawn)
         };
         let threads: Vec<_> = parts.enumerate().map(start_replay).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a replay has panicked")).collect()
+        threads.into_iter().map(|thread| thread?.join().expect("a replay has panicked")).collect()
     })
 }
 

@@ -85,14 +85,14 @@ impl ReplayedStore {
         Ok(Store {
             recovered: recovery.recovered,
             has_lost_records: recovery.has_lost_records,
-            log: LogWriter::start(log, &options, on_durable),
+            log: LogWriter::start(log, &options, on_durable)?,
             ledger_writer: LedgerWriter::start(
                 ledger.clone(),
                 state,
                 recovery.replay_cost,
                 archive_writer,
                 &options,
-            ),
+            )?,
             ledger,
         })
     }

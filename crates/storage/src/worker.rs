@@ -2,6 +2,8 @@ use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
 
+use crate::StorageError;
+
 /// As for the threads that serve reads, so that appends get the processors first.
 const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
 
@@ -26,9 +28,10 @@ impl<T: Send + 'static> Worker<T> {
         name: &str,
         (sender, receiver): (Sender<T>, Receiver<T>),
         run: impl FnOnce(Receiver<T>) + Send + 'static,
-    ) -> Self {
+    ) -> Result<Self, StorageError> {
         let thread = thread::Builder::new().name(name.into()).spawn(move || run(receiver));
-        Self { sender, _thread: JoinOnDrop(Some(thread.expect("cannot start a storage thread"))) }
+        let thread = thread.map_err(StorageError::ThreadSpawn)?;
+        Ok(Self { sender, _thread: JoinOnDrop(Some(thread)) })
     }
 }
 

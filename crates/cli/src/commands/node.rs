@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{ClusterDirectory, check_exists, read_key_file, read_toml_file};
-use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
+use nuvale_node::{
+    EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, build_runtime, run_node,
+};
 use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
@@ -84,11 +86,12 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     crate::stderr::start_writer_thread()?;
     let options = load_options(arguments).or_usage_error()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(options.settings.get_worker_thread_count())
-        .thread_name("network")
-        .enable_all()
-        .build()?;
+    let runtime = build_runtime(
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(options.settings.get_worker_thread_count())
+            .thread_name("network")
+            .enable_all(),
+    )?;
     let shutdown = runtime.block_on(async { listen_for_shutdown() })?;
     // Tokio's handlers outlive its runtime, and would consume a signal that precedes the restart.
     let [has_signal, is_restarting] = <[Arc<AtomicBool>; 2]>::default();

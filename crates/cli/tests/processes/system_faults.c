@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <netdb.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -33,6 +34,15 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         time->tv_sec += 30 * 86400;
     }
     return result;
+}
+
+// The process starts at most TEST_MAX_THREAD_STARTS threads.
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
+    static _Atomic int start_count;
+    const char *max_count = getenv("TEST_MAX_THREAD_STARTS");
+    if (max_count && start_count++ >= atoi(max_count)) return EAGAIN;
+    __typeof__(pthread_create) *original = dlsym(RTLD_NEXT, "pthread_create");
+    return original(thread, attributes, run, argument);
 }
 
 static int has_path_suffix(int descriptor, const char *suffix) {

@@ -267,3 +267,18 @@ async fn no_exit_handler_of_a_library_replaces_the_exit_code() {
         .with_variable("TEST_ABORT_AT_EXIT", "1");
     append.expect_error(2, "missing.xml").await;
 }
+
+#[tokio::test]
+async fn a_start_without_enough_threads_ends_with_an_error() {
+    let cluster = TestCluster::create(4).await;
+    let library = build_fault_library(&cluster);
+    let settings_file = cluster.get_directory().get_settings_file(NodeId(0));
+    fs::write(settings_file, "worker_threads = 1").unwrap();
+    // A start needs more than 32 threads. With 2 to 6, the enclave is the first to lack one.
+    for max_count in [0, 1].into_iter().chain(7..=32) {
+        let node = (cluster.invoke_in_directory("node --node 0"))
+            .with_variable("LD_PRELOAD", &library)
+            .with_variable("TEST_MAX_THREAD_STARTS", max_count.to_string());
+        node.expect_error(1, "error: ").await;
+    }
+}

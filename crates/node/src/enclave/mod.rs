@@ -6,7 +6,7 @@ mod session;
 use std::io;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use nuvale_api::event_loop::{Registry, Token};
 use nuvale_consensus::{EnclaveChannel, TestSwitch};
 use nuvale_enclave::{Identity, Request, Response};
@@ -98,7 +98,7 @@ impl EnclaveClient {
         let (source, on_opened, session) =
             (self.source.clone(), self.on_opened.clone(), self.session.lock().take());
         let expected = self.identity;
-        std::thread::spawn(move || {
+        let spawned = std::thread::Builder::new().spawn(move || {
             let check_identity = &|identity: &Identity| {
                 ensure!(
                     (identity.key, identity.ledger_id) == (expected.key, expected.ledger_id),
@@ -117,6 +117,11 @@ impl EnclaveClient {
                 .and_then(|()| EnclaveSession::open(&source, &options));
             on_opened(opened.map(Box::new));
         });
+        if let Err(error) = spawned {
+            (self.on_opened)(
+                Err(error).context("cannot start a thread to reconnect to the enclave"),
+            );
+        }
     }
 
     /// Returns a function that waits for the current enclave's response, and delays no other request.

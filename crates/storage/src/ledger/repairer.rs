@@ -20,7 +20,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 /// Bounds the work of the search for missing files, whatever the size of the ledger.
 const MAX_INSPECTED_FILES_PER_ROUND: usize = 1024;
 
-pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Worker<Infallible> {
+pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Result<Worker<Infallible>, StorageError> {
     Worker::spawn("repair-files", crossbeam_channel::bounded(0), move |stop| {
         let stop = StopSignal(stop);
         let mut repairer = Repairer::default();

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::StorageOptions;
 use crate::archive::Archive;
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::worker::Worker;
+use crate::{StorageError, StorageOptions};
 
 /// By default a pass takes this long, at a rate within the two limits.
 const LOCAL_PASS_DAYS: u64 = 7;
@@ -33,30 +33,33 @@ fn compute_progress(pacer: &Pacer, total_bytes: u64) -> f64 {
 pub(super) fn start_scrubbers(
     ledger: &Arc<Ledger>,
     options: &StorageOptions,
-) -> Vec<Worker<Infallible>> {
+) -> Result<Vec<Worker<Infallible>>, StorageError> {
     let (rate, pause, mut workers) = (options.scrub_bytes_per_second, options.scrub_pause, vec![]);
     if rate != Some(0) {
         let ledger = ledger.clone();
         workers.push(Worker::spawn("scrub", crossbeam_channel::bounded(0), move |stop| {
             let scrubber = Scrubber { ledger: &ledger, stop: StopSignal(stop), pause };
             while scrubber.run_pass(rate).is_ok() {}
-        }));
+        })?);
     }
     let rate = options.archive.as_ref().and_then(|archive| archive.scrub_bytes_per_second).or(rate);
     if let Some(archive) = ledger.tiers().archive.clone().filter(|_| rate != Some(0)) {
         workers.push(Worker::spawn("archive-scrub", crossbeam_channel::bounded(0), move |stop| {
             let stop = StopSignal(stop);
             while scrub_archive(&archive, rate, pause, &stop).is_ok() {}
-        }));
+        })?);
     }
     if let Some((archive, options)) = ledger.tiers().archive.clone().zip(options.archive.as_ref()) {
-        workers.push(start_archive_listing(archive, options.min_listing_pause));
+        workers.push(start_archive_listing(archive, options.min_listing_pause)?);
     }
-    workers
+    Ok(workers)
 }
 
 /// Runs whatever the scrubber's rate is.
-fn start_archive_listing(archive: Arc<Archive>, min_pause: Duration) -> Worker<Infallible> {
+fn start_archive_listing(
+    archive: Arc<Archive>,
+    min_pause: Duration,
+) -> Result<Worker<Infallible>, StorageError> {
     Worker::spawn("archive-list", crossbeam_channel::bounded(0), move |stop| {
         let (stop, mut pause) = (StopSignal(stop), min_pause);
         while stop.sleep(pause).is_ok() {

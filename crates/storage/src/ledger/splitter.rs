@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
+use crate::StorageError;
 use crate::file::PAGE_BYTES;
 use crate::index::UnsplitTable;
 use crate::worker::{Worker, lower_thread_priority};
@@ -19,7 +20,9 @@ fn count_unsplit_bytes(tables: &[UnsplitTable]) -> u64 {
     tables.iter().map(|table| table.get_page_count() * PAGE_BYTES as u64).sum()
 }
 
-pub(super) fn start_splitter(ledger: Arc<Ledger>) -> Option<Worker<Infallible>> {
+pub(super) fn start_splitter(
+    ledger: Arc<Ledger>,
+) -> Option<Result<Worker<Infallible>, StorageError>> {
     (count_unsplit_bytes(&ledger.files.unsplit_tables) > 0).then(|| {
         Worker::spawn("index-split", crossbeam_channel::bounded(0), move |stop| {
             lower_thread_priority();

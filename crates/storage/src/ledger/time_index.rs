@@ -113,7 +113,7 @@ impl Ledger {
 }
 
 /// Reads the headers that the index lacks, and saves it. Call it before the first commit.
-pub(super) fn start_time_indexer(ledger: Arc<Ledger>) -> Worker<Infallible> {
+pub(super) fn start_time_indexer(ledger: Arc<Ledger>) -> Result<Worker<Infallible>, StorageError> {
     let mut saved = ledger.load_time_index().unwrap_or_default();
     ledger.time_index.lock().clone_from(&saved);
     Worker::spawn("time-index", bounded(0), move |receiver| {

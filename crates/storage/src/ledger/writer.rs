@@ -47,7 +47,7 @@ impl LedgerWriter {
         replay_cost: u64,
         archive_writer: Option<ArchiveWriter>,
         options: &StorageOptions,
-    ) -> Self {
+    ) -> Result<Self, StorageError> {
         let (error_sender, flusher_error) = bounded(1);
         let next_snapshot = Arc::default();
         let (flusher_ledger, snapshot) = (ledger.clone(), Arc::clone(&next_snapshot));
@@ -55,17 +55,20 @@ impl LedgerWriter {
             if let Err(error) = run_flusher(&flusher_ledger, &snapshot, &requests) {
                 error_sender.send(error).ok();
             }
-        });
+        })?;
         let replay_segment = ledger.snapshot_bounds.lock().replay_segment;
         let mut writer = Self {
-            _scrubbers: start_scrubbers(&ledger, options),
+            _scrubbers: start_scrubbers(&ledger, options)?,
             _archive_identifier: (ledger.tiers().archive.clone())
                 .filter(|_| archive_writer.is_none())
-                .map(start_archive_identifier),
-            archiver: archive_writer.map(|writer| Archiver::start(ledger.clone(), writer, options)),
-            _repairer: start_repairer(ledger.clone()),
-            _splitter: start_splitter(ledger.clone()),
-            _time_indexer: start_time_indexer(ledger.clone()),
+                .map(start_archive_identifier)
+                .transpose()?,
+            archiver: archive_writer
+                .map(|writer| Archiver::start(ledger.clone(), writer, options))
+                .transpose()?,
+            _repairer: start_repairer(ledger.clone())?,
+            _splitter: start_splitter(ledger.clone()).transpose()?,
+            _time_indexer: start_time_indexer(ledger.clone())?,
             replay_segment,
             ledger,
             state,
@@ -76,7 +79,7 @@ impl LedgerWriter {
             flusher_error,
         };
         writer.request_flush(false);
-        writer
+        Ok(writer)
     }
 
     /// Makes `commit` readable, without I/O. Its blocks must have been appended or recovered, and

@@ -27,7 +27,10 @@ pub(super) struct Preallocator {
 }
 
 impl Preallocator {
-    pub fn start(segments: Arc<OpenSegments>, options: &StorageOptions) -> Self {
+    pub fn start(
+        segments: Arc<OpenSegments>,
+        options: &StorageOptions,
+    ) -> Result<Self, StorageError> {
         let segment_bytes = options.segment_bytes.into();
         let worker =
             Worker::spawn("log-preallocate", crossbeam_channel::bounded(1), move |requests| {
@@ -37,13 +40,13 @@ impl Preallocator {
                         tracing::debug!(%error, "log preallocation failed");
                     }
                 }
-            });
-        Self {
+            })?;
+        Ok(Self {
             worker,
             distance_bytes: 0,
             last_request_time: Instant::now(),
             bytes_since_request: 0,
-        }
+        })
     }
 
     /// Requests more space once half of the prepared distance is used.

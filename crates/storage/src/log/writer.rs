@@ -26,16 +26,16 @@ impl LogWriter {
         log: Arc<Log>,
         options: &StorageOptions,
         mut on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
-    ) -> Self {
-        let preallocator = Preallocator::start(log.open_segments.clone(), options);
+    ) -> Result<Self, StorageError> {
+        let preallocator = Preallocator::start(log.open_segments.clone(), options)?;
         let thread_log = log.clone();
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
             let result = write_appends(&thread_log, &appends, preallocator, &mut on_durable);
             if let Err(error) = result {
                 on_durable(Err(error));
             }
-        });
-        Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker }
+        })?;
+        Ok(Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker })
     }
 
     /// Queues `records` without waiting for the disk. The caller bounds the queue, by appending

@@ -76,7 +76,9 @@ impl Drop for Archiver {
 }
 
 /// Takes the place of the archiver on a node that only reads its archive.
-pub(super) fn start_archive_identifier(archive: Arc<Archive>) -> Worker<Infallible> {
+pub(super) fn start_archive_identifier(
+    archive: Arc<Archive>,
+) -> Result<Worker<Infallible>, StorageError> {
     Worker::spawn("archive-id", crossbeam_channel::bounded(0), move |stop| {
         let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
         while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
@@ -92,7 +94,7 @@ impl Archiver {
         ledger: Arc<Ledger>,
         mut writer: ArchiveWriter,
         options: &StorageOptions,
-    ) -> Worker<Infallible> {
+    ) -> Result<Worker<Infallible>, StorageError> {
         let segment_bytes = options.segment_bytes.into();
         let options = options.archive.clone().expect("an archive writer has options");
         let rate_limit =
@@ -177,8 +179,14 @@ impl Archiver {
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {
-            let eviction = scope.spawn(|| evictor.evict_files(&ledger, &archived, local_bytes));
-            (self.upload_files(backlog), eviction.join().expect("the eviction has panicked"))
+            let evict_files = || evictor.evict_files(&ledger, &archived, local_bytes);
+            let eviction = thread::Builder::new().spawn_scoped(scope, evict_files);
+            let has_uploaded = self.upload_files(backlog);
+            let has_evicted = match eviction {
+                Ok(thread) => thread.join().expect("the eviction has panicked"),
+                Err(error) => Err(StorageError::ThreadSpawn(error).into()),
+            };
+            (has_uploaded, has_evicted)
         });
         // A step that fails on one object must not keep the others from running.
         let snapshot_result = self.upload_snapshot(bounds);
