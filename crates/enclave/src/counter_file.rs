@@ -15,10 +15,10 @@ use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
 use crate::counter_pages::{is_media_error, read_file_pages};
 use crate::counter_record::{
-    FIRST_MAGIC, MAGIC, MIRROR_START, Owner, PAGE_BYTES, Record, SLOT_BYTES, SLOT_COUNT,
-    SLOTS_START,
+    FIRST_MAGIC, MAGIC, MIRROR_START, Owner, PAGE_BYTES, RING_START, Record, SLOT_BYTES,
+    SLOT_COUNT, SLOTS_START,
 };
-use crate::counter_writer::{MirrorWriter, PageWriter, Slot};
+use crate::counter_writer::{MirrorWriter, PageWriter, Slot, is_out_of_space};
 
 pub(crate) const FILE_NAME: &str = "counter";
 /// The enclave of a killed host can take a moment to exit and release the lock.
@@ -88,6 +88,8 @@ pub(crate) struct CounterFile {
     pub stored: Option<(Counter, Owner)>,
     /// When the last write of this process succeeded.
     pub written_at: Option<Instant>,
+    /// Whether the disk had no space for the slots when the file was opened.
+    pub lacks_space: bool,
     secret: Digest,
     write_count: u64,
     next_slot_index: usize,
@@ -120,9 +122,13 @@ impl CounterFile {
         };
         sync_result?;
         // Reserves the slots' space, so that a full disk delays no vote. Not every file system can.
-        let slots_bytes = (SLOT_COUNT * SLOT_BYTES) as u64;
-        fallocate(&lock, FallocateFlags::KEEP_SIZE, SLOTS_START as u64, slots_bytes).ok();
-        fallocate(&lock, FallocateFlags::KEEP_SIZE, MIRROR_START as u64, PAGE_BYTES as u64).ok();
+        let ranges =
+            [(0, RING_START), (SLOTS_START, SLOT_COUNT * SLOT_BYTES), (MIRROR_START, PAGE_BYTES)];
+        let results = ranges.map(|(offset, length)| {
+            fallocate(&lock, FallocateFlags::KEEP_SIZE, offset as u64, length as u64)
+        });
+        let lacks_space =
+            results.iter().any(|it| it.is_err_and(|errno| is_out_of_space(&errno.into())));
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
@@ -140,6 +146,7 @@ impl CounterFile {
             next_slot_index: content.map_or(0, |it| (it.newest_slot_index + 1) % SLOT_COUNT),
             legacy_slot_index: (!has_downgrade_guards(&bytes))
                 .then(|| content.map_or(0, |it| it.newest_legacy_slot_index)),
+            lacks_space,
             written_at: None,
             has_failed: false,
         })

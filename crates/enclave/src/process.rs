@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_files::{ClusterDirectory, FileError, read_cluster_file, read_key_file};
 use nuvale_types::{LedgerId, NodeId, PublicKey};
 
+use crate::counter_writer::is_out_of_space;
 use crate::{Enclave, write_frame};
 
 /// Changes with the encoding of [`Identity`], of a request or of a response.
@@ -48,6 +49,15 @@ pub enum ProcessError {
     ForeignCounter { mismatch: io::Error, key_file: PathBuf, cluster_file: PathBuf },
     #[error("cannot {action} {}: {cause}", path.display())]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
+}
+
+impl ProcessError {
+    /// The exit code after [`ProcessError::is_out_of_space`]. A host that has started the process then waits.
+    pub const FULL_DISK_EXIT_CODE: u8 = 3;
+
+    pub fn is_out_of_space(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_out_of_space(cause))
+    }
 }
 
 fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ProcessError {

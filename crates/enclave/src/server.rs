@@ -84,6 +84,13 @@ impl Enclave {
         let (mut file, mut signer) = (self.file.lock(), self.signer.lock());
         let (response, counter) = (signer.handle_request(request), *signer.counter());
         drop(signer);
+        // R2: a file without a counter already means lost state, so a start need not wait for space.
+        if file.stored.is_none()
+            && file.lacks_space
+            && matches!(request, Request::GetCounter | Request::DeclareLostState)
+        {
+            return Ok(response);
+        }
         let write_age = file.written_at.map_or(Duration::MAX, |time| time.elapsed());
         let needs_write = match *request {
             Request::GetCounter => false,

@@ -10,12 +10,13 @@ use tokio::time::sleep;
 use crate::api::serve_start_status;
 use crate::clock::Clock;
 use crate::events::EventSender;
-use crate::full_disk::{RETRY_INTERVAL, report_full_disk};
+use crate::full_disk::{RETRY_INTERVAL, report_full_disk, retry_while_disk_is_full};
 use crate::health::SharedHealth;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::monitor::{Monitor, SnapshotSources};
 use crate::resources::{NodeOptions, Resources};
+use crate::statements::StatementWriter;
 use crate::threads::spawn_thread;
 
 /// During a shorter start the client port stays closed, which clients notice soonest.
@@ -70,6 +71,19 @@ pub async fn open_resources(
     tokio::select! {
         opened = opening => opened,
         ((), never) = reporting => match never {},
+    }
+}
+
+/// Serves the status on the client port for as long as this waits for disk space.
+pub async fn load_statements(
+    writer: &mut StatementWriter,
+    options: &NodeOptions,
+    health: &SharedHealth,
+) -> anyhow::Result<()> {
+    tokio::select! {
+        biased;
+        loaded = retry_while_disk_is_full(health, || writer.load_statement_store()) => loaded,
+        ((), never) = futures::future::join(serve_progress(options, health), log_progress(health)) => match never {},
     }
 }
 

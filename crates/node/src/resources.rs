@@ -1,6 +1,7 @@
 //! Checks and opens what a node runs on: its data directory, its ports and its enclave.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,9 +10,9 @@ use anyhow::Context as _;
 use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::ClusterDirectory;
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
-use nuvale_enclave::Counter;
+use nuvale_enclave::{Counter, ProcessError};
 use nuvale_execution::Attachment;
-use nuvale_storage::{RetainedLock, Storage, StorageOptions};
+use nuvale_storage::{RetainedLock, Storage, StorageError, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
 
@@ -183,6 +184,12 @@ impl NodeOptions {
         EnclaveSession::open(&self.enclave, &options).map_err(|error| match error.downcast_ref() {
             Some(EnclaveExit(status)) if status.code() == Some(UNUSABLE_FILE_EXIT_CODE) => {
                 MismatchError("the enclave refused its files, for the reason above".into()).into()
+            }
+            Some(EnclaveExit(status))
+                if status.code() == Some(ProcessError::FULL_DISK_EXIT_CODE.into()) =>
+            {
+                let (path, cause) = ("the enclave's counter".into(), ErrorKind::StorageFull.into());
+                StorageError::Io { operation: "create", path, cause }.into()
             }
             _ => error,
         })

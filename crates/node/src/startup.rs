@@ -47,7 +47,7 @@ use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, build_joiner
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
-use crate::opening::{open_resources, start_monitor};
+use crate::opening::{load_statements, open_resources, start_monitor};
 use crate::payload::run_payload_loop;
 use crate::peer::{
     Connector, Inbound, OpenConnection, PeerReaders, Peers, ReaderMailbox, run_peers,
@@ -90,6 +90,13 @@ pub async fn run_node(
         // A start survives a crash at any point, so it need not finish.
         () = &mut shutdown => return Ok(NodeExit::Stop),
     };
+    let file = StatementFile::new(&options.data_directory);
+    let mut statement_writer =
+        StatementWriter { file, ledger: storage.ledger.clone(), events: events.clone() };
+    tokio::select! {
+        loaded = load_statements(&mut statement_writer, &options, &health) => loaded?,
+        () = &mut shutdown => return Ok(NodeExit::Stop),
+    }
     let listeners = options.bind_listeners(&epochs)?;
     monitor.listen_on(options.get_monitor_address(&epochs)?)?;
     let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history } =
@@ -137,10 +144,7 @@ pub async fn run_node(
         ingress,
     };
     let health = wiring.health.clone();
-    let store_requests = tokio::select! {
-        started = retry_while_disk_is_full(&health, || wiring.start_statement_writer()) => started?,
-        () = &mut shutdown => return Ok(NodeExit::Stop),
-    };
+    let store_requests = wiring.start_statement_writer(statement_writer);
     let commits = wiring.start_committer(ledger_writer, committee);
     wiring.start_health(&monitor, &enclave)?;
     let (driver, intake) = (driver_loop.get_mailbox(), intake_loop.get_mailbox());
@@ -237,14 +241,10 @@ impl Wiring {
         self.outcomes.push(failure.boxed());
     }
 
-    fn start_statement_writer(&mut self) -> anyhow::Result<Sender<StoreRequest>> {
-        let file = StatementFile::new(&self.options.data_directory);
-        let mut writer =
-            StatementWriter { file, ledger: self.ledger.clone(), events: self.events.clone() };
-        writer.load_statement_store()?;
+    fn start_statement_writer(&mut self, writer: StatementWriter) -> Sender<StoreRequest> {
         let (requests, receiver) = crossbeam_channel::unbounded();
         self.start_worker("statements", move || writer.run(&receiver));
-        Ok(requests)
+        requests
     }
 
     fn start_committer(

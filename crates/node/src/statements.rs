@@ -30,8 +30,9 @@ impl StatementWriter {
     pub fn load_statement_store(&mut self) -> anyhow::Result<()> {
         install_statement_panic_hook();
         let epochs = self.ledger.get_epochs();
-        let response =
-            self.file.run_transaction(|table| load_statement_store(&mut Store(table), &epochs))?;
+        let response = self
+            .file
+            .run_read_transaction(|table| load_statement_store(&mut Store(table), &epochs))?;
         self.events.send_input(Input::StatementsStored(response));
         Ok(())
     }

@@ -203,6 +203,13 @@ impl PagedFile {
         self.write_pages(align_down(offset), &buffer)
     }
 
+    /// Whether the disk, and not only the page cache, has `expected_bytes` at `offset`.
+    pub fn is_durable(&self, offset: u64, expected_bytes: &[u8]) -> Result<bool, StorageError> {
+        self.sync()?;
+        self.discard_cached_pages();
+        Ok(self.read(offset, expected_bytes.len())? == expected_bytes)
+    }
+
     pub fn allocate(&self, offset: u64, length: u64) -> Result<(), StorageError> {
         rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)
             .context("preallocate", &self.path)

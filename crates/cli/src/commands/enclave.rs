@@ -8,7 +8,7 @@ use anyhow::Context;
 use nuvale_enclave::{ProcessError, ProcessOptions, format_version, run_process};
 
 use super::node::NodeLocation;
-use crate::exit::ClassifyError;
+use crate::exit::{ClassifyError, UnavailableError};
 
 /// Run a node's enclave as a service of its own
 ///
@@ -57,6 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         no_direct_io,
     };
     match run_process(&options) {
+        Err(error) if error.is_out_of_space() => Err(UnavailableError(error.into()).into()),
         Err(error @ ProcessError::Io { .. }) => Err(error.into()),
         outcome => outcome.or_usage_error(),
     }

@@ -282,3 +282,24 @@ async fn a_start_without_enough_threads_ends_with_an_error() {
         node.expect_error(1, "error: ").await;
     }
 }
+
+#[tokio::test]
+async fn a_node_that_restarts_on_a_full_disk_serves_reads() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "needs the vote of node 0").await;
+    let read = "read --node 0 --count 1 --min-size 1 --timeout 60s";
+    cluster.invoke_as_auditor(read).read_json().await;
+    // R1: a node serves reads only after a commit, which needs a quorum that can write.
+    cluster.start_node(NodeId(3)).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    let fault_file = prepare_fault(&mut cluster, "TEST_FULL_DISK_FILE");
+    fs::write(&fault_file, "").unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.wait_for_log(NodeId(0), "the disk is full").await;
+    cluster.invoke_as_auditor(read).read_json().await;
+    fs::remove_file(fault_file).unwrap();
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "needs it again").await;
+}

@@ -226,7 +226,13 @@ impl SegmentDirectory {
             if !self.tiers.is_evicted(FileId::Segment(segment)) {
                 let bytes = run.iter().map(|it| &it.encoded[..]).collect::<Vec<_>>().concat();
                 let segment = self.open_for_writing(segment)?;
-                segment.overwrite(byte.into(), &bytes, MediaErrorPolicy::Fail)?;
+                match segment.overwrite(byte.into(), &bytes, MediaErrorPolicy::Fail) {
+                    // An overwrite needs space on a copy-on-write file system.
+                    Err(error)
+                        if error.is_out_of_space()
+                            && segment.is_durable(byte.into(), &bytes)? => {}
+                    result => result?,
+                }
             }
         }
         Ok(())

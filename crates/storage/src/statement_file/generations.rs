@@ -14,9 +14,10 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::encoding::{decode, encode};
+use redb::backends::InMemoryBackend;
 use redb::{
-    AccessGuard, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
-    TableError,
+    AccessGuard, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend,
+    TableDefinition, TableError,
 };
 
 use super::active_file::ActiveFile;
@@ -100,9 +101,23 @@ impl Generations {
             fs::rename(active_path, &sealed_path)?;
             sealed_paths.push(sealed_path);
         }
-        let file = ActiveFile::open(active_path)?;
+        Self::from_backend(ActiveFile::open(active_path)?, sealed_paths)
+    }
+
+    /// Reads the active file like a sealed one, and so writes to no file.
+    pub fn open_read_only(active_path: &Path) -> Result<Self, redb::Error> {
+        let mut paths = list_sealed_paths(active_path).map_err(io::Error::other)?;
+        let metadata = file::find_metadata(active_path).map_err(io::Error::other)?;
+        paths.extend(metadata.filter(|it| it.len() > 0).map(|_| active_path.to_owned()));
+        Self::from_backend(InMemoryBackend::new(), paths)
+    }
+
+    fn from_backend(
+        backend: impl StorageBackend,
+        sealed_paths: Vec<PathBuf>,
+    ) -> Result<Self, redb::Error> {
         let database =
-            Database::builder().set_cache_size(ACTIVE_CACHE_BYTES).create_with_backend(file)?;
+            Database::builder().set_cache_size(ACTIVE_CACHE_BYTES).create_with_backend(backend)?;
         let (transaction, mut gaps) = (begin_write(&database)?, BTreeMap::new());
         transaction.open_table(ENTRIES)?;
         for stored in transaction.open_table(GAPS)?.iter()? {

@@ -104,16 +104,33 @@ impl StatementFile {
         }
     }
 
+    /// Like [`StatementFile::run_transaction`] for a `body` that changes nothing. Needs no free space.
+    pub fn run_read_transaction<T>(
+        &mut self,
+        mut body: impl FnMut(&mut StatementTable) -> T,
+    ) -> Result<T, StorageError> {
+        match self.run_transaction(&mut body) {
+            Err(error) if error.is_out_of_space() => self.read_without_writes(body).ok_or(error),
+            result => result,
+        }
+    }
+
+    fn read_without_writes<T>(&self, body: impl FnOnce(&mut StatementTable) -> T) -> Option<T> {
+        let mut table = self.open_table(Generations::open_read_only).ok()?;
+        let output = body(&mut table);
+        table.error.take().is_none().then_some(output)
+    }
+
     fn try_transaction<T>(
         &mut self,
         body: &mut impl FnMut(&mut StatementTable) -> T,
     ) -> Result<T, redb::Error> {
-        let mut table = self.table.take().map_or_else(|| self.open_table(), Ok)?;
+        let mut table = self.table.take().map_or_else(|| self.open_table(Generations::open), Ok)?;
         if table.journal.get_length() >= MAX_JOURNAL_BYTES {
             table.merge_journal()?;
             // Opening seals the active file if it is now full.
             drop(table);
-            table = self.open_table()?;
+            table = self.open_table(Generations::open)?;
         }
         let output = body(&mut table);
         table.error.take().map_or(Ok(()), Err)?;
@@ -122,14 +139,17 @@ impl StatementFile {
         Ok(output)
     }
 
-    fn open_table(&self) -> Result<StatementTable, redb::Error> {
+    fn open_table(
+        &self,
+        open_generations: fn(&Path) -> Result<Generations, redb::Error>,
+    ) -> Result<StatementTable, redb::Error> {
         let mut journal = Journal::open(&self.active_path.with_extension("journal"))?;
         // The journal continues the active file, and is inconsistent with any earlier state.
         if !self.active_path.try_exists()? {
             journal.remove_entries()?;
         }
         let active_path = self.active_path.clone();
-        let generations = Isolated::create(move || Generations::open(&active_path))?;
+        let generations = Isolated::create(move || open_generations(&active_path))?;
         file::sync_parent(&self.active_path).map_err(io::Error::other)?;
         Ok(StatementTable {
             journal,

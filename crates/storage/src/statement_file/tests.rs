@@ -329,3 +329,21 @@ fn a_page_that_is_its_own_child_counts_as_damage() {
     let merged = store.file.run_transaction(|table| table.merge_journal()).unwrap();
     assert!(is_damage(&merged.unwrap_err()));
 }
+
+#[test]
+fn a_read_without_writes_finds_the_entries_of_every_file() {
+    let mut store = Store::new();
+    store.set_value(&[1], Some(VALUE));
+    store.set_value(&[2], Some(VALUE));
+    store.seal_active_file();
+    store.set_value(&[2], None);
+    store.set_value(&[3], Some(VALUE));
+    store.merge_journal();
+    store.set_value(&[4], Some(VALUE));
+    store.close_files();
+    let expected_bytes = fs::read(&store.file.active_path).unwrap();
+    let find_keys =
+        |table: &mut StatementTable| [1, 2, 3, 4].map(|key| table.get_value(&[key]).is_some());
+    assert_eq!(store.file.read_without_writes(find_keys), Some([true, false, true, true]));
+    assert!(fs::read(&store.file.active_path).unwrap() == expected_bytes);
+}

@@ -138,3 +138,11 @@ fn opening_for_an_export_needs_no_space() {
     history.assert_matches(&TestNode::open(directory.path(), options).storage.ledger);
     assert!(!directory.path().join("log.end").exists());
 }
+
+#[test]
+fn a_start_on_a_full_copy_on_write_disk_serves_reads() {
+    let (history, directory) = (History::with_blocks(40), tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    let options = StorageOptions { page_io: Arc::new(FullCopyOnWriteDisk), ..build_options() };
+    history.assert_matches(&TestNode::open(directory.path(), options).storage.ledger);
+}
