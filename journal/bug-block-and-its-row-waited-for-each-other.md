@@ -16,3 +16,9 @@ Deleting `index/` automatically would be less code. It sets aside everything aft
 **Cost.** Such blocks are fetched twice. The rebuild keeps about 200 bytes per row in memory.
 
 **Test.** `blocks_are_repaired_although_their_rows_are_damaged_too` in `crates/storage/tests/storage/known_damage.rs`.
+
+## Adjacent blocks, and a second table
+
+That first limit left adjacent blocks damaged for good. But a block's offset matters only to intact rows: damaged ones are derived again from wherever it is written. So the node now searches for the last intact
+submission up to the block's checkpoint, without the table of positions. If the block has that submission, its row gives the offset. Otherwise no intact row refers to the block, and it takes the first range that fits.
+The leaves are read only if two submissions of the block have one member, sequence number, entry count and length. The test has two more faults.

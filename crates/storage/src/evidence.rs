@@ -1,6 +1,9 @@
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use nuvale_types::{EpochChain, Evidence, VerifiedEvidence};
+use parking_lot::Mutex;
 
 use crate::error::IoContext;
 use crate::{StorageError, file};
@@ -9,6 +12,9 @@ const EVIDENCE_MAGIC: [u8; 8] = *b"NUVALEVD";
 const EVIDENCE_DIRECTORY: &str = "evidence";
 const EVIDENCE_EXTENSION: &str = "evidence";
 
+/// The content of each stored file, with which the scrubber compares it.
+pub(crate) type EvidenceFiles = Arc<Mutex<BTreeMap<PathBuf, Vec<u8>>>>;
+
 /// Keeps evidence forever, one file each.
 ///
 /// A broken enclave can sign any number of conflicts, so only the first evidence of each epoch,
@@ -16,10 +22,15 @@ const EVIDENCE_EXTENSION: &str = "evidence";
 pub struct EvidenceStore {
     directory: PathBuf,
     stored: Vec<VerifiedEvidence>,
+    files: EvidenceFiles,
 }
 
 impl EvidenceStore {
-    pub(crate) fn open(data_directory: &Path, epochs: &EpochChain) -> Result<Self, StorageError> {
+    pub(crate) fn open(
+        data_directory: &Path,
+        epochs: &EpochChain,
+        files: EvidenceFiles,
+    ) -> Result<Self, StorageError> {
         let directory = data_directory.join(EVIDENCE_DIRECTORY);
         file::create_directory(&directory)?;
         let mut stored = Vec::new();
@@ -29,11 +40,14 @@ impl EvidenceStore {
                 evidence.verify(committee).ok()
             });
             match verified {
-                Some(evidence) => stored.push(evidence),
+                Some(evidence) => {
+                    files.lock().insert(path, file::encode_envelope(EVIDENCE_MAGIC, &*evidence));
+                    stored.push(evidence);
+                }
                 None => tracing::warn!(?path, "ignoring evidence: damaged or of an unknown epoch"),
             }
         }
-        Ok(Self { directory, stored })
+        Ok(Self { directory, stored, files })
     }
 
     /// Stores `evidence` durably. Returns false if its epoch, node and kind are already stored.
@@ -45,7 +59,9 @@ impl EvidenceStore {
         }
         let name = format!("epoch-{epoch}-node-{node_id}-kind-{}.{EVIDENCE_EXTENSION}", kind as u8);
         let bytes = file::encode_envelope(EVIDENCE_MAGIC, &**evidence);
-        file::write_atomically(&self.directory.join(name), &bytes)?;
+        let path = self.directory.join(name);
+        file::write_atomically(&path, &bytes)?;
+        self.files.lock().insert(path, bytes);
         self.stored.push(evidence.clone());
         Ok(true)
     }

@@ -247,6 +247,20 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
     sync_parent(path)
 }
 
+/// Writes `path` again unless the disk has `expected_bytes` there. Returns whether it was damaged.
+pub(crate) fn restore_content(path: &Path, expected_bytes: &[u8]) -> Result<bool, StorageError> {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = File::open(path) {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+    }
+    if find_envelope_file(path)?.is_some_and(|bytes| bytes == expected_bytes) {
+        return Ok(false);
+    }
+    tracing::error!(?path, "a file is damaged or missing: writing it again");
+    path.parent().map_or(Ok(()), create_directory)?;
+    write_atomically(path, expected_bytes).map(|()| true)
+}
+
 /// Returns `magic`, the format version, `value`, and the checksum of those three.
 pub(crate) fn encode_envelope(magic: [u8; 8], value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = encode(&(magic, STORAGE_VERSION, value));

@@ -17,7 +17,8 @@ use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, Snapshot
 use nuvale_types::Committee;
 
 pub use snapshot_file::install_join_snapshot;
-use snapshot_file::{list_snapshot_paths, load_join_snapshots};
+use snapshot_file::load_join_snapshots;
+pub(crate) use snapshot_file::{encode_snapshot_file, list_snapshot_paths};
 
 use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::layout::LogPart;

@@ -117,6 +117,7 @@ pub fn open_retaining_lock(
     layout::flatten_nested_directory(directory)?;
     let (store, history) = join::open_stores(directory, lock, genesis, options, on_durable)?;
     let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
-    let evidence = EvidenceStore::open(directory, recovered.state.epochs())?;
+    let evidence =
+        EvidenceStore::open(directory, recovered.state.epochs(), ledger.evidence_files.clone())?;
     Ok(Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history })
 }

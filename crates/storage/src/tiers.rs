@@ -51,6 +51,11 @@ impl Tiers {
         self.data_directory.is_some()
     }
 
+    /// Of the join snapshot that this part continues.
+    pub fn list_snapshot_paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.data_directory.iter().flat_map(|it| crate::join::list_snapshot_paths(it, self.part))
+    }
+
     pub fn get_archived_files(&self) -> Arc<FileSet> {
         self.archive.as_ref().map(|archive| archive.get_files()).unwrap_or_default()
     }

@@ -13,7 +13,7 @@ use crate::{LogItem, LogOffset, LogReader, StorageError, file};
 const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALJOI";
 
 /// Two copies, because the joined part cannot be replayed without one.
-pub(super) fn list_snapshot_paths(data_directory: &Path, part: LogPart) -> [PathBuf; 2] {
+pub(crate) fn list_snapshot_paths(data_directory: &Path, part: LogPart) -> [PathBuf; 2] {
     ["", LOG_DIRECTORY]
         .map(|directory| data_directory.join(directory).join(part.get_snapshot_name()))
 }
@@ -28,13 +28,17 @@ pub fn install_join_snapshot(
     write_join_snapshot(data_directory, last_part.get_successor(), snapshot)
 }
 
+pub(crate) fn encode_snapshot_file(snapshot: &JoinSnapshot) -> Vec<u8> {
+    file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode())
+}
+
 fn write_join_snapshot(
     data_directory: &Path,
     part: LogPart,
     snapshot: &JoinSnapshot,
 ) -> Result<(), StorageError> {
     file::create_directory(&data_directory.join(LOG_DIRECTORY))?;
-    let bytes = file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode());
+    let bytes = encode_snapshot_file(snapshot);
     let is_intact = |path: &PathBuf| file::read_envelope_file(path).is_ok_and(|it| it == bytes);
     let paths = list_snapshot_paths(data_directory, part);
     for path in paths.iter().filter(|path| !is_intact(path)) {

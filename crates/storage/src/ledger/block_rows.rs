@@ -14,7 +14,7 @@ use nuvale_types::{Digest, Height};
 
 use super::Ledger;
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption, StopSignal};
-use crate::index::{BlockRow, PageRun, TableId};
+use crate::index::{BlockRow, PageRun, SubmissionRow, TableId};
 use crate::log::{RECORD_HEADER_BYTES, RecordContent, locate_batches};
 use crate::{Damage, Extent, LogItem, LogOffset, LogScanner, StorageError};
 
@@ -22,11 +22,11 @@ use crate::{Damage, Extent, LogItem, LogOffset, LogScanner, StorageError};
 #[derive(Clone, Copy)]
 enum Location {
     Intact(LogOffset),
-    /// Holds unless an earlier block has appended the same submission.
+    /// Holds unless the row is of an earlier block.
     Derived(LogOffset),
-    /// No row of another table refers to the block, so any offset between its neighbors will do.
+    /// No intact row of another table refers to the block, so any offset between its neighbors will do.
     Unreferenced,
-    /// Those tables are damaged too.
+    /// The rows that would tell are unavailable.
     Unknown,
 }
 
@@ -250,26 +250,65 @@ impl Ledger {
         true
     }
 
-    /// Looks in `block` for the last submission that its checkpoint covers.
+    /// Looks in `block` for the last submission with an intact row that its checkpoint covers. The damaged
+    /// rows are derived again from wherever the block is written.
     fn derive_location(&self, block: &FullBlock) -> Result<Location, StorageError> {
-        let (leaves, reader) = (TableId::Tree { level: 0 }, self.get_reader());
-        let (stored, size) = (self.get_rows(leaves), block.block.header.checkpoint.size);
-        // The last leaf may be a configuration record, which is in no submission.
-        let positions = size.saturating_sub(2).max(stored.start)..size.min(stored.end);
-        let rows =
-            if positions.is_empty() { Vec::new() } else { reader.find_submissions(positions)? };
-        let Some(row) = rows.last() else { return Ok(Location::Unreferenced) };
-        let leaf_hashes: Vec<Digest> =
-            reader.read_rows(leaves, row.first_position.0..row.get_end_position())?;
+        let size = block.block.header.checkpoint.size;
+        let Some(row) = self.find_last_intact_submission(size)? else {
+            return Ok(Location::Unreferenced);
+        };
         let batch_offsets = locate_batches(block, LogOffset { byte: 0, ..row.extent.offset });
-        let byte = block.batches.iter().zip(batch_offsets).find_map(|(batch, batch_offset)| {
-            let index =
-                batch.submissions().iter().position(|it| it.leaf_hashes() == leaf_hashes)?;
-            let offset = batch_offset.advance(batch.iter_submission_offsets().nth(index)?);
-            row.extent.offset.byte.checked_sub(offset.byte)
-        });
+        let mut candidates = Vec::new();
+        for (batch, batch_offset) in block.batches.iter().zip(batch_offsets) {
+            let submissions = batch.submissions().iter().zip(batch.iter_submission_offsets());
+            let matching = submissions.filter(|(it, _)| {
+                (it.stream().member_id, it.first_sequence(), it.entry_count())
+                    == (row.member_id, row.first_sequence.0, row.entry_count.into())
+                    && it.encoded().len() == row.extent.length as usize
+            });
+            candidates.extend(matching.map(|(it, offset)| (it, batch_offset.advance(offset))));
+        }
+        // A row names no stream, so only the leaves tell such submissions apart.
+        if candidates.iter().any(|(it, _)| it.leaf_hashes() != candidates[0].0.leaf_hashes()) {
+            let positions = row.first_position.0..row.get_end_position();
+            let leaf_hashes: Vec<Digest> =
+                self.get_reader().read_rows(TableId::Tree { level: 0 }, positions)?;
+            candidates.retain(|(it, _)| it.leaf_hashes() == leaf_hashes);
+        }
+        let byte = candidates
+            .first()
+            .and_then(|(_, offset)| row.extent.offset.byte.checked_sub(offset.byte));
         Ok(byte.map_or(Location::Unreferenced, |byte| {
             Location::Derived(LogOffset { byte, ..row.extent.offset })
         }))
+    }
+
+    /// A binary search among the first `size` leaves that skips damaged pages.
+    fn find_last_intact_submission(
+        &self,
+        size: u64,
+    ) -> Result<Option<SubmissionRow>, StorageError> {
+        let (id, mut found) = (TableId::Submissions, None);
+        let mut rows = self.get_rows(id);
+        let (first_row, rows_per_page) = (rows.start, id.get_rows_per_page());
+        while !rows.is_empty() {
+            let middle = rows.start.midpoint(rows.end);
+            let mut index = middle;
+            let intact = loop {
+                let page_start = index - (index - first_row) % rows_per_page;
+                match self.get_reader().read_row::<SubmissionRow>(id, index) {
+                    Err(StorageError::DamagedIndex { .. }) if page_start <= rows.start => {
+                        break None;
+                    }
+                    Err(StorageError::DamagedIndex { .. }) => index = page_start - 1,
+                    result => break Some(result?),
+                }
+            };
+            match intact {
+                Some(row) if row.get_end_position() > size => rows.end = index,
+                _ => (found, rows.start) = (intact.or(found), middle + 1),
+            }
+        }
+        Ok(found)
     }
 }

@@ -53,6 +53,7 @@ pub use times::BlockSpan;
 pub use verifier::{CopyVerifier, VerificationError, VerificationProgress};
 pub use writer::LedgerWriter;
 
+use crate::evidence::EvidenceFiles;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles, TableId};
 use crate::log::{Log, LogOffset};
@@ -91,6 +92,7 @@ pub struct Ledger {
     repair_list: Mutex<RepairList>,
     /// Orders the writes of `repair_list`.
     pending_repairs_lock: Mutex<()>,
+    pub(crate) evidence_files: EvidenceFiles,
     /// Without the fields that `get_status` takes from elsewhere.
     status: Mutex<StorageStatus>,
 }
@@ -122,6 +124,7 @@ impl Ledger {
             block_summaries: Mutex::default(),
             repair_list: Mutex::default(),
             pending_repairs_lock: Mutex::default(),
+            evidence_files: EvidenceFiles::default(),
             status: Mutex::default(),
         }
     }

@@ -2,6 +2,7 @@
 //! check of the disk.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,9 @@ use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use crate::archive::Archive;
+use crate::file::restore_content;
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
+use crate::join::encode_snapshot_file;
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
 
@@ -118,6 +121,7 @@ impl Scrubber<'_> {
     /// Fails only with [`Interruption::Stopped`].
     fn run_pass(&self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
         let (ledger, tiers) = (self.ledger, self.ledger.tiers());
+        self.check_retained_files()?;
         let files = self.skip_failure(self.list_files())?.unwrap_or_default();
         let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file).ok()?).sum();
         let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
@@ -138,6 +142,21 @@ impl Scrubber<'_> {
         (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
         drop(status);
         self.stop.sleep(self.pause)
+    }
+
+    /// Restores the evidence files and the copies of the join snapshot, whose content is in memory.
+    fn check_retained_files(&self) -> Result<(), Interruption> {
+        let check_file = |path: &Path, bytes: &[u8]| {
+            let was_damaged =
+                self.skip_failure(restore_content(path, bytes).map_err(Into::into))?;
+            self.ledger.status.lock().found_damage_total += u64::from(was_damaged == Some(true));
+            Ok(())
+        };
+        let evidence_files = self.ledger.evidence_files.lock().clone();
+        evidence_files.iter().try_for_each(|(path, bytes)| check_file(path, bytes))?;
+        let Some(history) = &self.ledger.history else { return Ok(()) };
+        let bytes = encode_snapshot_file(&history.snapshot);
+        self.ledger.tiers().list_snapshot_paths().try_for_each(|path| check_file(&path, &bytes))
     }
 
     /// The files that should be local. The tables come first, because a segment's repair uses them.

@@ -1,5 +1,5 @@
-//! Records how far the log was durable at the last start or clean stop. Without that, a log that has
-//! lost its last records looks like a shorter, intact one.
+//! Records how far the log was durable at the last start, clean stop or 1,024th segment. Without that, a
+//! log that has lost its last records looks like a shorter, intact one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -11,7 +11,7 @@ use nuvale_types::LedgerId;
 use rustix::fs::OFlags;
 
 use super::salvage::salvage_log_id;
-use super::{DamageCause, LogOffset, RawRecord};
+use super::{DamageCause, LogOffset, RawRecord, read_end_file};
 use crate::archive::{Archive, ArchiveWriter, Manifest};
 use crate::disk::{Disk, MediaErrorPolicy, PagedFile};
 use crate::error::IoContext;
@@ -23,8 +23,8 @@ use crate::{StorageError, StorageOptions, file};
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
 const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
 /// A start takes this many missing files after a segment as the end of the log, and lists no
-/// directory. Before a longer gap, that segment is sealed, and the start then lists the directory.
-const PROBED_SEGMENT_COUNT: u32 = 1024;
+/// directory. `log.end` is written once per this many segments, so it shows a longer gap.
+pub(super) const PROBED_SEGMENT_COUNT: u32 = 1024;
 const DAMAGED_DIRECTORY: &str = "damaged";
 const LOSS_MARKER_NAME: &str = "lost-records.txt";
 
@@ -138,7 +138,10 @@ impl SegmentDirectory {
                 index += 1;
                 indexes.extend(self.is_local(index)?.then_some(index));
             }
-            return Ok(indexes);
+            let recorded = read_end_file(&self.tiers)?;
+            if recorded.is_none_or(|end| end.offset.segment <= indexes[indexes.len() - 1]) {
+                return Ok(indexes);
+            }
         }
         Ok(self.list_segments()?.into_iter().filter(|index| *index >= first).collect())
     }
@@ -308,5 +311,22 @@ impl SegmentDirectory {
     fn prepare_damaged_file(&self, name: &str) -> Result<PathBuf, StorageError> {
         let path = self.tiers.get_path(format!("{DAMAGED_DIRECTORY}/{name}"));
         file::create_directory(path.parent().expect("the path has a directory")).map(|()| path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::write_end_file;
+
+    #[test]
+    fn segments_after_a_gap_of_any_length_are_listed() {
+        let (root, options) = (tempfile::tempdir().unwrap(), StorageOptions::default());
+        let (directory, _) =
+            SegmentDirectory::open(root.path(), LogPart::First, LedgerId::ZERO, &options).unwrap();
+        let indexes = [PROBED_SEGMENT_COUNT, 3 * PROBED_SEGMENT_COUNT];
+        indexes.iter().for_each(|index| drop(directory.open_for_writing(*index).unwrap()));
+        write_end_file(&directory, LogOffset::from_segment(indexes[1])).unwrap();
+        assert_eq!(directory.list_segments_from(indexes[0]).unwrap(), indexes);
     }
 }

@@ -6,7 +6,9 @@ use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
 
 use super::preallocator::Preallocator;
-use super::{Extent, Log, LogOffset, RecordContent};
+use super::segment::PROBED_SEGMENT_COUNT;
+use super::{Extent, Log, LogOffset, RecordContent, write_end_file};
+use crate::space::ignore_full_disk;
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
 
@@ -113,8 +115,12 @@ fn write_appends(
         }
         let end = log.space.retry_write(|| appender.flush())?;
         drop(appender);
+        let previous_end = log.get_durable_end();
         log.set_durable_end(end);
         on_durable(Ok(record_count));
+        if end.segment / PROBED_SEGMENT_COUNT > previous_end.segment / PROBED_SEGMENT_COUNT {
+            ignore_full_disk(write_end_file(&log.segments, end))?;
+        }
         preallocator.handle_write(end, written_bytes);
     }
 }

@@ -85,3 +85,20 @@ fn only_the_owner_may_enter_a_new_directory() {
     let _node = TestNode::open(&directory, build_options());
     assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
 }
+
+#[test]
+fn the_scrubber_restores_a_damaged_evidence_file() {
+    let directory = tempdir().unwrap();
+    TestNode::open(directory.path(), build_options())
+        .storage
+        .evidence
+        .insert(&build_evidence(0, 1))
+        .unwrap();
+    let mut node = TestNode::open(directory.path(), enable_scrubber(build_options()));
+    node.storage.evidence.insert(&build_evidence(1, 1)).unwrap();
+    let entries = Vec::from_iter(fs::read_dir(directory.path().join("evidence")).unwrap());
+    entries.into_iter().for_each(|entry| flip_bit(&entry.unwrap().path(), 20));
+    wait_until("both files are intact", || {
+        nuvale_storage::read_stored_evidence(directory.path()).is_ok_and(|it| it.len() == 2)
+    });
+}

@@ -292,6 +292,19 @@ fn the_snapshot_needs_one_intact_copy_and_an_unfinished_installation_changes_not
 }
 
 #[test]
+fn the_scrubber_restores_both_copies_of_the_snapshot() {
+    let (history, directory) = (History::with_blocks(12), tempdir().unwrap());
+    let _node = join(&history, 10, directory.path(), enable_scrubber(build_options()));
+    let copies = ["join.snapshot", "log/join.snapshot"].map(|name| directory.path().join(name));
+    let expected = fs::read(&copies[0]).unwrap();
+    flip_bit(&copies[0], 100);
+    fs::remove_file(&copies[1]).unwrap();
+    wait_until("both copies are intact", || {
+        copies.iter().all(|copy| fs::read(copy).is_ok_and(|bytes| bytes == expected))
+    });
+}
+
+#[test]
 fn a_lost_snapshot_is_derived_from_the_complete_history() {
     let history = build_history();
     for commit_count in [17, 41, 290] {

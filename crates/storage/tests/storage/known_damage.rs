@@ -109,6 +109,16 @@ fn damaged_certificate_fails_the_read_and_is_repaired() {
     repair_known_damage(directory.path(), &node, &history);
 }
 
+/// Overwrites blocks whose submissions are on the first two pages of their table, and damages the first page of `table_name`.
+fn damage_adjacent_blocks(directory: &Path, table_name: &str) {
+    for block in &find_records(directory, RecordKind::Block)[2..36] {
+        let offset = block.extent.offset;
+        let bytes = vec![0xff; block.extent.length as usize + 16];
+        overwrite_bytes(&get_segment_path(directory, offset.segment), offset.byte.into(), &bytes);
+    }
+    flip_bit(&directory.join(format!("index/{table_name}.table")), 20);
+}
+
 #[test]
 fn blocks_are_repaired_although_their_rows_are_damaged_too() {
     let mut history = History::with_blocks(30);
@@ -119,7 +129,7 @@ fn blocks_are_repaired_although_their_rows_are_damaged_too() {
     history.add_blocks(330);
     let original = tempdir().unwrap();
     history.write_to(original.path(), history.commits.len());
-    let faults: [fn(&Path); 3] = [
+    let faults: [fn(&Path); 5] = [
         |directory| (0..3).for_each(|it| fs::remove_file(get_segment_path(directory, it)).unwrap()),
         // The last block of the page, and the first one after it.
         |directory| {
@@ -130,6 +140,8 @@ fn blocks_are_repaired_although_their_rows_are_damaged_too() {
             damage_record(directory, &find_records(directory, RecordKind::Block)[3]);
             flip_bit(&directory.join("index/submissions.table"), 20);
         },
+        |directory| damage_adjacent_blocks(directory, "submissions"),
+        |directory| damage_adjacent_blocks(directory, "tree-00"),
     ];
     std::thread::scope(|scope| {
         for apply_fault in faults {
