@@ -271,6 +271,10 @@ impl BlockFetcher {
             true => self.unlinked_bytes + bytes,
             false => 0,
         };
+        // Each decoded entry has a leaf hash, which is several times the length of a short entry.
+        let submissions = full_block.batches.iter().flat_map(|batch| batch.submissions());
+        let hash_bytes: usize = submissions.map(|it| size_of_val(it.leaf_hashes())).sum();
+        self.transfer.memory_factor = self.transfer.memory_factor.max(1 + hash_bytes / bytes);
         self.uncommitted.push((sender, Arc::new(full_block)));
         Ok(())
     }
@@ -307,5 +311,51 @@ impl BlockFetcher {
         let blocks = self.uncommitted.drain(..).map(|(peer, it)| (peer, PageBlock::from(&*it)));
         self.transfer.rewind(self.tip.height.0 + 1, blocks);
         self.unlinked_bytes = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::fixtures::build_committee;
+    use nuvale_types::{MemberId, StreamId, StreamKey};
+
+    use super::*;
+    use crate::transfer::schedule::BUFFER_BYTES;
+
+    /// Returns the memory of the blocks that arrive while nothing takes them.
+    fn measure_buffered_bytes(payload: &str, entry_count: usize) -> usize {
+        let genesis = build_committee(4, 1);
+        let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(0) };
+        let commit =
+            ChainBuilder::new(genesis.clone()).commit_entries(stream, &vec![payload; entry_count]);
+        let block = PageBlock::from(&*commit.blocks[0].full_block);
+        let block_bytes = measure_item(&block) + entry_count * 32;
+        let mut fetcher = BlockFetcher::new(genesis.clone().into(), genesis.genesis_block(), None);
+        fetcher.accept_block(NodeId(1), block.clone()).unwrap();
+        let mut now = Duration::ZERO;
+        while let requests @ [_, ..] =
+            &fetcher.poll_requests(now, &[NodeId(1)], Height(1 << 30), None)[..]
+        {
+            now += Duration::from_millis(1);
+            for (peer, request) in requests {
+                let page = Page::from_items(*request, std::iter::repeat(block.clone()));
+                fetcher.handle_page(now, *peer, BlockPage { page, certificates: Vec::new() });
+            }
+        }
+        fetcher.transfer.received.iter().map(|it| it.items.len() * block_bytes).sum()
+    }
+
+    #[test]
+    fn the_buffer_counts_the_leaf_hashes_of_short_entries() {
+        for (payload_bytes, entry_count) in [(1, 1000), (500, 200)] {
+            let bytes = measure_buffered_bytes(&"x".repeat(payload_bytes), entry_count);
+            assert!(
+                (BUFFER_BYTES / 2..2 * BUFFER_BYTES).contains(&bytes),
+                "{payload_bytes}: {bytes}"
+            );
+        }
     }
 }

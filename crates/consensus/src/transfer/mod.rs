@@ -69,6 +69,8 @@ pub struct Transfer<Item> {
     received: Vec<ReceivedItems<Item>>,
     partial_items: BTreeMap<(u64, NodeId), PartialItem>,
     average_item_bytes: MovingAverage<8>,
+    /// How many times its length an item may occupy in memory, rounded down.
+    memory_factor: usize,
     /// Under a rate limit, no request is sent while this is negative.
     budget_bytes: f64,
     polled_at: Timestamp,
@@ -85,6 +87,7 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
             received: Vec::new(),
             partial_items: BTreeMap::new(),
             average_item_bytes: MovingAverage::default(),
+            memory_factor: 1,
             budget_bytes: 0.0,
             polled_at: Timestamp::ZERO,
         }

@@ -208,8 +208,8 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
             }
         }
         // Later items count half, so that those which a wrong size estimate placed far ahead block nothing.
-        let is_within_buffer =
-            gap.start == self.indexes.start || preceding_bytes.midpoint(total_bytes) < BUFFER_BYTES;
+        let is_within_buffer = gap.start == self.indexes.start
+            || preceding_bytes.midpoint(total_bytes) < BUFFER_BYTES / self.memory_factor;
         (gap, is_within_buffer)
     }
 

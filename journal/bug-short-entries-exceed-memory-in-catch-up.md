@@ -1,0 +1,15 @@
+# Catch-up on entries of 1 byte took a node above 1 GiB
+
+**Found by** an independent model tester of load.
+
+**How it showed.** A node that was 48 million entries behind peaked at 1,047 and 1,209 MiB. Its peers had 550 to 760 MiB.
+
+**Cause.** A transfer buffers 96 MiB of encoded blocks. An entry of 1 byte is 5 bytes there, and its decoded batch adds a leaf hash of 32, so the buffer took 710 MiB.
+
+**Fix.** A transfer of blocks divides its buffer by the highest ratio of memory to length among the authentic blocks that it has accepted, rounded down. That is 1 unless entries average under 28 bytes.
+
+**Rejected.** Counting the hashes in the pool of batches would evict batches that an honest origin has sent within its credit, which counts encoded bytes.
+
+**Cost.** After one block of such entries, that transfer requests as little as 14 MiB ahead, which allows 230 MB/s at a round trip of 60 ms.
+
+**Test.** `the_buffer_counts_the_leaf_hashes_of_short_entries` in `crates/consensus/src/transfer/blocks.rs`.
