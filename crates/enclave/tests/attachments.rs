@@ -59,6 +59,14 @@ fn a_conversion_keeps_the_counter_and_the_attachments_wherever_it_is_interrupted
 }
 
 #[test]
+fn the_activation_of_new_keys_keeps_the_attachments() {
+    let old = encode_ring_file(SECRET, &[(build_counter(1), b"a"), (build_counter(2), b"b")]);
+    let (directory, key) = (CounterDirectory::new(&old), derive_enclave_key(NodeId(1)));
+    nuvale_enclave::reset_counter(directory.0.path(), key.public_key(), || Ok(())).unwrap();
+    assert_eq!(directory.read_state(), (Counter::default(), vec![b"a".to_vec(), b"b".to_vec()]));
+}
+
+#[test]
 fn a_torn_attachment_takes_its_vote_with_it_for_good() {
     let votes = [(build_counter(1), &b"first"[..]), (build_counter(3), &[7; 10_000])];
     let mut bytes = encode_ring_file(SECRET, &votes);

@@ -42,8 +42,9 @@ pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
 pub use join::{HistoryWriter, install_join_snapshot};
 pub use ledger::{
-    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryStatus, Leaf, Ledger, LedgerReader,
-    LedgerWriter, MAX_READ_BLOCKS, StorageStatus, VerificationError, VerificationProgress,
+    BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
+    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, StorageStatus, VerificationError,
+    VerificationProgress,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

@@ -1,14 +1,11 @@
-//! Checks a whole local file, for the scrubber, the repairer, the archiver and an export.
+//! Checks a whole local file, for the scrubber, the repairer and the archiver.
 
-use std::ops::Range;
-
-use super::block_search::search_range;
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
 use super::{Ledger, PendingRepair};
 use crate::archive::FileSet;
 use crate::file::PAGE_BYTES;
 use crate::file_id::{FileId, get_file_pages};
-use crate::index::{SubmissionRow, TableId};
+use crate::index::TableId;
 use crate::{LogItem, LogOffset, LogScanner, StorageError};
 
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
@@ -89,59 +86,8 @@ impl Ledger {
         Ok(is_intact)
     }
 
-    /// Of this store's unarchived segments. After an error, all positions of the store count as damaged.
-    pub(super) fn list_damaged_positions(&self) -> Vec<Range<u64>> {
-        let files = self.list_unarchived_files();
-        let indexes = files.iter_files().filter_map(|file| file.as_segment());
-        match indexes.map(|index| self.find_damaged_positions(index)).collect::<Result<Vec<_>, _>>()
-        {
-            Ok(ranges) => ranges.concat(),
-            Err(error) => {
-                let start = self.history.as_ref().map_or(0, |history| history.get_size());
-                let positions = start..self.index.read().size();
-                tracing::warn!(%error, ?positions, "cannot locate damage, so these positions count as missing");
-                vec![positions]
-            }
-        }
-    }
-
-    /// Reads all of segment `index` only if it has no final seal or has known damage.
-    fn find_damaged_positions(&self, index: u32) -> Result<Vec<Range<u64>>, StorageError> {
-        let (file, mut ranges) = (FileId::Segment(index), Vec::new());
-        let length = self.tiers().find_local_bytes(file)?.unwrap_or(0);
-        let file_end = LogOffset { segment: index, byte: length.try_into().unwrap_or(0) };
-        // A concurrent repair lists a segment before it writes the seal, so the seal is read first.
-        if self.log.segments.has_final_seal(file_end)? {
-            let is_listed = self.repair_list.lock().contains_file(file);
-            if !is_listed && !self.has_queued_block(index)? {
-                return Ok(ranges);
-            }
-        }
-        for item in self.scan_segment(index, self.get_checkable_end()) {
-            if let LogItem::Damage(damage) = item? {
-                let end = LogOffset { byte: damage.end.unwrap_or(u32::MAX), ..damage.start };
-                ranges.push(self.find_positions_within(damage.start..end)?);
-            }
-        }
-        Ok(ranges)
-    }
-
-    /// The positions of the committed submissions that start within `offsets`.
-    fn find_positions_within(&self, offsets: Range<LogOffset>) -> Result<Range<u64>, StorageError> {
-        let read_row = |row| self.get_reader().read_row::<SubmissionRow>(TableId::Submissions, row);
-        let find_row = |offset| {
-            let rows = self.get_rows(TableId::Submissions);
-            search_range(rows, |row| Ok(read_row(row)?.extent.offset >= offset))
-        };
-        let rows = find_row(offsets.start)?..find_row(offsets.end)?;
-        if rows.is_empty() {
-            return Ok(0..0);
-        }
-        Ok(read_row(rows.start)?.first_position.0..read_row(rows.end - 1)?.get_end_position())
-    }
-
     /// Scans segment `index`, and stops at `end`, up to which the log is durable.
-    fn scan_segment(&self, index: u32, end: LogOffset) -> LogScanner {
+    pub(super) fn scan_segment(&self, index: u32, end: LogOffset) -> LogScanner {
         LogScanner::new(self.log.segments.clone(), LogOffset::from_segment(index))
             .stop_at(end.min(LogOffset::from_segment(index + 1)))
             .with_durable_end(end)

@@ -35,15 +35,6 @@ impl Ledger {
         self.history.as_ref().map(History::get_status)
     }
 
-    /// The positions that the node has yet to fetch, or has lost to a missing or truncated local segment
-    /// or to known damage. The ranges may overlap. Reads the end of every unarchived segment.
-    pub fn list_missing_positions(&self) -> Vec<Range<u64>> {
-        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
-        let gaps = histories.map(|history| history.ledger.index.read().size()..history.get_size());
-        let damaged = self.iter_stores().flat_map(Self::list_damaged_positions);
-        gaps.chain(damaged).filter(|gap| !gap.is_empty()).collect()
-    }
-
     /// This store, and then each earlier one.
     pub(super) fn iter_stores(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |store| Some(&store.history.as_ref()?.ledger))

@@ -5,6 +5,7 @@ mod copies;
 mod discovery;
 mod identity;
 mod known_issues;
+mod missing_positions;
 mod outage;
 mod transfers;
 

@@ -273,7 +273,9 @@ fn missing_positions_include_lost_segments_and_known_damage() {
             if has_repair_started {
                 wait_until("blocks are queued", || ledger.get_status().damaged_block_count > 0);
             }
-            let actual = Vec::from_iter(ledger.list_missing_positions().into_iter().flatten());
+            let actual = Vec::from_iter(
+                ledger.list_missing_positions(Default::default()).into_iter().flatten(),
+            );
             let is_unreadable = |position: &u64| {
                 ledger.get_reader().read_leaves(*position..position + 1, 1, |_, _| true).is_err()
             };
@@ -282,4 +284,21 @@ fn missing_positions_include_lost_segments_and_known_damage() {
             assert_eq!(actual, expected);
         }
     }
+}
+
+#[test]
+fn missing_positions_include_damage_that_nothing_has_read() {
+    let (_, directory) = write_long_history();
+    let extent = find_records(directory.path(), RecordKind::Block)[9].extent;
+    let zeros = vec![0; extent.length as usize];
+    overwrite_bytes(&get_segment_path(directory.path(), 0), extent.offset.byte.into(), &zeros);
+    let node = TestNode::open(directory.path(), build_options());
+    let ledger = &node.storage.ledger;
+    let actual = ledger.list_missing_positions(Default::default());
+    let is_unreadable = |position: &u64| {
+        ledger.get_reader().read_leaves(*position..position + 1, 1, |_, _| true).is_err()
+    };
+    let expected = Vec::from_iter((0..node.get_size()).filter(is_unreadable));
+    assert!(!expected.is_empty());
+    assert_eq!(Vec::from_iter(actual.into_iter().flatten()), expected);
 }

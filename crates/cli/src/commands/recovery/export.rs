@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -9,14 +10,17 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_operator_rules::{ReportKind, check_counter};
-use nuvale_storage::{Ledger, LogReader, Storage, StorageOptions, get_dirty_marker_file};
-use nuvale_types::{Committee, Epoch, Height};
+use nuvale_storage::{
+    HistoryScan, Ledger, LogReader, Storage, StorageOptions, get_dirty_marker_file,
+};
+use nuvale_types::{Committee, Epoch, Height, NodeId};
 
 use super::counter::load_counter;
+use super::history::format_ranges;
 use super::report::SurvivorReport;
 use crate::commands::node::NodeLocation;
 use crate::exit::ClassifyError;
-use crate::output::print_progress;
+use crate::output::{print_progress, start_progress_counter};
 
 /// The most batch bytes in a report's committed blocks.
 const MAX_COMMITTED_BYTES: usize = 64 << 20;
@@ -34,10 +38,14 @@ pub struct ExportArguments {
     /// Do not read the counter. The plan must retire the node's keys
     #[arg(long)]
     ignore_counter: bool,
+    /// Do not read the segments that only the archive has. The report then lists their positions as missing
+    #[arg(long)]
+    skip_archive: bool,
 }
 
 pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
-    let ExportArguments { location, output, enclave_socket, ignore_counter } = arguments;
+    let ExportArguments { location, output, enclave_socket, ignore_counter, skip_archive } =
+        arguments;
     let (directory, node_id) = (location.get_directory(), location.node_id);
     let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
@@ -53,23 +61,12 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
-    if let Some(history) = ledger.find_history_status().filter(|history| !history.is_complete) {
-        print_progress(format_args!(
-            "warning: node {node_id} lacks history, so another survivor must have the first {} entries",
-            history.snapshot_size
-        ));
-    }
+    let missing_positions = scan_history(&ledger, node_id, !skip_archive);
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
-    let result = SurvivorReport::write(
-        output,
-        kind,
-        node_id,
-        &host_key,
-        &recovered,
-        &ledger.list_missing_positions(),
-    );
+    let result =
+        SurvivorReport::write(output, kind, node_id, &host_key, &recovered, &missing_positions);
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",
@@ -77,6 +74,21 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         state.tip().checkpoint.size,
     ));
     Ok(())
+}
+
+/// Returns the missing positions, and warns of them.
+fn scan_history(ledger: &Ledger, node_id: NodeId, reads_archive: bool) -> Vec<Range<u64>> {
+    let progress = start_progress_counter("bytes of history read");
+    let record_progress = &|byte_count| progress.inc(byte_count as u64);
+    let positions = ledger.list_missing_positions(HistoryScan { reads_archive, record_progress });
+    progress.finish_and_clear();
+    if !positions.is_empty() {
+        print_progress(format_args!(
+            "warning: node {node_id} lacks history, so another survivor must have positions {}",
+            format_ranges(&positions)
+        ));
+    }
+    positions
 }
 
 /// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.

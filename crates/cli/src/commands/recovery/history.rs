@@ -11,6 +11,11 @@ pub fn find_lost_positions(
     invert_ranges(gaps_by_node.flat_map(|gaps| invert_ranges(gaps, size)).collect(), size)
 }
 
+/// Formats nonempty `ranges` with inclusive ends.
+pub fn format_ranges(ranges: &[Range<u64>]) -> String {
+    Vec::from_iter(ranges.iter().map(|it| format!("{} to {}", it.start, it.end - 1))).join(", ")
+}
+
 /// The positions below `size` that are in none of `ranges`.
 fn invert_ranges(mut ranges: Vec<Range<u64>>, size: u64) -> Vec<Range<u64>> {
     ranges.retain(|range| !range.is_empty() && range.start < size);

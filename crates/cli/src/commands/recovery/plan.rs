@@ -12,7 +12,7 @@ use nuvale_operator_rules::{
 };
 use nuvale_types::{Committee, Configuration, Epoch, EpochChain, NodeId};
 
-use super::history::find_lost_positions;
+use super::history::{find_lost_positions, format_ranges};
 use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
@@ -82,7 +82,8 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     if let Some(loss) = survivors.describe_lost_history(&next, &lagging_survivors, size) {
         ensure!(
             arguments.accept_lost_history,
-            "{loss}; add the report of a node that has them, and keep that node, or pass --accept-lost-history"
+            "{loss}; add the report of a node that has them, and keep that node, or export again if an \
+             archive was skipped or unreachable, or pass --accept-lost-history"
         );
         print_progress(format_args!("warning: {loss}"));
     }
@@ -178,10 +179,8 @@ impl<'path> Survivors<'path> {
         };
         let lost =
             find_lost_positions(size, next.iter_all_nodes().filter_map(|node| list_gaps(node.id)));
-        let ranges =
-            Vec::from_iter(lost.iter().map(|it| format!("{} to {}", it.start, it.end - 1)));
         (!lost.is_empty())
-            .then(|| format!("no remaining node holds positions {}", ranges.join(", ")))
+            .then(|| format!("no remaining node holds positions {}", format_ranges(&lost)))
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
