@@ -17,11 +17,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
+    Commit, CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
 };
 use nuvale_types::{
-    Batch, BlockRef, Committee, Configuration, ConfigurationChange, ConfigurationRecord, Epoch,
-    EpochChain, Height, NodeId, RecoveryPlan,
+    Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
+    ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, NodeId, RecoveryPlan,
 };
 
 pub use self::error::RebuildError;
@@ -105,6 +105,27 @@ impl RebuiltChain {
     /// ends the epoch (C2) and the recovery cannot choose another configuration.
     pub fn find_pending_record(&self) -> Option<&Arc<ConfigurationRecord>> {
         self.uncertified.first()?.execution.seal.as_ref().map(|seal| &seal.record)
+    }
+
+    /// Commits the recovery block of `proof`, so that the next plan ends the following epoch at its
+    /// genesis block. Returns false, and changes nothing, unless that block is a child of this chain's tip.
+    ///
+    /// # Panics
+    /// If `proof` is not a verified proof that ends this chain's epoch.
+    pub fn apply_recovery_proof(&mut self, proof: &EpochProof) -> bool {
+        let header = &proof.certificate.header;
+        if !header.is_recovery() || header.prepared != self.get_tip() {
+            return false;
+        }
+        let full_block = Arc::new(FullBlock::from_recovery_proof(proof));
+        let ancestors: Vec<_> = self.uncertified.iter().map(|block| &block.execution).collect();
+        let execution = self.state.execute(&ancestors, &full_block.batches);
+        let recovery_block = Arc::new(ExecutedBlock { full_block, execution });
+        let blocks = self.uncertified.drain(..).rev().chain([recovery_block]).collect();
+        let certificate = Certificate::clone(&proof.certificate).verify(self.state.committee());
+        let certificate = certificate.expect("the proof is verified");
+        self.state.apply_commit(&Commit { blocks, certificate });
+        true
     }
 
     /// The plan that ends the epoch with the pending record, or else with `configuration`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
@@ -10,7 +11,7 @@ use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
 };
-use nuvale_types::{Committee, Configuration, Epoch, EpochChain, NodeId};
+use nuvale_types::{Committee, Configuration, Epoch, EpochChain, EpochProof, NodeId};
 
 use super::history::{find_lost_positions, format_ranges};
 use super::report::SurvivorReport;
@@ -32,6 +33,9 @@ pub struct PlanArguments {
     /// Plan although no remaining node holds some positions, whose entries then stay unreadable
     #[arg(long)]
     accept_lost_history: bool,
+    /// State that no member has a receipt of epoch N, which a pending change starts with too few survivors
+    #[arg(long, value_name = "N")]
+    confirm_empty_epoch: Option<u64>,
     #[command(flatten)]
     edits: Box<Edits>,
 }
@@ -51,18 +55,19 @@ struct Survivors<'path> {
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let mut known_epochs = arguments.cluster.load_epochs()?;
     let survivors = Survivors::read(&arguments.reports, &mut known_epochs)?;
-    let chain = survivors.rebuild_chain()?;
-    let committee = chain.epochs().current();
-    let next = select_configuration(&chain, &arguments.edits, &survivors)?;
-    let plan = chain.build_plan(next.clone());
+    let mut chain = survivors.rebuild_chain()?;
+    chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+    let (reported_committee, certified_size) =
+        (chain.epochs().current().clone(), chain.get_certified_size());
+    let next = select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
+    let (committee, plan) = (chain.epochs().current(), chain.build_plan(next.clone()));
     let survivor_count = survivors.reports.len();
     print_progress(format_args!(
         "{survivor_count} survivors, of whose reports {} may be false or incomplete; {} entries are \
          kept beyond the last certificate",
-        survivor_count - get_min_survivor_count(committee),
-        plan.header.prepared.checkpoint.size - chain.get_certified_size(),
+        survivor_count - get_min_survivor_count(&reported_committee),
+        plan.header.prepared.checkpoint.size - certified_size,
     ));
-    chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
     check_known_epochs(&plan, &known_epochs)?;
     let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
     if !lagging_survivors.is_empty() {
@@ -73,9 +78,6 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         ));
     }
     let next_committee = plan.validate(committee).context("the change is refused")?;
-    if chain.find_pending_record().is_some() {
-        survivors.check_pending_change(&next_committee)?;
-    }
     survivors.check_chain_holders(&next, &lagging_survivors)?;
     let snapshot_id = chain.compute_snapshot_id(&next_committee);
     let size = plan.header.prepared.checkpoint.size;
@@ -136,16 +138,11 @@ impl<'path> Survivors<'path> {
         Ok(survivors)
     }
 
-    /// C6: the epoch that a pending change starts may have acknowledged entries, so it needs survivors too.
-    fn check_pending_change(&self, next: &Committee) -> anyhow::Result<()> {
+    /// Counts the reports of the voters of `next`, the epoch that a pending change starts.
+    fn check_survivor_count(&self, next: &Committee) -> Result<(), RebuildError> {
         let actual = self.kinds.keys().filter(|node_id| next.get_voter(**node_id).is_ok()).count();
         let required = get_min_survivor_count(next);
-        ensure!(
-            actual >= required,
-            "among the voters of that change, {}; add the reports of all of them that exist",
-            RebuildError::TooFewSurvivors { actual, required }
-        );
-        Ok(())
+        (actual >= required).then_some(()).ok_or(RebuildError::TooFewSurvivors { actual, required })
     }
 
     /// A node that the plan removes cannot start, so it gives no other node its blocks or a snapshot.
@@ -205,22 +202,68 @@ impl<'path> Survivors<'path> {
     }
 }
 
+/// Advances `chain` by one epoch if an installed plan has completed a change with too few survivors.
 fn select_configuration(
-    chain: &RebuiltChain,
-    edits: &Edits,
+    chain: &mut RebuiltChain,
+    arguments: &PlanArguments,
     survivors: &Survivors<'_>,
+    known_epochs: &EpochChain,
 ) -> anyhow::Result<Configuration> {
-    if let Some(record) = chain.find_pending_record() {
-        print_progress(
-            "the rebuilt chain ends with a configuration change that may have committed, so this \
-             plan completes that change instead of the requested one; install it, start and stop \
-             the survivors, and recover again",
+    let reported = chain.epochs().current().clone();
+    if let Some(record) = chain.find_pending_record().cloned() {
+        let pending = &record.change.configuration;
+        let successor = chain.build_plan(pending.clone()).validate(&reported)?;
+        let Err(shortage) = survivors.check_survivor_count(&successor) else {
+            print_pending_notice("start and stop the survivors, and recover again");
+            return Ok(pending.clone());
+        };
+        let proof = known_epochs.proofs().get(reported.epoch().0 as usize);
+        check_empty_epoch(successor.epoch(), proof, arguments.confirm_empty_epoch, &shortage)?;
+        let Some(proof) = proof else {
+            print_pending_notice("start no node, and plan again from the same reports");
+            return Ok(pending.clone());
+        };
+        ensure!(
+            chain.apply_recovery_proof(proof),
+            "the plan that started epoch {} has another chain; pass the reports of that plan",
+            successor.epoch()
         );
-        return Ok(record.change.configuration.clone());
     }
     let current = chain.epochs().current().configuration();
-    let next = edits.apply(current)?;
-    check_retired_keys(current, &next, &survivors.kinds)?;
-    check_promoted_counters(current, &next, &survivors.kinds)?;
+    let next = arguments.edits.apply(current)?;
+    // A node that the completed change removed may return with its keys.
+    for earlier in [reported.configuration(), current] {
+        check_retired_keys(earlier, &next, &survivors.kinds)?;
+        check_promoted_counters(earlier, &next, &survivors.kinds)?;
+    }
     Ok(next)
+}
+
+fn print_pending_notice(next_steps: &str) {
+    print_progress(format_args!(
+        "the rebuilt chain ends with a configuration change that may have committed, so this plan \
+         completes that change instead of the requested one; install it, {next_steps}"
+    ));
+}
+
+/// C6: no report shows whether the lost nodes have acknowledged entries in `epoch`, but its receipts do.
+/// `proof` is the known proof that starts `epoch`.
+fn check_empty_epoch(
+    epoch: Epoch,
+    proof: Option<&Arc<EpochProof>>,
+    confirmed_epoch: Option<u64>,
+    shortage: &RebuildError,
+) -> anyhow::Result<()> {
+    ensure!(
+        proof.is_none_or(|proof| proof.certificate.header.is_recovery()),
+        "a change has committed and started epoch {epoch}, and among its voters {shortage}; add the \
+         reports of all of them that exist"
+    );
+    ensure!(
+        confirmed_epoch == Some(epoch.0),
+        "a pending change may have started epoch {epoch}, and among the voters of that change, \
+         {shortage}; add the reports of all of them that exist. Otherwise ask every member whether it \
+         has a receipt of epoch {epoch}, and if none has, pass --confirm-empty-epoch {epoch}"
+    );
+    Ok(())
 }

@@ -3,7 +3,6 @@
 use nuvale_types::NodeId;
 
 use super::expect_failure;
-use crate::reconfiguration::plans::prepare_pending_removal;
 use crate::reconfiguration::retirement::read_record;
 use crate::support::{TIMEOUT, TestCluster};
 
@@ -19,15 +18,6 @@ async fn appends_continue_if_a_promoted_node_fails_after_the_checks() {
         cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
         let append = cluster.invoke_as_member(0, "append --timeout 3s --lines -");
         append.with_input("entry").run().await.exit_code == Some(0)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
-    expect_failure(async {
-        let (cluster, plan) = prepare_pending_removal().await;
-        cluster.invoke_as_operator(&plan).run().await.exit_code == Some(0)
     })
     .await;
 }

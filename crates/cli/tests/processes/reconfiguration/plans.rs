@@ -1,6 +1,10 @@
 //! Recovery plans whose epoch could never commit are refused before anyone signs.
 
+use std::collections::BTreeMap;
+use std::fs;
+
 use nuvale_types::NodeId;
+use serde_json::Value;
 
 use super::disaster::{format_export, format_removals};
 use super::retirement::read_record;
@@ -29,16 +33,24 @@ async fn a_plan_keeps_a_survivor_that_can_end_the_epoch() {
     cluster.run_as_operator(&plan).await;
 }
 
-/// Four of seven nodes survive with a pending change that removes three of them. Also returns the plan command.
-pub async fn prepare_pending_removal() -> (TestCluster, String) {
+struct PendingRemoval {
+    cluster: TestCluster,
+    plan_command: String,
+    receipts: Vec<Value>,
+    lost_ids: Vec<NodeId>,
+    removed_ids: Vec<NodeId>,
+}
+
+/// Four of seven nodes survive with a pending change that removes three of them.
+async fn prepare_pending_removal() -> PendingRemoval {
     let mut cluster = TestCluster::create(7).await;
     // A leader change on a loaded machine could not complete once the quorum is lost.
     for node_id in cluster.list_nodes() {
         let settings_file = cluster.get_directory().get_settings_file(node_id);
-        std::fs::write(settings_file, "[tuning]\nmin_view_timeout_ms = 4000").unwrap();
+        fs::write(settings_file, "[tuning]\nmin_view_timeout_ms = 4000").unwrap();
     }
     cluster.start_and_wait().await;
-    cluster.append_lines(0, "entry").await;
+    let receipts = cluster.append_lines(0, "entry").await;
     let followers = cluster.find_followers().await;
     let (lost_ids, removed_ids) = followers.split_at(3);
     cluster.prepare_change(&format_removals(removed_ids.try_into().unwrap())).await;
@@ -53,14 +65,54 @@ pub async fn prepare_pending_removal() -> (TestCluster, String) {
     })
     .await;
     submission.abort();
-    let plan = stop_and_export(&mut cluster).await;
-    (cluster, plan)
+    let plan_command = stop_and_export(&mut cluster).await;
+    let (lost_ids, removed_ids) = (lost_ids.to_vec(), removed_ids.to_vec());
+    PendingRemoval { cluster, plan_command, receipts, lost_ids, removed_ids }
 }
 
 #[tokio::test]
 async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
-    let (cluster, plan) = prepare_pending_removal().await;
+    let PendingRemoval { mut cluster, plan_command: plan, .. } = prepare_pending_removal().await;
     cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
+    let other_epoch = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 2"));
+    other_epoch.expect_error(1, "pass --confirm-empty-epoch 1").await;
+
+    // The change commits after the export, and `submit` saves its proof.
+    cluster.start_all_nodes().unwrap();
+    cluster
+        .run_as_operator("configuration submit --timeout 60s --min-history-copies 0 change.json")
+        .await;
+    let confirmed = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 1"));
+    confirmed.expect_error(1, "a change has committed and started epoch 1").await;
+}
+
+#[tokio::test]
+async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
+    let PendingRemoval { mut cluster, plan_command, mut receipts, lost_ids, removed_ids } =
+        prepare_pending_removal().await;
+    let nodes =
+        cluster.get_operator_client().cluster().get_committee().configuration().nodes.clone();
+    let mut plan = format!("{plan_command} --confirm-empty-epoch 1");
+    for (lost_id, removed_id) in lost_ids.iter().zip(&removed_ids) {
+        let part = BTreeMap::from([("nodes", [&nodes[usize::from(removed_id.0)]])]);
+        let part_file = format!("node-{removed_id}.toml");
+        fs::write(cluster.resolve_path(&part_file), toml::to_string(&part).unwrap()).unwrap();
+        plan += &format!(" --add {part_file} --replace {lost_id}={removed_id}");
+    }
+    for expected_output in ["epoch 0 to 1", "epoch 1 to 2"] {
+        let output = cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0);
+        assert!(output.stdout.contains(expected_output), "{}", output.stdout);
+        cluster.sign_with_quorum("plan.json").await;
+        cluster.run_as_operator("recovery install plan.json").await;
+        fs::remove_file(cluster.resolve_path("plan.json")).unwrap();
+    }
+    cluster.reload_epochs().unwrap();
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
+    assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+    let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
+    cluster.run_as_operator(audit).await;
 }
 
 #[tokio::test]
