@@ -10,6 +10,8 @@ every permit for range reads.
 **Fix:** A write that makes no progress for 30 s ends the connection, as on a node. Keepalive and `TCP_USER_TIMEOUT` end that of a
 vanished host after 60 s.
 
+Both timeouts also disconnected slow readers, and [were replaced](bug-gateway-disconnects-steady-reader.md).
+
 **Cost:** A caller that pauses for over 30 s with full buffers gets a truncated response, and must continue after its last
 complete line.
 

@@ -11,12 +11,15 @@ of a line.
 buffer, into which Linux copies nothing or at least 32 bytes, and those reach into the next line. With TLS, each write starts a
 record.
 
-No change in the gateway covers a proxy or a caller that stops at a line's end. That copy has the same bytes as a complete list
-with a lower `count`, and only the missing last chunk tells them apart.
+That left a proxy or a caller that stops at a line's end. Its copy had the same bytes as a complete list with a lower `count`. So a list now has
+[markers](../docs/formats.md#lists) of white space in its first and last line, and `verify`, `/verify` and Python's `verify_lines` refuse a start without its end.
+Files without markers verify as before. `audit --receipts` ignores the markers, because it needs only valid receipts.
 
-**What failed or was rejected:** An end marker that `verify` requires would make a sorted or filtered file of valid receipts
-invalid, and would break callers that parse each line as a receipt.
+**What failed or was rejected:** A header or trailer line breaks every caller that parses each line as a receipt. A new field makes receipts invalid for
+earlier releases, which refuse unknown fields. An end marker alone cannot tell a truncated list from a file of an earlier release.
 
-**Cost:** One system call and at least one TCP segment per receipt.
+**Cost:** One system call and at least one TCP segment per receipt. A list's first line alone has the bytes of a truncated list, so a selection or a reordering
+that has this line fails `verify` until its leading white space is removed. No format avoids that while every line is a receipt.
 
-**Test:** `an_unread_response_times_out_and_ends_within_a_document`.
+**Tests:** `an_unread_response_times_out_and_ends_within_a_document`, and in `python/tests/gateway/test_http.py` `test_no_prefix_of_a_list_verifies` and
+`test_a_truncated_list_verifies_only_with_its_rest`.

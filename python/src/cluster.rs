@@ -53,13 +53,13 @@ impl Cluster {
         let mut lines = (1..).zip(lines.try_iter()?).map(|(number, line)| {
             PyResult::Ok(Line { number, content: Bytes::from_owner(line?.extract::<Text>()?) })
         });
-        let (mut verifier, mut line_count) = (FileVerifier::default(), 0);
+        let (mut verifier, mut line_count) = (FileVerifier::with_list_checks(), 0);
         while let Some(group) = read_document_group(&mut lines)? {
             let verify_group = |epochs: &mut _| verifier.verify_group(epochs, &group);
             line_count += count_valid_lines(self.verify_with_epochs(py, verify_group)?)?;
             py.check_signals()?;
         }
-        line_count += count_valid_lines(verifier.finish())?;
+        line_count += count_valid_lines(verifier.finish_lists())?;
         if line_count == 0 {
             return Err(VerificationError::new_err("the input has no receipt, evidence or proof"));
         }

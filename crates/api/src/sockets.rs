@@ -3,7 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use rustix::net::{SendFlags, send, sockopt};
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::net::{SendFlags, Shutdown, send, shutdown, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -16,11 +17,12 @@ pub fn raise_descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize
 }
 
-/// Fails the connection once its peer has acknowledged nothing for about `timeout`, also while it is idle.
-pub fn set_peer_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+/// Fails an idle connection once its peer has answered no probe for `timeout`. `TCP_USER_TIMEOUT` stays
+/// unset, because it also ends the connection of a live peer whose window is closed.
+pub fn set_keepalive_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     sockopt::set_tcp_keepidle(socket, timeout / 2)?;
     sockopt::set_tcp_keepintvl(socket, timeout / 6)?;
-    sockopt::set_tcp_user_timeout(socket, timeout.as_millis() as u32)?;
+    sockopt::set_tcp_keepcnt(socket, 3)?;
     Ok(sockopt::set_socket_keepalive(socket, true)?)
 }
 
@@ -38,4 +40,18 @@ pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
+}
+
+/// The bytes that were written to `socket`, and that its peer has not acknowledged.
+#[expect(unsafe_code)]
+pub fn get_send_queue_bytes(socket: &TcpStream) -> io::Result<u64> {
+    // SAFETY: on a socket, `TIOCOUTQ` is `SIOCOUTQ`, which writes one `int`.
+    let byte_count =
+        unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
+    Ok(byte_count as u64)
+}
+
+/// Unlike `AsyncWriteExt::shutdown`, it needs no exclusive reference.
+pub fn shut_down_writes(socket: &TcpStream) -> io::Result<()> {
+    Ok(shutdown(socket, Shutdown::Write)?)
 }

@@ -63,8 +63,9 @@ pub use client::{Client, ClientOptions};
 pub use cluster::Cluster;
 pub use committed::CommittedEntry;
 pub use documents::{
-    CertifiedLine, FileVerifier, InvalidLine, Line, LineResult, MAX_DOCUMENT_BYTES, ProvedFact,
-    Verdict, VerdictTally, read_document_group, verify_lines, verify_receipt,
+    CertifiedLine, FileVerifier, InvalidLine, LIST_END_MARKER, LIST_START_MARKER, Line, LineResult,
+    MAX_DOCUMENT_BYTES, ProvedFact, Verdict, VerdictTally, read_document_group, verify_lines,
+    verify_receipt,
 };
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{

@@ -13,7 +13,8 @@ use nuvale_types::{Receipt, StreamId};
 use serde::Deserialize;
 use tokio::time::Instant;
 
-use crate::body::{Reservation, read_body};
+use crate::body::read_body;
+use crate::budget::Reservation;
 use crate::error::{ApiError, ErrorCode};
 use crate::request_log::{AppendSummary, RequestRecord};
 use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
@@ -123,13 +124,13 @@ async fn parse_append(
     request: Request,
     split_body: SplitBody,
 ) -> Result<Append, ApiError> {
-    let mut reservation = Reservation::new(&gateway.memory_budget);
+    let mut reservation = gateway.create_reservation(&request);
     let record = request.extensions().get::<Arc<RequestRecord>>().cloned();
     let payloads = split_body(read_body(request, MAX_BODY_BYTES, &mut reservation).await?)?;
     let summary = AppendSummary { stream_id, first_sequence, entry_count: payloads.len() };
     record.expect("every request has a record").append.get_or_init(|| summary);
     check_entry_count(payloads.len())?;
-    reservation.add_bytes(payloads.len() * ENTRY_OVERHEAD_BYTES)?;
+    reservation.add_units(payloads.len() * ENTRY_OVERHEAD_BYTES).await?;
     if let Some(index) = payloads.iter().position(Bytes::is_empty) {
         return Err(ErrorCode::InvalidRequest
             .with_message(format_args!("the entry at index {index} is empty")));

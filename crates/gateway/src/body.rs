@@ -1,6 +1,5 @@
 //! Reads request bodies within one memory budget.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
@@ -9,31 +8,13 @@ use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, TRANSFER_ENCODING};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::budget::Reservation;
 use crate::error::{ApiError, ErrorCode};
 
 /// Shared by all requests with a body, from their first byte to their response's last.
 pub const MEMORY_BUDGET_BYTES: usize = 256 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// One request's part of the budget. Dropping it returns that.
-pub struct Reservation(OwnedSemaphorePermit);
-
-impl Reservation {
-    pub fn new(budget: &Arc<Semaphore>) -> Self {
-        Self(budget.clone().try_acquire_many_owned(0).expect("the budget is never closed"))
-    }
-
-    pub fn add_bytes(&mut self, byte_count: usize) -> Result<(), ApiError> {
-        let permit = self.0.semaphore().clone().try_acquire_many_owned(byte_count as u32);
-        permit.map(|permit| self.0.merge(permit)).map_err(|_| {
-            ErrorCode::Overloaded.with_message(format_args!(
-                "the requests in progress have reached the limit of {MEMORY_BUDGET_BYTES} bytes"
-            ))
-        })
-    }
-}
 
 /// Refuses a body that is encoded or partial, since it is not what the caller means to store. Hyper
 /// removes one `chunked` coding and nothing else.
@@ -73,7 +54,7 @@ pub async fn read_body(
             .map_err(|error| ErrorCode::InvalidRequest.with_message(error))?
         {
             check_length((content.len() + chunk.len()) as u64)?;
-            reservation.add_bytes(chunk.len())?;
+            reservation.add_units(chunk.len()).await?;
             content.extend_from_slice(&chunk);
         }
         Ok(content.into())

@@ -2,6 +2,8 @@
 
 mod appends;
 mod body;
+mod budget;
+mod connection;
 mod entry_limit;
 mod error;
 mod metrics;

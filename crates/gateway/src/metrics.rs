@@ -13,7 +13,6 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::body::MEMORY_BUDGET_BYTES;
 use crate::routes::Gateway;
 
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
@@ -69,7 +68,7 @@ pub async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoRespon
     registry.register(
         "reserved_bytes",
         "The memory that request bodies in progress have reserved",
-        ConstGauge::new((MEMORY_BUDGET_BYTES - memory_budget.available_permits()) as i64),
+        ConstGauge::new(memory_budget.get_reserved_count() as i64),
     );
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");

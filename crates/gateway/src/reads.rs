@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -13,6 +14,8 @@ use nuvale_types::{MemberId, Position, Receipt, StreamId, StreamKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::budget::Reservation;
+use crate::connection::ConnectionState;
 use crate::error::{ApiError, ErrorCode};
 use crate::responses::{JsonLine, delay_line_suffix, stream_lines};
 use crate::routes::{Gateway, Parsed};
@@ -125,6 +128,7 @@ pub async fn get_receipt(
 
 pub async fn list_receipts(
     State(gateway): State<Arc<Gateway>>,
+    Extension(connection): Extension<Arc<ConnectionState>>,
     path: Parsed<Path<StreamId>>,
     query: Parsed<Query<ReceiptsQuery>>,
 ) -> Result<Response, ApiError> {
@@ -156,11 +160,12 @@ pub async fn list_receipts(
     };
     let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
     let pages = delay_line_suffix(stream::try_unfold(state, read_page));
-    Ok((header, stream_pages(&gateway, pages).await?).into_response())
+    Ok((header, stream_pages(&gateway, connection, pages).await?).into_response())
 }
 
 pub async fn read_entries(
     State(gateway): State<Arc<Gateway>>,
+    Extension(connection): Extension<Arc<ConnectionState>>,
     query: Parsed<Query<EntriesQuery>>,
 ) -> Result<Response, ApiError> {
     let Query(EntriesQuery { from, count, min_size, follow, since, until }) = query?;
@@ -190,10 +195,11 @@ pub async fn read_entries(
     });
     match follow {
         // A follower needs each whole line at once.
-        true => stream_pages(&gateway, pages).await,
+        true => stream_pages(&gateway, connection, pages).await,
         false => {
             let header = build_range_header(times);
-            Ok((header, stream_pages(&gateway, delay_line_suffix(pages)).await?).into_response())
+            Ok((header, stream_pages(&gateway, connection, delay_line_suffix(pages)).await?)
+                .into_response())
         }
     }
 }
@@ -206,12 +212,11 @@ pub async fn get_epochs(State(gateway): State<Arc<Gateway>>) -> Result<Response,
 /// Reads the first page before the status is sent, so that most failures get one of their own.
 async fn stream_pages(
     gateway: &Gateway,
+    connection: Arc<ConnectionState>,
     pages: impl Stream<Item = anyhow::Result<Vec<u8>>> + Send + 'static,
 ) -> Result<Response, ApiError> {
-    let permit = gateway.range_read_permits.clone().try_acquire_owned().map_err(|_| {
-        ErrorCode::Overloaded
-            .with_message(format_args!("{MAX_RANGE_READS} range reads are in progress"))
-    })?;
+    let mut permit = Reservation::new(&gateway.range_read_permits, connection);
+    permit.add_units(1).await?;
     let mut pages = pages.boxed().fuse();
     let first_page = pages.try_next().await?;
     Ok(stream_lines(stream::iter(first_page.map(Ok)).chain(pages).inspect(move |_| {

@@ -15,9 +15,9 @@ use axum::response::Response;
 use http_body_util::BodyExt;
 use nuvale_types::StreamId;
 
+use crate::connection::ConnectionState;
 use crate::error::ErrorCode;
 use crate::routes::Gateway;
-use crate::server::ConnectionState;
 
 const KNOWN_METHODS: [&str; 7] = ["GET", "HEAD", "PUT", "POST", "DELETE", "PATCH", "OPTIONS"];
 /// The conventional status of a request whose caller disconnected before the response.

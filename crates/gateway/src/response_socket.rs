@@ -1,4 +1,4 @@
-//! How responses reach a caller: within a timeout, and never truncated at the end of a document.
+//! How responses reach a caller: with their progress sampled, and never truncated at the end of a document.
 //!
 //! A list that is cut after a receipt passes `verify`. A full socket buffer can end a write at any byte,
 //! and if the gateway then dies, the caller gets just that much. So the end of each document starts a new
@@ -6,70 +6,87 @@
 
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use nuvale_api::sockets::send_and_end_segment;
+use nuvale_api::sockets::{get_send_queue_bytes, send_and_end_segment, shut_down_writes};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Sleep, sleep};
+use tokio::time::sleep;
 
-/// How long a caller may take no byte of its response, which holds memory or a permit.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::connection::{ConnectionState, SAMPLE_INTERVAL};
 
 /// Sends each write in TCP segments of its own.
+#[derive(Clone)]
 pub struct ResponseSocket<'socket> {
-    socket: &'socket mut TcpStream,
-    write_timer: Option<Pin<Box<Sleep>>>,
+    socket: &'socket TcpStream,
+    sent_bytes_total: Arc<AtomicU64>,
 }
 
 impl<'socket> ResponseSocket<'socket> {
-    pub fn new(socket: &'socket mut TcpStream) -> Self {
-        Self { socket, write_timer: None }
+    pub fn new(socket: &'socket TcpStream) -> Self {
+        Self { socket, sent_bytes_total: Arc::default() }
     }
 
-    fn poll_send(&mut self, task: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let send = || send_and_end_segment(self.socket, bytes);
-        while self.socket.poll_write_ready(task)?.is_ready() {
-            match self.socket.try_io(Interest::WRITABLE, send) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
+    /// Records in `state` whether the peer acknowledges queued bytes. This also covers a vanished host whose
+    /// response fits into the socket's buffer. Poll it in the task that writes.
+    pub async fn sample_progress(&self, state: &ConnectionState) -> io::Error {
+        let mut previous_bytes = 0;
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let queued_bytes = match get_send_queue_bytes(self.socket) {
+                Ok(byte_count) => byte_count,
+                Err(error) => return error,
+            };
+            let acknowledged_bytes =
+                self.sent_bytes_total.load(Ordering::Relaxed).saturating_sub(queued_bytes);
+            state.record_sample(queued_bytes > 0 && acknowledged_bytes == previous_bytes);
+            previous_bytes = acknowledged_bytes;
         }
-        let timer = self.write_timer.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
-        ready!(timer.as_mut().poll(task));
-        // A slow caller may have made space. The kernel reports only a third of the buffer or more.
-        Poll::Ready(send().map_err(|error| io::Error::new(ErrorKind::TimedOut, error)))
     }
 }
 
 impl AsyncRead for ResponseSocket<'_> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         task: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(task, buffer)
+        loop {
+            ready!(self.socket.poll_read_ready(task))?;
+            match self.socket.try_read_buf(buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(drop)),
+            }
+        }
     }
 }
 
 impl AsyncWrite for ResponseSocket<'_> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         task: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let result = ready!(self.poll_send(task, bytes));
-        self.write_timer = None;
-        Poll::Ready(result)
+        let length = loop {
+            ready!(self.socket.poll_write_ready(task))?;
+            let send = || send_and_end_segment(self.socket, bytes);
+            match self.socket.try_io(Interest::WRITABLE, send) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => break result?,
+            }
+        };
+        self.sent_bytes_total.fetch_add(length as u64, Ordering::Relaxed);
+        Poll::Ready(Ok(length))
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(task)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(shut_down_writes(self.socket))
     }
 }
 
@@ -119,6 +136,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::connection::find_longest_stalled;
 
     /// Returns what a caller gets that reads only after the gateway has given up.
     async fn receive_stalled_response(text: &[u8]) -> Vec<u8> {
@@ -128,11 +146,20 @@ mod tests {
         listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let listener = listener.listen(1).unwrap();
         let mut caller = caller.connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut socket = listener.accept().await.unwrap().0;
+        let socket = listener.accept().await.unwrap().0;
         socket.set_nodelay(true).unwrap();
-        let mut stream = DocumentSplitter(ResponseSocket::new(&mut socket));
-        let result = timeout(100_000 * WRITE_TIMEOUT, stream.write_all(text)).await;
-        assert_eq!(result.expect("the write never ends").unwrap_err().kind(), ErrorKind::TimedOut);
+        let (sampled, state) = (ResponseSocket::new(&socket), Arc::new(ConnectionState::new(None)));
+        let mut stream = DocumentSplitter(sampled.clone());
+        let wait_for_stall = async {
+            while find_longest_stalled([&state].into_iter()).is_none() {
+                sleep(SAMPLE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = stream.write_all(text) => panic!("the write has ended: {result:?}"),
+            error = sampled.sample_progress(&state) => panic!("{error}"),
+            result = timeout(100_000 * SAMPLE_INTERVAL, wait_for_stall) => result.expect("no stall"),
+        }
         drop(socket);
         let mut received = Vec::new();
         caller.read_to_end(&mut received).await.unwrap();

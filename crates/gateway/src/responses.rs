@@ -7,7 +7,7 @@ use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use nuvale_client::format_line;
+use nuvale_client::{LIST_END_MARKER, LIST_START_MARKER, format_line};
 use serde::Serialize;
 
 use crate::error::{ApiError, ErrorCode};
@@ -44,14 +44,17 @@ pub async fn require_chunked_coding(request: Request) -> Result<Request, ApiErro
     }
 }
 
-/// Holds the [`LINE_SUFFIX`] that ends each part until the next one. A truncated response then ends in
+/// Marks the start and the end of the list, so that no truncated copy passes `verify`. Also holds the
+/// [`LINE_SUFFIX`] that ends each part until the next one. A response that the gateway truncates then ends in
 /// invalid JSON, even if a proxy or an HTTP library ignores that its last chunk is missing.
 pub fn delay_line_suffix<E>(
     parts: impl Stream<Item = Result<Vec<u8>, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>, E>> {
-    stream::try_unfold((parts.boxed().fuse(), Vec::new()), |(mut parts, mut text)| async move {
+    let state = (parts.boxed().fuse(), LIST_START_MARKER.to_vec());
+    stream::try_unfold(state, |(mut parts, mut text)| async move {
         let Some(part) = parts.try_next().await? else {
-            return Ok((!text.is_empty()).then_some((text, (parts, Vec::new()))));
+            let end = [LIST_END_MARKER, b"\n"].concat();
+            return Ok((text == LINE_SUFFIX).then_some((end, (parts, Vec::new()))));
         };
         // In one chunk, so that the suffix and the start of the next line share a write.
         text.extend_from_slice(&part);

@@ -12,15 +12,15 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use nuvale_client::Client;
-use tokio::sync::Semaphore;
 
 use crate::body::MEMORY_BUDGET_BYTES;
+use crate::budget::{Budget, Reservation};
+use crate::connection::ConnectionState;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::{Metrics, get_metrics};
 use crate::readiness::{Readiness, check_readiness};
 use crate::request_log::record_request;
 use crate::responses::require_chunked_coding;
-use crate::server::ConnectionState;
 use crate::token::Token;
 use crate::writers::Writers;
 use crate::{appends, reads, verification};
@@ -41,8 +41,8 @@ pub struct Gateway {
     pub(crate) client: Client,
     pub(crate) writers: Writers,
     pub(crate) checkpoint_saver: Box<dyn SaveCheckpoint>,
-    pub(crate) memory_budget: Arc<Semaphore>,
-    pub(crate) range_read_permits: Arc<Semaphore>,
+    pub(crate) memory_budget: Arc<Budget>,
+    pub(crate) range_read_permits: Arc<Budget>,
     pub(crate) metrics: Metrics,
     pub(crate) readiness: Readiness,
     token: Token,
@@ -62,13 +62,19 @@ impl Gateway {
             writers: Writers::new(client.clone(), timeout),
             client,
             checkpoint_saver,
-            memory_budget: Arc::new(Semaphore::new(MEMORY_BUDGET_BYTES)),
-            range_read_permits: Arc::new(Semaphore::new(reads::MAX_RANGE_READS)),
+            memory_budget: Budget::new(MEMORY_BUDGET_BYTES, "bytes"),
+            range_read_permits: Budget::new(reads::MAX_RANGE_READS, "range reads"),
             metrics: Metrics::new(),
             readiness: Readiness::default(),
             token,
             metrics_token,
         }
+    }
+
+    /// An empty reservation of the memory budget, for the body of `request`.
+    pub(crate) fn create_reservation(&self, request: &Request) -> Reservation {
+        let connection = request.extensions().get::<Arc<ConnectionState>>();
+        Reservation::new(&self.memory_budget, connection.expect("the server adds it").clone())
     }
 }
 

@@ -1,11 +1,9 @@
 //! Accepts HTTP/1.1 connections, with or without TLS, within the limit on open files.
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -14,7 +12,7 @@ use futures::future::join_all;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use nuvale_api::sockets::{accept_socket, raise_descriptor_limit, set_peer_timeout};
+use nuvale_api::sockets::{accept_socket, raise_descriptor_limit, set_keepalive_timeout};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -29,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use crate::body::BODY_TIMEOUT;
+use crate::connection::{ConnectionState, find_longest_stalled};
 use crate::response_socket::{DocumentSplitter, ResponseSocket};
 
 const MAX_CONNECTIONS: usize = 4096;
@@ -36,22 +35,11 @@ const MIN_DESCRIPTOR_LIMIT: usize = 128;
 /// For a TLS handshake, and for the headers of each request. It also closes idle connections, later
 /// than the pools of common HTTP clients do.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-/// Ends the connection of a host that has vanished, and with it the permit of an idle follower.
+/// Ends the idle connection of a host that has vanished, and with it the permit of an idle follower.
 const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-
-pub struct ConnectionState {
-    pub peer_address: Option<SocketAddr>,
-    is_authenticated: AtomicBool,
-}
-
-impl ConnectionState {
-    pub fn record_authentication(&self) {
-        self.is_authenticated.store(true, Ordering::Relaxed);
-    }
-}
 
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect);
@@ -68,7 +56,7 @@ pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Re
 }
 
 /// The future ends after `shutdown`. At the limit, a new connection replaces the oldest that has not
-/// shown the token, so callers without it lock nobody out.
+/// shown the token, or else a stalled one, so that neither kind of caller locks others out.
 pub fn serve_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
@@ -92,20 +80,19 @@ pub fn serve_connections(
             };
             connections.retain(|(_, task)| !task.is_finished());
             if connections.len() >= max_connections {
-                let mut states = connections.iter().map(|(state, _)| &state.is_authenticated);
-                let Some(index) = states.position(|state| !state.load(Ordering::Relaxed)) else {
+                let states = connections.iter().map(|(state, _)| state);
+                let unauthenticated = states.clone().find(|it| !it.is_authenticated()).cloned();
+                let Some(replaced) = unauthenticated.or_else(|| find_longest_stalled(states))
+                else {
                     continue;
                 };
-                let (_, task) = connections.remove(index);
-                task.abort();
-                task.await.ok();
+                replaced.close_connection().await;
+                connections.retain(|(state, _)| !Arc::ptr_eq(state, &replaced));
             }
-            let state = Arc::new(ConnectionState {
-                peer_address: socket.peer_addr().ok(),
-                is_authenticated: AtomicBool::new(false),
-            });
+            let state = Arc::new(ConnectionState::new(socket.peer_addr().ok()));
             let (tls, router, stopping) = (tls.clone(), router.clone(), stopping.clone());
-            let task = tokio::spawn(serve_connection(socket, tls, router, state.clone(), stopping));
+            let service = serve_connection(socket, tls, router, state.clone(), stopping);
+            let task = tokio::spawn(state.clone().run_until_closed(service));
             connections.push((state, task));
         }
         drop(listener);
@@ -117,15 +104,30 @@ pub fn serve_connections(
 }
 
 async fn serve_connection(
-    mut socket: TcpStream,
+    socket: TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
     state: Arc<ConnectionState>,
     stopping: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
-    set_peer_timeout(&socket, PEER_TIMEOUT)?;
-    let stream = ResponseSocket::new(&mut socket);
+    set_keepalive_timeout(&socket, PEER_TIMEOUT)?;
+    let stream = ResponseSocket::new(&socket);
+    tokio::select! {
+        result = serve_requests(stream.clone(), tls, router, state.clone(), &stopping) => result?,
+        error = stream.sample_progress(&state) => return Err(error.into()),
+    }
+    stopping.run_until_cancelled(timeout(BODY_TIMEOUT, close_in_stages(socket))).await;
+    Ok(())
+}
+
+async fn serve_requests(
+    stream: ResponseSocket<'_>,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    state: Arc<ConnectionState>,
+    stopping: &CancellationToken,
+) -> anyhow::Result<()> {
     let stream = DocumentSplitter(match tls {
         Some(tls) => Either::Left(timeout(HEADER_TIMEOUT, tls.accept(stream)).await??),
         None => Either::Right(stream),
@@ -138,10 +140,8 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), service);
     if stopping.run_until_cancelled(&mut connection).await.is_none() {
         Pin::new(&mut connection).graceful_shutdown();
-        return Ok(connection.await?);
+        connection.await?;
     }
-    drop(connection);
-    stopping.run_until_cancelled(timeout(BODY_TIMEOUT, close_in_stages(socket))).await;
     Ok(())
 }
 

@@ -6,12 +6,12 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nuvale_client::{
-    FileVerifier, InvalidLine, LineError, LineReader, VerdictTally, read_document_group,
+    FileVerifier, InvalidLine, LineError, LineReader, Verdict, VerdictTally, read_document_group,
 };
 use nuvale_types::EpochChain;
 use serde::Serialize;
 
-use crate::body::{Reservation, read_body};
+use crate::body::read_body;
 use crate::error::{ApiError, ErrorCode};
 use crate::responses::JsonLine;
 use crate::routes::Gateway;
@@ -32,7 +32,7 @@ pub async fn verify_documents(
     State(gateway): State<Arc<Gateway>>,
     request: Request,
 ) -> Result<(StatusCode, JsonLine<Report>), ApiError> {
-    let mut reservation = Reservation::new(&gateway.memory_budget);
+    let mut reservation = gateway.create_reservation(&request);
     let text = read_body(request, MAX_BODY_BYTES, &mut reservation).await?;
     let reservation = Arc::new(reservation);
     let verify_text = async || {
@@ -60,15 +60,24 @@ pub async fn verify_documents(
 }
 
 fn build_report(text: &Bytes, mut epochs: EpochChain) -> Result<Report, LineError> {
-    let mut lines = LineReader::new(&text[..], MAX_BODY_BYTES);
-    let (mut verifier, mut report) = (FileVerifier::default(), Report::default());
-    let mut record_verdict = |verdict: nuvale_client::Verdict| {
+    // A power loss can leave NUL bytes in a file. The reader ends at them, and their line is invalid.
+    let mut nul_verdict = None;
+    let mut lines = LineReader::new(&text[..], MAX_BODY_BYTES).map_while(|line| match line {
+        Err(error @ LineError::NulByte { line_number }) => {
+            let result = Err(error.into());
+            nul_verdict = Some(Verdict { line_number, document_count: 1, result, fact: None });
+            None
+        }
+        line => Some(line),
+    });
+    let (mut verifier, mut report) = (FileVerifier::with_list_checks(), Report::default());
+    let mut record_verdict = |verdict: Verdict| {
         report.has_unknown_epoch |= verdict.has_unknown_epoch();
         report.errors.extend(report.tally.record_verdict(verdict));
     };
     while let Some(group) = read_document_group(&mut lines)? {
         verifier.verify_group(&mut epochs, &group).into_iter().for_each(&mut record_verdict);
     }
-    verifier.finish().into_iter().for_each(record_verdict);
+    verifier.finish_lists().into_iter().chain(nul_verdict).for_each(record_verdict);
     Ok(Report { is_valid: report.tally.check_validity().is_ok(), ..report })
 }

@@ -124,3 +124,43 @@ def test_an_idle_connection_has_a_keepalive_timer(gateway: Gateway) -> None:
 
     with gateway.open_response("GET", "/entries?from=1000000000&follow=true"):
         wait_until(has_keepalive_timer, "the gateway's socket has a keepalive timer")
+
+
+@pytest.mark.parametrize("route", ["append", "receipts", "entries"])
+def test_no_prefix_of_a_list_verifies(gateway: Gateway, stream_id: int, route: str) -> None:
+    response = gateway.put_entries(stream_id, 0, b"a\nb\nc\n")
+    paths = {
+        "receipts": f"/streams/{stream_id}/entries",
+        "entries": f"/entries?from={response.parse_positions()[0]}&count=3",
+    }
+    text = response.body if route == "append" else gateway.send_request("GET", paths[route]).body
+    line_ends = [index for index, byte in enumerate(text) if byte == ord("\n")]
+    for length in [end + offset for end in line_ends[:-1] for offset in (0, 1)]:
+        assert gateway.send_request("POST", "/verify", text[:length]).status == 422
+    assert gateway.send_request("POST", "/verify", text).status == 200
+
+
+def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_id: int) -> None:
+    def fetch_list(query: str) -> bytes:
+        return gateway.send_request("GET", f"/streams/{stream_id}/entries?{query}").body
+
+    complete = gateway.put_entries(stream_id, 0, b"a\nb\nc\nd\n").body
+    truncated = b"".join(complete.splitlines(keepends=True)[:2])
+    for text, expected_status in [
+        (truncated + fetch_list("from_sequence=2"), 200),
+        (truncated + complete, 200),
+        (truncated + fetch_list("from_sequence=3"), 422),
+        (truncated + fetch_list("count=1"), 422),
+        (complete + truncated, 422),
+        # The format of earlier releases.
+        (truncated.lstrip(), 200),
+    ]:
+        assert gateway.send_request("POST", "/verify", text).status == expected_status
+    assert fetch_list("from_sequence=4") == b""
+
+
+def test_a_line_of_nul_bytes_is_invalid(gateway: Gateway, stream_id: int) -> None:
+    text = gateway.put_entry(stream_id, 0, b"a").body + bytes(100)
+    response = gateway.send_request("POST", "/verify", text)
+    assert response.status == 422
+    assert [error["line_number"] for error in json.loads(response.body)["errors"]] == [2]

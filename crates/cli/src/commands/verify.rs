@@ -15,7 +15,7 @@ use crate::proof_file::read_document_groups;
 /// Verify receipts, evidence and proofs offline
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits 1 if any line is invalid, or if there is none.
+Exits 1 if any line is invalid, if there is none, or if a gateway's list is incomplete.
 
 Examples:
   nuvale verify --cluster ledger/cluster.toml receipts.jsonl
@@ -61,13 +61,16 @@ struct Verifier {
 impl Verifier {
     fn verify_file(&mut self, path: &Path) -> anyhow::Result<()> {
         let progress = start_progress_counter("lines verified");
-        let mut verifier = FileVerifier::default();
+        let mut verifier = FileVerifier::with_list_checks();
         for group in read_document_groups(path)? {
             for verdict in verifier.verify_group(&mut self.epochs, &group?) {
                 self.record_verdict(path, verdict, &progress)?;
             }
         }
-        verifier.finish().map_or(Ok(()), |verdict| self.record_verdict(path, verdict, &progress))
+        verifier
+            .finish_lists()
+            .into_iter()
+            .try_for_each(|verdict| self.record_verdict(path, verdict, &progress))
     }
 
     fn record_verdict(

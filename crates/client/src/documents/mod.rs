@@ -4,6 +4,7 @@
 mod check;
 mod claim;
 mod groups;
+mod lists;
 mod tally;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -16,6 +17,8 @@ use nuvale_types::{
 use self::check::{Checked, check_documents};
 use self::claim::TreeClaim;
 pub use self::groups::{Line, MAX_DOCUMENT_BYTES, read_document_group};
+use self::lists::OpenLists;
+pub use self::lists::{LIST_END_MARKER, LIST_START_MARKER};
 pub use self::tally::{InvalidLine, VerdictTally};
 
 /// What a valid receipt or proof shows.
@@ -98,6 +101,8 @@ pub fn verify_lines(epochs: &mut EpochChain, lines: &[impl AsRef<[u8]> + Sync]) 
 #[derive(Clone, Default)]
 pub struct FileVerifier {
     open_read: Option<OpenRead>,
+    /// Present if the file's lists must be complete.
+    open_lists: Option<OpenLists>,
 }
 
 /// Leaves that wait for their checkpoint.
@@ -109,10 +114,25 @@ struct OpenRead {
 }
 
 impl FileVerifier {
+    /// A verifier that also refuses a list without its end: see [`LIST_START_MARKER`].
+    pub fn with_list_checks() -> Self {
+        Self { open_read: None, open_lists: Some(OpenLists::default()) }
+    }
+
+    /// Call it at the end of the file, in place of [`Self::finish`]. Adds the verdicts on incomplete lists.
+    pub fn finish_lists(&mut self) -> Vec<Verdict> {
+        let lists = self.open_lists.as_mut().map(OpenLists::take_verdicts);
+        self.finish().into_iter().chain(lists.into_iter().flatten()).collect()
+    }
+
     /// Verifies a result of [`read_document_group`], and adds the epochs that it proves to `epochs`.
     pub fn verify_group(&mut self, epochs: &mut EpochChain, group: &[Line]) -> Vec<Verdict> {
-        let line_numbers = group.iter().map(|line| line.number);
-        self.record_results(line_numbers.zip(check_documents(epochs, group)))
+        let results = check_documents(epochs, group);
+        let record_line = |(line, result)| self.open_lists.as_mut()?.record_line(line, result);
+        let incomplete_lists = Vec::from_iter(group.iter().zip(&results).filter_map(record_line));
+        let mut verdicts = self.record_results(group.iter().map(|line| line.number).zip(results));
+        verdicts.extend(incomplete_lists);
+        verdicts
     }
 
     /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows.

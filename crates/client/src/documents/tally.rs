@@ -39,9 +39,10 @@ impl VerdictTally {
     }
 
     pub fn check_validity(&self) -> anyhow::Result<()> {
-        let Self { line_count, invalid_count, .. } = *self;
+        let Self { line_count, invalid_count, error_count } = *self;
         ensure!(line_count > 0, "the input contains no receipt, evidence or proof");
         ensure!(invalid_count == 0, "{invalid_count} of {line_count} lines are invalid");
+        ensure!(error_count == 0, "all {line_count} lines are valid, but a list is incomplete");
         Ok(())
     }
 }

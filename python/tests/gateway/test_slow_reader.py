@@ -1,4 +1,4 @@
-"""The gateway may close only the connection of a caller that takes nothing for 30 s."""
+"""The gateway keeps the connection of a slow caller, although its TCP window stays closed."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,10 +12,9 @@ ENTRY_COUNT = 30_000
 INTERVALS_S = [1, 2, 3, 5] * 2
 # Reading this much at full speed makes the kernel enlarge the caller's receive buffer.
 INITIAL_BYTES = 20 << 20
-KNOWN_ISSUE = pytest.mark.xfail(reason="the receive window stays closed while the caller reads")
 
 
-@pytest.mark.parametrize("slow_duration_s", [5, pytest.param(80, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("slow_duration_s", [5, 80])
 def test_a_caller_that_keeps_reading_gets_every_receipt(cluster, slow_duration_s):
     cluster.create_client().open_stream(0).append_many([bytes(200)] * ENTRY_COUNT)
     gateway = Gateway(cluster).start_process()
