@@ -53,7 +53,8 @@ leave the same four logs. There is no override, because it would guess.
 
 **A pending change.** If the rebuilt chain has a configuration record, clients may already hold the proof
 of the next epoch. The recovery block then adds no leaf (C2) and yields the same genesis block as that
-proof. A second recovery ends the new epoch. If that epoch lists too few of the survivors, it is refused.
+proof. A second recovery ends the new epoch. If that epoch lists too few of the survivors, that needs
+[the operators' confirmation](bug-pending-change-removes-the-survivors.md).
 
 ## False reports
 
