@@ -13,7 +13,9 @@ use nuvale_types::{Epoch, EpochChain, EpochProof};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::json::parse_json;
-use crate::{FileError, FileErrorCause, read_cluster_file, read_json_file, replace_json_file};
+use crate::{
+    FileError, FileErrorCause, read_cluster_file, read_json_file, replace_public_json_file,
+};
 
 /// `cluster.epochs.json` for `cluster.toml`.
 pub fn get_epoch_file(cluster_file: &Path) -> PathBuf {
@@ -59,7 +61,7 @@ pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileErr
     for proof in &epochs.proofs()[proofs.len()..] {
         proofs.push(to_raw_value(proof).expect("a proof is valid JSON"));
     }
-    replace_json_file(path, &proofs)
+    replace_public_json_file(path, &proofs)
 }
 
 fn read_genesis(cluster_file: &Path) -> Result<EpochChain, FileError> {

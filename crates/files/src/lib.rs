@@ -5,7 +5,7 @@ pub mod json;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use nuvale_types::{
@@ -134,6 +134,17 @@ pub fn replace_json_file(path: &Path, content: &impl Serialize) -> Result<(), Fi
     replace().map_err(|error| FileError::new(path, error))
 }
 
+/// Like [`replace_json_file`], with the mode 0644 whatever the umask, for a file that other users' nodes read.
+pub fn replace_public_json_file(path: &Path, content: &impl Serialize) -> Result<(), FileError> {
+    let write = |temporary_path: &Path| {
+        write_new_file(temporary_path, 0o644, &serde_json::to_vec(content)?)?;
+        // Some file systems have no modes.
+        fs::set_permissions(temporary_path, fs::Permissions::from_mode(0o644)).ok();
+        Ok(())
+    };
+    replace_atomically(path, write).map_err(|error| FileError::new(path, error))
+}
+
 /// Creates the file, or replaces it, atomically and durably. A symbolic link stays, and its target changes.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_file_with_mode(path, 0o644, content)
@@ -141,10 +152,14 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
 
 /// Like [`replace_file`], with the permissions `mode`.
 pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
+    replace_atomically(path, |temporary_path| write_new_file(temporary_path, mode, content))
+}
+
+fn replace_atomically(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let path = &resolve_symbolic_links(path)?;
     let suffix = const_hex::encode(generate_random_bytes::<4>());
     let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
-    write_new_file(&temporary_path, mode, content)
+    write(&temporary_path)
         .and_then(|()| fs::rename(&temporary_path, path))
         .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     File::open(get_parent_directory(path)?)?.sync_all()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use nuvale_api::epoch_file::{get_epoch_file, get_planned_snapshot_file, get_recovery_block_file};
-use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_json_file};
+use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_public_json_file};
 use nuvale_execution::FullBlock;
 use nuvale_types::encoding::encode;
 use nuvale_types::{Configuration, Epoch};
@@ -38,7 +38,7 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
         )?;
     }
     match proposal.find_signed_snapshot() {
-        Some(snapshot) => replace_json_file(
+        Some(snapshot) => replace_public_json_file(
             &get_planned_snapshot_file(&cluster_file, plan.header.epoch),
             snapshot,
         )?,
@@ -47,7 +47,7 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
         ),
     }
     let epoch_file = get_epoch_file(&cluster_file);
-    replace_json_file(&epoch_file, &epochs.proofs())?;
+    replace_public_json_file(&epoch_file, &epochs.proofs())?;
     print_progress(format_args!("saved the plan's proof in {}", epoch_file.display()));
     let (epoch, size) = (plan.record.change.epoch, plan.header.checkpoint.size);
     print_line(format_args!("epoch {epoch} starts at position {size}, once the nodes are started"))

@@ -99,3 +99,18 @@ async fn idle_clients_follow_the_epoch_file_once_no_node_has_a_known_key() {
     let node_ids: Vec<_> = monitor.get_status().await.iter().map(|it| it.node_id.0).collect();
     assert_eq!(node_ids, [2, 3, 4, 5]);
 }
+
+#[tokio::test]
+async fn the_epoch_file_is_readable_by_all_users_whatever_the_umask() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--revoke member:3").await;
+    let epoch_file = cluster.resolve_path("cluster.epochs.json");
+    std::fs::remove_file(&epoch_file).unwrap();
+    let script = r#"umask 077; "$0" configuration fetch --cluster . --key operators/0.key"#;
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", script]).arg(crate::support::EXECUTABLE);
+    assert!(command.current_dir(cluster.get_directory().path()).status().await.unwrap().success());
+    assert_eq!(epoch_file.metadata().unwrap().permissions().mode() & 0o777, 0o644);
+}
