@@ -65,10 +65,30 @@ impl Client {
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
-        let epochs = self.cluster().get_epochs();
-        if epochs.get_committee(*epoch).is_ok_and(|known| known.configuration() == configuration) {
+        let has_committed = || {
+            let epochs = self.cluster().get_epochs();
+            epochs.get_committee(*epoch).is_ok_and(|known| known.configuration() == configuration)
+        };
+        if has_committed() {
             return Ok(());
         }
+        let result = self.check_and_submit_record(record, min_history_copies).await;
+        // Another operator's commit can fail the checks, and can remove the pinned node.
+        if matches!(result, Err(Error::UnsafeChange(_))) {
+            self.fetch_epochs_from_any_node().await.ok();
+        }
+        match result {
+            Err(error) if !matches!(error, Error::Fork(_)) && has_committed() => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn check_and_submit_record(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        let ConfigurationChange { epoch, configuration, .. } = &record.change;
         self.retry(Node::fetch_epochs).await?;
         let current = self.cluster().get_committee();
         // Another operator may commit the record during the checks.

@@ -68,7 +68,7 @@ impl Client {
         }
     }
 
-    async fn fetch_epochs_from_any_node(&self) -> Result<(), Error> {
+    pub(crate) async fn fetch_epochs_from_any_node(&self) -> Result<(), Error> {
         self.run_attempts(Target::Unpinned, Duration::ZERO, Node::fetch_epochs).await
     }
 

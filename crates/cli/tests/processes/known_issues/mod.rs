@@ -1,7 +1,6 @@
 //! Tests of the README's known issues, each of which is expected to fail.
 
 mod evidence;
-mod operations;
 mod storage;
 
 use std::io::Write;

@@ -15,3 +15,4 @@ mod proposals;
 mod replacement;
 pub mod retirement;
 mod standby;
+mod submission;

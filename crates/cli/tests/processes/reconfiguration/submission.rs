@@ -1,0 +1,43 @@
+//! What `configuration submit` reports when nodes fail or leave around the commit.
+
+use std::fs;
+
+use nuvale_types::NodeId;
+
+use super::retirement::read_record;
+use crate::support::{TIMEOUT, TestCluster, get_numbers};
+
+async fn prepare_replacement() -> TestCluster {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.prepare_change("--replace 2=4").await;
+    cluster
+}
+
+/// P4: two of the new epoch's four voters are down.
+#[tokio::test]
+async fn an_epoch_that_lost_its_quorum_after_the_checks_commits_once_a_voter_returns() {
+    let mut cluster = prepare_replacement().await;
+    cluster.kill_nodes(&[NodeId(3), NodeId(4)]).unwrap();
+    let record = read_record(&cluster);
+    cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 2s change.json");
+    submit.expect_error(3, "keep the removed nodes running").await;
+    cluster.start_node(NodeId(4)).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    let receipts = cluster.append_lines(0, "entry").await;
+    assert_eq!(get_numbers(&receipts, "position"), [2]);
+    cluster.verify_from_genesis(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_repeated_submission_succeeds_although_the_change_removed_its_pinned_node() {
+    let cluster = prepare_replacement().await;
+    let epoch_file = cluster.resolve_path("cluster.epochs.json");
+    let earlier_epochs = fs::read(&epoch_file).unwrap();
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    fs::write(&epoch_file, earlier_epochs).unwrap();
+    let submit = "configuration submit --timeout 60s --key operators/1.key --node 2 change.json";
+    cluster.run_as_operator(submit).await;
+}
