@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use nuvale_api::epoch_file::extend_from_file;
-use nuvale_api::files::ClusterDirectory;
+use nuvale_api::files::{ClusterDirectory, check_exists};
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
 use nuvale_execution::Attachment;
@@ -93,9 +93,18 @@ impl Resources {
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
 
         health.publish_start_step(StartStep::ConnectEnclave);
+        let restore_marker = get_restore_marker_file(&options.data_directory);
+        let has_restore_marker = check_exists(&restore_marker)?;
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter, attachments } =
-            options.open_session(&epochs, options.is_restored)?;
+            options.open_session(&epochs, options.is_restored || has_restore_marker)?;
+        // R2: the enclave has recorded the loss durably, so later starts need no declaration.
+        if has_restore_marker
+            && counter.has_lost_state
+            && let Err(error) = std::fs::remove_file(&restore_marker)
+        {
+            tracing::warn!(%error, "cannot remove {restore_marker:?}, so each start has lost state");
+        }
         storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
             let check = options.build_check(&epochs);
@@ -118,6 +127,11 @@ impl Resources {
         health.publish_start_step(StartStep::LoadState);
         Ok(Self { storage, epochs, enclave, counter })
     }
+}
+
+/// R2: an operator creates this file to declare a restore for the next start alone.
+pub fn get_restore_marker_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("restored")
 }
 
 /// Returns the counter and the attachments of the enclave at `socket`, which must be that of `node_id`.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
+use nuvale_node::get_restore_marker_file;
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
     HistoryScan, Ledger, LogReader, Storage, StorageOptions, get_dirty_marker_file,
@@ -56,8 +57,10 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     if *ignore_counter {
         check_clean_stop(location).with_context(describe_refusal)?;
     } else {
-        let (counter, attachments) =
+        let (mut counter, attachments) =
             load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
+        counter.has_lost_state |=
+            get_restore_marker_file(&location.get_data_directory()?).try_exists()?;
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }

@@ -155,3 +155,20 @@ async fn a_survivor_whose_log_precedes_its_new_keys_gives_a_report() {
     let edits = cluster.generate_nodes(&[4, 5]).await + " --replace 2=4 --replace 3=5";
     install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
 }
+
+#[tokio::test]
+async fn a_restore_marker_applies_to_one_start() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "before the restores").await;
+    for node_id in [0, 1].map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("restored");
+        fs::write(&marker_file, "").unwrap();
+        invoke_export(&cluster, node_id, "").expect_error(1, "lost or restored").await;
+        cluster.start_and_wait().await;
+        assert!(!marker_file.exists());
+    }
+    cluster.kill_all_nodes();
+    cluster.start_and_wait().await;
+    assert_eq!(get_numbers(&cluster.append_lines(0, "after a restart").await, "position"), [1]);
+}
