@@ -19,4 +19,4 @@ pub use self::cause::{Cause, CauseKind};
 pub use self::measurements::Measurements;
 pub use self::meters::{GrowthMeter, LagMeter, Observation, PROGRESS_TIMEOUT, VoteTally};
 pub use self::report::{HealthReport, VERSION};
-pub use self::summary::Severity;
+pub use self::summary::{Severity, amend_summary};

@@ -177,6 +177,20 @@ impl ClusterHealth {
     }
 }
 
+/// Corrects a node's `summary` that asks for no action, although the client cannot reach `unreachable_ids`.
+/// Peers still reach a node that has moved and was not restarted, or whose client port is blocked.
+pub fn amend_summary(summary: &str, unreachable_ids: &[NodeId]) -> String {
+    match summary.strip_suffix(&describe_action(&[])).zip(format_nodes(unreachable_ids)) {
+        Some((start, nodes)) => {
+            format!(
+                "{start}This client cannot reach {nodes}. {}",
+                describe_action(&[NODE_NOT_READY])
+            )
+        }
+        None => summary.to_owned(),
+    }
+}
+
 fn describe_action(runbooks: &[&str]) -> String {
     match runbooks {
         [] => "No action is needed.".to_owned(),

@@ -4,7 +4,8 @@ use std::fmt;
 
 use anyhow::{anyhow, ensure};
 use futures::future::join_all;
-use nuvale_client::{Client, NodeReport, NodeState, NodeStatus, find_newest_status};
+use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
+use nuvale_health::amend_summary;
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
@@ -80,7 +81,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         verified_ids = Some(verify_copies(&client, &reports).await);
         reports = fetch_reports().await;
     }
-    let mut summary = summarize_cluster(&reports);
+    let max_faulty = client.cluster().get_committee().quorums().max_faulty;
+    let mut summary = summarize_cluster(&reports, max_faulty);
     for node in &mut summary.nodes {
         node.is_copy_verified = verified_ids.as_ref().map(|ids| ids.contains(&node.node_id));
     }
@@ -113,22 +115,47 @@ async fn verify_copies(client: &Client, reports: &[NodeReport]) -> Vec<NodeId> {
     join_all(requests).await.into_iter().flatten().collect()
 }
 
-fn summarize_cluster(reports: &[NodeReport]) -> ClusterSummary {
+fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummary {
     let nodes: Vec<_> = reports.iter().map(summarize_node).collect();
-    let newest = find_newest_status(reports);
+    let newest = find_confirmed_status(reports, max_faulty);
     let median = find_median_status(reports);
+    let unreachable = reports.iter().filter(|report| report.status.is_err());
+    let unreachable_ids = Vec::from_iter(unreachable.map(|report| report.node_id));
     ClusterSummary {
         leader_id: newest.map(|status| status.leader_id),
         view: newest.map(|status| status.view),
         epoch: newest.map(|status| status.epoch),
-        committed_size: nodes.iter().filter_map(|node| node.committed_size).max(),
-        summary: median.map(|status| status.summary.clone()),
+        committed_size: find_confirmed_value(
+            nodes.iter().filter_map(|node| node.committed_size).collect(),
+            max_faulty,
+        ),
+        summary: median.map(|status| amend_summary(&status.summary, &unreachable_ids)),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         complete_node_count: median.and_then(|status| status.complete_node_count),
         complete_copy_count: median.and_then(|status| status.complete_copy_count),
         is_history_at_risk: median.is_some_and(|status| status.is_history_at_risk),
         nodes,
     }
+}
+
+/// The highest value that more than `max_faulty` of `values` reach, or the lowest if there are too few.
+fn find_confirmed_value<T: Ord>(mut values: Vec<T>, max_faulty: usize) -> Option<T> {
+    values.sort_unstable();
+    let index = values.len().saturating_sub(max_faulty + 1);
+    values.into_iter().nth(index)
+}
+
+/// A status of the highest confirmed view, with the leader that most nodes in that view name.
+fn find_confirmed_status(reports: &[NodeReport], max_faulty: usize) -> Option<&NodeStatus> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let started = statuses.filter(|status| !status.is_starting());
+    let get_view = |status: &NodeStatus| (status.epoch, status.view);
+    let view = find_confirmed_value(started.clone().map(get_view).collect(), max_faulty)?;
+    let in_view = started.filter(|status| get_view(status) == view);
+    let count_agreeing = |status: &&NodeStatus| {
+        in_view.clone().filter(|other| other.leader_id == status.leader_id).count()
+    };
+    in_view.clone().max_by_key(count_agreeing)
 }
 
 /// Orders the nodes by how well they find the cluster, so that no minority decides the summary.
@@ -213,5 +240,44 @@ impl fmt::Display for ClusterSummary {
         self.summary
             .iter()
             .try_for_each(|summary| write!(formatter, "\n{}", format_cell(Some(summary))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_client::NodeError;
+
+    use super::*;
+
+    fn build_reports() -> Vec<NodeReport> {
+        let status = NodeStatus {
+            view: View(1),
+            committed_size: 5,
+            summary: "Appends can commit. No action is needed.".to_owned(),
+            tolerated_failure_count: Some(1),
+            ..Default::default()
+        };
+        let build_report = |id| NodeReport { node_id: NodeId(id), status: Ok(status.clone()) };
+        (0..4).map(build_report).collect()
+    }
+
+    #[test]
+    fn one_faulty_node_does_not_decide_the_first_line() {
+        for (epoch, view) in [(Epoch(0), View(1)), (Epoch(9), View(9))] {
+            let mut reports = build_reports();
+            let leader_id = NodeId(3);
+            reports[3].status =
+                Ok(NodeStatus { epoch, view, leader_id, committed_size: 99, ..Default::default() });
+            let text = summarize_cluster(&reports, 1).to_string();
+            assert!(text.starts_with("leader 0, view 1, epoch 0, 5 entries"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_only_its_peers_reach_needs_action() {
+        let mut reports = build_reports();
+        reports[2].status = Err(NodeError::Timeout);
+        let summary = summarize_cluster(&reports, 1).summary.unwrap();
+        assert!(summary.contains("cannot reach node 2. Runbook: Node not ready"), "{summary}");
     }
 }
