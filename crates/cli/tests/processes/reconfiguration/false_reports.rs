@@ -14,8 +14,8 @@ use nuvale_types::{
     Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
 };
 
-use super::disaster::{destroy_site, format_removals, install_plan};
-use crate::support::{Invocation, Load, TestCluster};
+use super::disaster::{destroy_site, format_export, format_removals, install_plan};
+use crate::support::{Invocation, Load, TestCluster, wait_until};
 
 /// The signed part of a report, as `docs/formats.md` specifies it.
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
@@ -112,4 +112,43 @@ async fn no_tampering_gets_another_survivor_named_or_loses_a_receipt() {
     cluster.start_and_wait().await;
     load.wait_for_progress().await;
     cluster.finish_and_audit(load, 1).await;
+}
+
+/// Two survivors lag by more blocks than a report has, so one true report faces one false one.
+#[tokio::test]
+async fn a_dispute_over_stream_heads_ends_once_the_survivors_catch_up() {
+    let mut cluster = TestCluster::start(7).await;
+    cluster.append_lines(0, "on all nodes").await;
+    cluster.stop_nodes(&[2, 3].map(NodeId)).await.unwrap();
+    // A report has at most 64 MiB of committed blocks.
+    let line = "x".repeat(60_000) + "\n";
+    let size = 1 + cluster.append_lines(0, &line.repeat(1200)).await.len() as u64;
+    let (survivor_ids, genesis) =
+        ([0, 1, 2, 3].map(NodeId), Committee::from_genesis(cluster.get_genesis().clone()).unwrap());
+    let stop_and_plan = async |cluster: &mut TestCluster| {
+        let running_ids = cluster.list_running_nodes();
+        cluster.stop_nodes(&running_ids).await.unwrap();
+        for node_id in survivor_ids {
+            fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
+            cluster.run_as_operator(&format_export(node_id)).await;
+        }
+        let path = cluster.resolve_path("0.report");
+        let (node_id, report) = read_report(&path, &genesis);
+        let host_key = read_key_file(cluster.get_directory().get_host_key_file(node_id)).unwrap();
+        write_report(&path, node_id, &host_key, Tampering::AddStreamHead.apply(report));
+        let edits = format_removals([4, 5, 6].map(NodeId));
+        cluster.invoke_as_operator(&format!(
+            "recovery plan --output plan.json {edits} 0.report 1.report 2.report 3.report"
+        ))
+    };
+    stop_and_plan(&mut cluster).await.expect_error(1, "leave out none of them").await;
+
+    // The faulty survivor does not help.
+    survivor_ids[1..].iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    wait_until("the survivors have caught up", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        reports.iter().flat_map(|it| &it.status).filter(|it| it.committed_size == size).count() == 3
+    })
+    .await;
+    stop_and_plan(&mut cluster).await.expect_error(1, "leave out the report \"0.report\"").await;
 }
