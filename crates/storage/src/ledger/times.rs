@@ -26,7 +26,10 @@ pub struct BlockSpan {
 impl Ledger {
     /// Call it before the block becomes readable.
     pub(super) fn record_header(&self, header: &Header) {
-        self.time_index.lock().insert_header(header);
+        // A recovery block has no time, and the runs end at the heights of `list_last_heights`.
+        if !header.is_recovery() {
+            self.time_index.lock().insert_header(header);
+        }
         self.header_cache.insert((header.epoch, header.height.0), *header);
     }
 
@@ -77,7 +80,10 @@ impl LedgerReader<'_> {
             if start >= end {
                 continue;
             }
-            let get_position = |height| self.get_size_before(runs[0].epoch, height);
+            let get_position = |height| match height {
+                1 => Ok(self.get_proposed_size_before(runs[0].epoch)),
+                _ => self.get_size_before(runs[0].epoch, height),
+            };
             let range = get_position(start)?..get_position(end)?.min(size);
             match ranges.last_mut() {
                 _ if range.is_empty() => {}
@@ -217,6 +223,15 @@ impl LedgerReader<'_> {
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
         search_range(heights, |it| Ok(is_reached(&self.get_first_header(epoch, it..it + 1)?)))
+    }
+
+    /// The size after the last block that a leader proposed before `epoch`. Any later leaf before `epoch`
+    /// is a recovery record, which has the time of the next proposed block.
+    fn get_proposed_size_before(self, epoch: Epoch) -> u64 {
+        let epochs = self.ledger.get_epochs();
+        let mut blocks =
+            (0..epoch.0).rev().filter_map(|it| epochs.find_last_proposed_block(Epoch(it)));
+        blocks.find(|block| block.height > Height(0)).map_or(0, |block| block.checkpoint.size)
     }
 
     fn get_size_before(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {

@@ -1,12 +1,17 @@
 //! Searches by time, and the certificates of later receipts.
 
 use std::fs;
+use std::sync::Arc;
 
-use nuvale_execution::LogRecord;
+use nuvale_execution::fixtures::ChainBuilder;
+use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
 use nuvale_storage::{Ledger, StorageError};
-use nuvale_types::Position;
+use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
+use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
 
-use crate::harness::{History, TestNode, build_options, build_records, wait_until};
+use crate::harness::{
+    History, TestNode, build_genesis, build_options, build_records, build_stream, wait_until,
+};
 
 /// Returns the history and each leaf's block time. The epoch ends with each hundredth block.
 fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
@@ -137,4 +142,62 @@ fn no_later_header_adds_an_entry_to_a_range_that_the_tip_has_ended() {
         let reader = node.storage.ledger.get_reader();
         assert_eq!(reader.find_positions(times_ms, u64::MAX).unwrap(), expected);
     }
+}
+
+/// Ends the epoch of `builder` with a recovery block, which adds one leaf.
+fn commit_recovery(builder: &mut ChainBuilder) -> Commit {
+    let committee = builder.state.committee().clone();
+    let signed = sign_configuration_record(&committee, committee.configuration().clone());
+    let record = Arc::new(ConfigurationRecord { signatures: Vec::new(), ..signed });
+    let batch = Batch::from_recovery_record(committee.epoch(), record.clone());
+    let execution = builder.state.execute(&[], &[batch.into()]);
+    let inclusion_proof = execution.seal.as_ref().unwrap().inclusion_proof.clone();
+    let plan = RecoveryPlan::new(
+        &committee,
+        builder.state.tip(),
+        record,
+        inclusion_proof,
+        execution.checkpoint,
+    );
+    let operators = committee.configuration().operators.iter();
+    let signatures =
+        Vec::from_iter(operators.map(|it| plan.sign(it.id, &derive_operator_key(it.id))));
+    let proof = plan.build_proof(&committee, &signatures).unwrap();
+    let full_block = FullBlock::from_recovery_proof(&proof).into();
+    let commit = Commit {
+        blocks: vec![Arc::new(ExecutedBlock { full_block, execution })],
+        certificate: Arc::unwrap_or_clone(proof.certificate).verify(&committee).unwrap(),
+    };
+    builder.state.apply_commit(&commit);
+    commit
+}
+
+#[test]
+fn a_recovery_record_has_the_next_block_time_before_and_after_a_restart() {
+    let (mut builder, mut commits) = (ChainBuilder::new(build_genesis()), Vec::new());
+    // The clocks are ahead before the last recovery.
+    for (recovery_count, timestamp_ms) in [(1, 10), (0, 20), (2, 50), (1, 30), (0, 60)] {
+        commits.extend((0..recovery_count).map(|_| commit_recovery(&mut builder)));
+        builder.timestamp_ms = timestamp_ms;
+        commits.push(builder.commit_entries(build_stream(0, 0), &["entry"]));
+    }
+    let leaf_times_ms = [10, 10, 20, 50, 50, 50, 50, 50, 60];
+    let assert_times = |node: &TestNode| {
+        let reader = node.storage.ledger.get_reader();
+        wait_until("the time index is complete", || reader.find_positions(0..1, 0).is_ok());
+        for since_ms in (0..70).step_by(10) {
+            let positions = reader.find_positions(since_ms..since_ms + 10, u64::MAX).unwrap();
+            let expected = (0..9).filter(|position| leaf_times_ms[*position as usize] == since_ms);
+            assert!(positions.into_iter().flatten().eq(expected), "since_ms is {since_ms}");
+        }
+        for (position, expected_ms) in (0..).zip(leaf_times_ms) {
+            assert_eq!(reader.list_block_spans([position]).unwrap()[0].timestamp_ms, expected_ms);
+        }
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.commit(&commits);
+    assert_times(&node);
+    drop(node);
+    assert_times(&TestNode::open(directory.path(), build_options()));
 }
