@@ -279,7 +279,10 @@ async fn a_start_without_enough_threads_ends_with_an_error() {
         let node = (cluster.invoke_in_directory("node --node 0"))
             .with_variable("LD_PRELOAD", &library)
             .with_variable("TEST_MAX_THREAD_STARTS", max_count.to_string());
-        node.expect_error(1, "error: ").await;
+        let stderr = node.expect_error(1, "error: ").await.stderr;
+        // Tokio reports a runtime without a thread as a panic, which the node catches.
+        let mut panics = stderr.lines().filter(|line| line.contains("panicked"));
+        assert!(panics.all(|line| line.contains("tokio-")), "max_count is {max_count}: {stderr}");
     }
 }
 
