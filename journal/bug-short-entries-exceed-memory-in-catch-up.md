@@ -13,3 +13,6 @@
 **Cost.** After one block of such entries, that transfer requests as little as 14 MiB ahead, which allows 230 MB/s at a round trip of 60 ms.
 
 **Test.** `the_buffer_counts_the_leaf_hashes_of_short_entries` in `crates/consensus/src/transfer/blocks.rs`.
+
+**Measured** with the tester's script, on release builds and a heavily loaded machine. The peak of the paused node was 1,190 and 859 MiB in release 0.4.0, and 803 and 797 MiB with the fix. In one more run with the
+fix, while other tests loaded the disk, all seven nodes reached 1,255 to 1,601 MiB. That run is unexplained. The guess is that other queues, which also count encoded bytes, filled behind the slow disk.

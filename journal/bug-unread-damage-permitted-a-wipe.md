@@ -23,3 +23,6 @@ No command can refuse `rm`. A node of release 0.4.0 passes a removal's challenge
 
 **Tests.** `altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal` in `crates/cli/tests/processes/storage.rs`, and `a_verification_finds_an_altered_object_that_nothing_has_read` in
 `crates/storage/tests/storage/archive/copies.rs`. The earlier test expected plain `status` to see the damage at once.
+
+**Wiping in turn,** on four real nodes with 1,500 entries, once each. With the runbook's check before each wipe, and with readiness alone, all entries remained. Without any check, and with the history's
+transfer throttled, no node had the first entries afterward. Only the operator can prevent that.
