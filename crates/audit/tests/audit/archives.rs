@@ -40,8 +40,16 @@ fn a_resumed_audit_compares_a_shorter_archived_copy() {
     let long =
         write_archive(&prefix.clone().add_blocks("entry", 60).end_epoch().add_blocks("entry", 40));
     let earlier = run_audit(Audit::new(build_genesis(), vec![long.open_as_archive()])).outcome.ok();
-    let fork = prefix.add_blocks("other", 20).write_directory();
-    let sources = vec![long.open_as_archive(), fork.open_as_archive()];
+    let (root, records) =
+        (tempfile::tempdir().unwrap(), prefix.add_blocks("other", 20).build_records());
+    DataDirectory::write_as_prefix(
+        &build_genesis(),
+        records,
+        &root.path().join("node-0-0000000000000001"),
+    );
+    let url = format!("file://{}", root.path().display());
+    let fork = DirectorySource::open_archive(&url, build_genesis().ledger_id()).unwrap().remove(0);
+    let sources = vec![long.open_as_archive(), Source::Directory(fork)];
     let report = run_audit(Audit { earlier, ..Audit::new(build_genesis(), sources) });
     expect_finding(report, Fork, 20 * ENTRIES_PER_BLOCK);
 }

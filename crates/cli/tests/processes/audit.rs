@@ -124,7 +124,6 @@ async fn a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding() {
     cluster.start_and_wait().await;
     cluster.prepare_change("--max-streams-per-member 77").await;
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
-    cluster.run_as_operator("audit --key auditor.key --timeout 60s --resume epoch-start").await;
     let append = |cluster: &TestCluster| {
         let arguments = "append --key members/0.key --timeout 60s --lines -";
         cluster.invoke_from_genesis(arguments).with_input("one\ntwo\nthree").read_json()
@@ -138,6 +137,7 @@ async fn a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding() {
     cluster.kill_all_nodes();
     let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
     copy_directory(&data_directory, &cluster.resolve_path("first-side")).unwrap();
+    save_checkpoint_at_epoch_start(&cluster).await;
 
     roll_back_cluster(&mut cluster, &backups).await;
     let second_receipt = append(&cluster).await.remove(2).to_string();
@@ -174,12 +174,14 @@ async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_truncated() {
     cluster.start_and_wait().await;
     cluster.prepare_change("--max-streams-per-member 77").await;
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
-    let audit = "audit --key auditor.key --resume epoch-start";
-    cluster.run_as_operator(&format!("{audit} --timeout 60s")).await;
+    cluster.invoke_as_auditor("read --node 0 --min-size 1 --timeout 60s").read_json().await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
     cluster.kill_all_nodes();
+    save_checkpoint_at_epoch_start(&cluster).await;
     roll_back_cluster(&mut cluster, &backups).await;
-    let audit = format!("{audit} --cluster auditor --node 1 --timeout 5s");
-    cluster.invoke_as_operator(&audit).expect_error(1, "(truncated)").await;
+    let audit =
+        "audit --cluster auditor --key auditor.key --resume epoch-start --node 1 --timeout 5s";
+    cluster.invoke_as_operator(audit).expect_error(1, "(truncated)").await;
 }
 
 /// Leaves the cluster file and the epochs from before the rollback in `auditor/`.
@@ -191,4 +193,19 @@ async fn roll_back_cluster(cluster: &mut TestCluster, backups: &[StateBackup]) {
     fs::copy(cluster.resolve_path(cluster_file), auditor_directory.join(cluster_file)).unwrap();
     backups.iter().for_each(|backup| cluster.roll_back_state(backup).unwrap());
     cluster.start_and_wait().await;
+}
+
+/// Cuts the log of node 0, which has stopped, before epoch 1, and saves its audit in `epoch-start`.
+async fn save_checkpoint_at_epoch_start(cluster: &TestCluster) {
+    let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+    let headers =
+        nuvale_storage::LogReader::open(&data_directory).unwrap().scan_segment(0).into_headers();
+    if let Some((offset, _)) = headers.map(Result::unwrap).find(|(_, header)| header.epoch.0 == 1) {
+        let segment =
+            fs::File::options().write(true).open(data_directory.join("log/0000000000.segment"));
+        segment.unwrap().set_len(offset.byte.into()).unwrap();
+    }
+    let audit = cluster.invoke_offline_audit(NodeId(0));
+    let report = audit.with_path("--resume", cluster.resolve_path("epoch-start")).read_json().await;
+    assert_eq!((&report[0]["entry_count"], &report[0]["epoch"]), (&1.into(), &1.into()));
 }
