@@ -10,7 +10,15 @@
 loss and ends the log before that segment, as it does after local damage. The blocks that it fetches again go to a new branch, so
 other backups keep their objects.
 
-**Cost.** The node fetches and stores everything after that segment again. A node without `[archive]` changes no manifest, and
-still exits until that section or the object is back.
+A node without `[archive]` at first still exited, and now changes its manifest in the same way. An object that gave only server errors
+kept the start waiting. It now counts as lost after six timeouts during which a read of the same length from another segment always worked.
+The marker alone would not show that, because a proxy can fail only long responses.
 
-**Test.** `a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object`.
+**Cost.** The node fetches and stores everything after that segment again.
+
+**Open.** The object itself is not restored. Its bytes depend on the offsets, discarded blocks and padding of the old log, which only the lost
+index describes, and other bytes under its name would break the backups that refer to its successors. The node's new branch has all of its entries.
+A restored node also waits for an unreachable archive. Ending the log at segment 0 would start it, but would discard a whole history for a short outage.
+
+**Test.** `a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object`,
+`a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors`, `a_rebuild_without_archiving_ends_the_log_before_a_damaged_object`.

@@ -12,6 +12,6 @@ round would stop the restoration of a few lost old objects. A marker with a coun
 with no intact object.
 
 **Cost.** One small read per round. A copy that lacks only the newest segment looks like one lost object, which the node restores.
-An archive that has lost all four objects of those two segments counts as foreign.
+An archive that has lost all four objects of those two segments counted as foreign, which needed a [later fix](bug-two-lost-segments-stopped-archiving.md).
 
 **Test.** `a_node_moves_nothing_to_an_outdated_copy_at_its_own_url`.

@@ -76,7 +76,7 @@ pub(crate) fn recover(
             }
             (Ok(None), _) => {}
             (Err(error), Some(writer)) if error.is_archive_damage() => {
-                let Some(index) = writer.archive.confirm_damaged_segment()? else {
+                let Some(index) = writer.confirm_damaged_segment()? else {
                     return Err(error);
                 };
                 record_loss(segments, options, &format!("cannot replay segment {index}: {error}"))?;

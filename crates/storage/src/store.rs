@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, Recovered};
 
-use crate::archive::ArchiveWriter;
+use crate::archive::{ArchiveWriter, Manifest};
 use crate::file::DirectoryLock;
 use crate::layout::LogPart;
 use crate::ledger::History;
@@ -43,8 +43,14 @@ impl ReplayedStore {
         let ledger_id = initial_state.epochs().ledger_id();
         let (segments, mut archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
-        let recovery =
-            recovery::recover(&segments, archive_writer.as_mut(), initial_state, &options)?;
+        // Without archiving, a start may still have to end the log before a damaged object.
+        let mut manifest_writer = match (&archive_writer, &segments.tiers.archive) {
+            (None, Some(archive)) => Manifest::read(data_directory, part)?
+                .map(|it| ArchiveWriter::from_archive(data_directory, it, archive.clone())),
+            _ => None,
+        };
+        let writer = archive_writer.as_mut().or(manifest_writer.as_mut());
+        let recovery = recovery::recover(&segments, writer, initial_state, &options)?;
         if let Some(writer) = &archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
             writer.load_damage_list()?;

@@ -17,6 +17,7 @@ use object_store::path::Path;
 use object_store::{
     GetOptions, GetResult, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt,
 };
+use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use url::Url;
@@ -47,6 +48,8 @@ pub(crate) struct Bucket {
     /// Built on first use, so that reading local files needs no credentials.
     store: OnceLock<Result<Stores, String>>,
     runtime: OnceLock<Runtime>,
+    /// Held while `runtime` is built.
+    runtime_lock: Mutex<()>,
 }
 
 impl Bucket {
@@ -62,7 +65,14 @@ impl Bucket {
             detail: "expected s3://bucket/prefix or file:///directory, without credentials".into(),
         })?;
         let store = store.map_or_else(OnceLock::new, |store| Ok((store, None)).into());
-        Ok(Arc::new(Self { url, prefix, timeout, store, runtime: OnceLock::new() }))
+        Ok(Arc::new(Self {
+            url,
+            prefix,
+            timeout,
+            store,
+            runtime: OnceLock::new(),
+            runtime_lock: Mutex::default(),
+        }))
     }
 
     pub fn get_url(&self, name: &str) -> String {
@@ -109,22 +119,32 @@ impl Bucket {
         ArchiveError { fault, url: self.get_url(name), detail: detail.to_string() }
     }
 
-    pub fn get_runtime(&self) -> &Runtime {
-        self.runtime.get_or_init(|| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
-            builder.on_thread_start(crate::worker::lower_thread_priority);
-            builder.build().expect("cannot start the archive's threads")
-        })
+    /// Fails if the process lacks threads or descriptors. The next call tries again.
+    pub fn get_runtime(&self) -> Result<&Runtime, ArchiveError> {
+        let _guard = self.runtime_lock.lock();
+        if let Some(runtime) = self.runtime.get() {
+            return Ok(runtime);
+        }
+        let runtime = build_runtime().map_err(|error| {
+            let detail = format!("cannot start the archive's threads: {error}");
+            self.build_error(ArchiveFault::Unavailable, "", detail)
+        })?;
+        Ok(self.runtime.get_or_init(|| runtime))
     }
 
     pub fn spawn_request<T: Send + 'static>(
         &self,
-        request: impl Future<Output = T> + Send + 'static,
+        request: impl Future<Output = Result<T, ArchiveError>> + Send + 'static,
     ) -> PendingRequest<T> {
         let (sender, result) = crossbeam_channel::bounded(1);
-        let task = self.get_runtime().spawn(async move { drop(sender.send(request.await)) });
-        PendingRequest { result, task: task.abort_handle() }
+        let task = match self.get_runtime() {
+            Ok(runtime) => Some(runtime.spawn(async move { drop(sender.send(request.await)) })),
+            Err(error) => {
+                drop(sender.send(Err(error)));
+                None
+            }
+        };
+        PendingRequest { result, task: task.map(|task| task.abort_handle()) }
     }
 
     /// Awaits `request`, which concerns the object `name`, until the timeout.
@@ -268,6 +288,21 @@ impl Bucket {
     }
 }
 
+fn build_runtime() -> std::io::Result<Runtime> {
+    check_thread_capacity(RUNTIME_THREAD_COUNT + 1)?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
+    builder.on_thread_start(crate::worker::lower_thread_priority).build()
+}
+
+/// Tokio panics if it cannot start its first worker, and never runs the others that it cannot start.
+fn check_thread_capacity(thread_count: usize) -> std::io::Result<()> {
+    let Some(remaining_count) = thread_count.checked_sub(1) else { return Ok(()) };
+    let thread =
+        std::thread::Builder::new().spawn(move || check_thread_capacity(remaining_count))?;
+    thread.join().expect("the check cannot panic")
+}
+
 /// Repeats `send` after a transient fault, until `max_duration` has passed since the first one.
 pub(super) async fn retry_request<T, Request: Future<Output = Result<T, ArchiveError>>>(
     max_duration: Duration,
@@ -306,20 +341,20 @@ impl fmt::Debug for Bucket {
 
 /// A request in progress. Dropping it cancels the request.
 pub(crate) struct PendingRequest<T> {
-    result: Receiver<T>,
-    task: AbortHandle,
+    result: Receiver<Result<T, ArchiveError>>,
+    task: Option<AbortHandle>,
 }
 
 impl<T> PendingRequest<T> {
     /// Unlike `Runtime::block_on`, this may be called on a thread of another runtime.
-    pub fn wait_for_result(self) -> T {
+    pub fn wait_for_result(self) -> Result<T, ArchiveError> {
         self.result.recv().expect("a request to the archive has panicked")
     }
 }
 
 impl<T> Drop for PendingRequest<T> {
     fn drop(&mut self) {
-        self.task.abort();
+        self.task.iter().for_each(AbortHandle::abort);
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Branch, Manifest};
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Manifest};
 use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
@@ -55,30 +55,11 @@ impl Archive {
         Ok(())
     }
 
-    /// An outdated copy has the marker too. It lacks both objects of each of the two newest segments,
-    /// where a single loss is damage.
-    pub(super) async fn check_newest_segments(&self, segment_end: u32) -> Result<(), ArchiveError> {
-        let Some(start) = segment_end.checked_sub(2) else { return Ok(()) };
-        let detail = format!("it lacks the segments from {start} on, which this node has archived");
-        let mut last_error = self.build_foreign_error(detail);
-        for file in (start..segment_end).map(FileId::Segment) {
-            let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
-            for name in self.get_object_names(file, branch).iter().rev() {
-                match self.bucket.find_object(name, 1).await {
-                    Ok(Some(_)) => return Ok(()),
-                    Ok(None) => {}
-                    Err(error) => last_error = error,
-                }
-            }
-        }
-        Err(last_error)
-    }
-
     fn get_marker_name(&self) -> String {
         format!("{}/{LEDGER_ID_OBJECT}", self.copy_name)
     }
 
-    fn build_foreign_error(&self, detail: String) -> ArchiveError {
+    pub(super) fn build_foreign_error(&self, detail: String) -> ArchiveError {
         self.bucket.build_error(ArchiveFault::Foreign, "", detail)
     }
 }
@@ -99,8 +80,7 @@ impl ArchiveWriter {
         if !self.run_request(read_marker)? || self.manifest().url != self.url {
             self.claim_url(is_empty)?;
         }
-        let segment_end = self.manifest().files.get_segment_end();
-        self.run_request(self.archive.check_newest_segments(segment_end))?;
+        self.run_request(self.archive.check_newest_segments(&self.data_directory))?;
         self.is_confirmed = true;
         Ok(())
     }
@@ -147,7 +127,7 @@ impl ArchiveWriter {
             if let Some(manifest) = manifest.filter(|it| it.archived_bytes > 0) {
                 let archive = Archive::from_manifest(self.archive.bucket.clone(), &manifest);
                 self.run_request(archive.read_marker())?;
-                self.run_request(archive.check_newest_segments(manifest.files.get_segment_end()))?;
+                self.run_request(archive.check_newest_segments(&self.data_directory))?;
             }
         }
         Ok(())

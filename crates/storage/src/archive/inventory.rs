@@ -76,7 +76,7 @@ impl Archive {
                 tokio::time::sleep(STOP_POLL_INTERVAL).await;
             }
         };
-        bucket.get_runtime().block_on(async {
+        bucket.get_runtime()?.block_on(async {
             tokio::select! {
                 result = search => result,
                 () = wait_for_stop => Ok(()),

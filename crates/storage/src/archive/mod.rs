@@ -7,11 +7,13 @@ mod bucket;
 mod damage_list;
 mod discovery;
 mod error;
+mod failing_object;
 mod identity;
 mod instance_id;
 mod inventory;
 mod manifest;
 mod mount_point;
+mod newest_segments;
 mod object_upload;
 mod read;
 mod s3;
@@ -267,6 +269,11 @@ impl Archive {
     fn report_retry(&self, error: &ArchiveError) {
         tracing::warn!(%error, "repeating a request");
         self.count_error(error);
+    }
+
+    /// A start that needs the archive waits for it, and so keeps what it has replayed.
+    pub fn enable_unlimited_retries(&self) {
+        *self.read_retry_duration.lock() = Duration::MAX;
     }
 
     /// Call it after the replay: from then on, a client can ask another node instead of waiting.

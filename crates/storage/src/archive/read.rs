@@ -10,6 +10,7 @@ use bytes::Bytes;
 use quick_cache::sync::Cache;
 
 use super::bucket::{ObjectPart, PendingRequest, retry_request};
+use super::failing_object::FailureTracker;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, Branch};
 use crate::file_id::FileId;
@@ -23,7 +24,7 @@ const SLOW_READ_DURATION: Duration = Duration::from_secs(1);
 const MAX_DEGRADED_READS: usize = 4;
 
 pub(super) type ChunkCache = Cache<(FileId, u64), Bytes>;
-pub(super) type PendingChunks = PendingRequest<Result<ObjectPart, ArchiveError>>;
+pub(super) type PendingChunks = PendingRequest<ObjectPart>;
 
 pub(super) fn build_chunk_cache() -> ChunkCache {
     Cache::new(CACHED_CHUNK_COUNT)
@@ -99,6 +100,7 @@ impl Archive {
     ) -> PendingChunks {
         let (archive, max_duration) = (self.clone(), *self.read_retry_duration.lock());
         self.bucket.spawn_request(async move {
+            let tracker = FailureTracker::default();
             let fetch_chunks = || async {
                 let result = archive.fetch_chunks(file, chunks.clone()).await;
                 // A running node does not wait, and its archiver checks the marker before a restoration.
@@ -107,7 +109,12 @@ impl Archive {
                 {
                     archive.check_prefix_exists().await?;
                 }
-                result
+                match result {
+                    Err(error) if max_duration == Duration::MAX => {
+                        Err(tracker.classify_failure(&archive, (file, &chunks), error).await)
+                    }
+                    result => result,
+                }
             };
             retry_request(max_duration, fetch_chunks, |error| archive.report_retry(error)).await
         })

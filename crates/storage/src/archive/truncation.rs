@@ -3,25 +3,24 @@
 //! A restoration needs the index and the peers, and such a start has neither. So, as after local
 //! damage, the node fetches the later blocks again. It archives them in a new branch.
 
-use std::sync::Arc;
-
-use super::{Archive, ArchiveError, ArchiveWriter};
+use super::{ArchiveError, ArchiveWriter};
 use crate::StorageError;
 use crate::file_id::{FileId, get_file_pages};
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot};
 
-impl Archive {
+impl ArchiveWriter {
     /// The first segment that a read has found damaged, and that is damaged in a second read too.
     /// Fails if the URL is an outdated copy.
-    pub fn confirm_damaged_segment(self: &Arc<Self>) -> Result<Option<u32>, ArchiveError> {
-        let files: Vec<_> = self.damaged_files.lock().keys().copied().collect();
+    pub fn confirm_damaged_segment(&self) -> Result<Option<u32>, ArchiveError> {
+        let archive = &self.archive;
+        let files: Vec<_> = archive.damaged_files.lock().keys().copied().collect();
         for file in files.into_iter().filter(|file| file.as_segment().is_some()) {
-            match self.open_file(file).visit_parts(|_| Ok::<_, ArchiveError>(())) {
-                Ok(()) => drop(self.damaged_files.lock().remove(&file)),
+            match archive.open_file(file).visit_parts(|_| Ok::<_, ArchiveError>(())) {
+                Ok(()) => drop(archive.damaged_files.lock().remove(&file)),
                 Err(error) if error.fault.is_damage() => {
-                    let (archive, end) = (self.clone(), self.get_files().get_segment_end());
-                    let check = async move { archive.check_newest_segments(end).await };
-                    self.bucket.spawn_request(check).wait_for_result()?;
+                    let (owned, directory) = (archive.clone(), self.data_directory.clone());
+                    let check = async move { owned.check_newest_segments(&directory).await };
+                    archive.bucket.spawn_request(check).wait_for_result()?;
                     return Ok(file.as_segment());
                 }
                 Err(error) => return Err(error),
@@ -29,9 +28,7 @@ impl Archive {
         }
         Ok(None)
     }
-}
 
-impl ArchiveWriter {
     /// Removes the segments from `segment_end` on from the manifest. Of the other files, it keeps those
     /// that precede `snapshot`, which must describe only earlier segments.
     pub fn truncate_manifest(

@@ -51,7 +51,7 @@ impl Drop for ArchiveWriter {
         let archive = self.archive.clone();
         if !archive.unfinished_uploads.lock().is_empty() {
             let abort = async move {
-                tokio::time::timeout(FINAL_ABORT_TIMEOUT, archive.abort_uploads()).await
+                Ok(tokio::time::timeout(FINAL_ABORT_TIMEOUT, archive.abort_uploads()).await)
             };
             self.archive.bucket.spawn_request(abort).wait_for_result().ok();
         }
@@ -101,20 +101,24 @@ impl ArchiveWriter {
         archive.status.lock().max_local_bytes = options.max_local_bytes;
         archive.status.lock().archived_bytes = manifest.archived_bytes;
         archive.min_voter_size.store(options.min_voter_size, Ordering::Relaxed);
-        // A start that needs the archive waits for it, and so keeps what it has replayed.
-        *archive.read_retry_duration.lock() = Duration::MAX;
-        let (data_directory, url) = (data_directory.into(), options.url.clone());
-        let stop = crossbeam_channel::never();
-        Ok(Self {
+        archive.enable_unlimited_retries();
+        let mut writer = Self::from_archive(data_directory, manifest, archive);
+        (writer.url, writer.is_new_prefix) = (options.url.clone(), is_new_prefix);
+        Ok(writer)
+    }
+
+    /// `archive` must be that of `manifest`. A node without archiving uses this to change its manifest.
+    pub fn from_archive(data_directory: &Path, manifest: Manifest, archive: Arc<Archive>) -> Self {
+        Self {
             archive,
-            data_directory,
+            data_directory: data_directory.into(),
+            url: manifest.url.clone(),
             manifest,
-            url,
             is_confirmed: false,
             may_create_instance_id: true,
-            is_new_prefix,
-            stop,
-        })
+            is_new_prefix: false,
+            stop: crossbeam_channel::never(),
+        }
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -147,7 +151,7 @@ impl ArchiveWriter {
             }
             Err(bucket.build_error(ArchiveFault::Unavailable, "", "the node is stopping"))
         };
-        bucket.get_runtime().block_on(async {
+        bucket.get_runtime()?.block_on(async {
             tokio::select! {
                 biased;
                 result = request => result.inspect_err(|error| self.archive.count_error(error)),
@@ -278,6 +282,9 @@ impl Upload<'_> {
                 writer.put_tags(tags_name, tags).map(|()| true)?
             }
         };
+        if is_stored && !writer.archive.contains(file) {
+            writer.write_upload_record(file)?;
+        }
         writer.archive.check_marker()?;
         if !is_stored {
             let files = &writer.manifest.files;

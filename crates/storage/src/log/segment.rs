@@ -77,7 +77,12 @@ impl SegmentDirectory {
             }
             (None, Some(manifest)) => {
                 tracing::warn!(url = manifest.url, "archiving is off: the archive is only read");
-                (Some(Archive::open_for_reading(&manifest)?), None)
+                let archive = Archive::open_for_reading(&manifest)?;
+                // A command that only exports the log must end.
+                if !options.refuses_lost_records {
+                    archive.enable_unlimited_retries();
+                }
+                (Some(archive), None)
             }
             (None, None) => (None, None),
         };

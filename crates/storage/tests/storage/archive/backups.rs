@@ -104,3 +104,40 @@ fn a_restored_backup_replaces_no_object_whose_tags_are_lost() {
     fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
     assert!(continue_log(backup.path(), 90_000) == expected);
 }
+
+#[test]
+fn a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors() {
+    let intact = Tiers::with_history();
+    for is_isolated in [true, false] {
+        let tiers = Tiers { root: copy_directory(intact.root.path()), store: FaultyStore::new() };
+        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+        // An outage of all segments ends after this many attempts, whose delays exceed six timeouts.
+        let mut remaining_attempts = 0..8;
+        tiers.store.set_hook(move |_, path| {
+            let is_failing = match path.ends_with(SEGMENT) {
+                true => is_isolated || remaining_attempts.next().is_some(),
+                false if is_isolated || !path.ends_with(".segment") => false,
+                false => (1..8).contains(&remaining_attempts.start),
+            };
+            if is_failing { Response::Error("500 Internal Server Error") } else { Response::Normal }
+        });
+        let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_millis(400)));
+        assert_eq!(node.storage.has_lost_records, is_isolated);
+    }
+}
+
+#[test]
+fn a_rebuild_without_archiving_ends_the_log_before_a_damaged_object() {
+    let tiers = Tiers::with_history();
+    flip_bit(&tiers.get_object_path("log/0000000005.segment"), 5000);
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    let mut node = tiers.open(build_options());
+    assert!(node.storage.has_lost_records && node.get_size() > 0);
+    commit_missing_blocks(&mut node, &HISTORY);
+    HISTORY.assert_matches(&node.storage.ledger);
+    drop(node);
+
+    let node = tiers.open(tiers.build_options());
+    tiers.wait_until_evicted(&["log/0000000006.segment"]);
+    HISTORY.assert_matches(&node.storage.ledger);
+}

@@ -165,3 +165,65 @@ fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
     assert_eq!(first.0, separate.0);
     assert_ne!(first.1, separate.1);
 }
+
+/// Keeps every file local, and returns the names of the archived segments.
+fn upload_history(tiers: &Tiers, history: &History) -> Vec<String> {
+    let mut node = tiers.open(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
+    node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
+    drop(node);
+    let node = tiers.open(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
+    wait_until("the backlog is uploaded", || {
+        let status = get_status(&node);
+        status.local_bytes > 0 && status.backlog_bytes == 0
+    });
+    let names = (0..).map(|index| format!("log/{index:010}.segment"));
+    names.take_while(|name| tiers.get_object_path(name).exists()).collect()
+}
+
+fn remove_objects(tiers: &Tiers, names: &[String]) {
+    for name in names {
+        fs::remove_file(tiers.get_object_path(name)).unwrap();
+        fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
+    }
+}
+
+#[test]
+fn the_newest_segments_are_restored_from_local_files() {
+    for (block_count, lost_count) in [(600, 2), (630, 2), (660, 3)] {
+        let (tiers, history) = (Tiers::new(), History::with_blocks(block_count));
+        let names = upload_history(&tiers, &history);
+        remove_objects(&tiers, &names[names.len() - lost_count..]);
+        let node = tiers.open(tiers.build_options());
+        tiers.wait_until_evicted(&Vec::from_iter(names.iter().map(String::as_str)));
+        assert_eq!(get_status(&node).get_error_total(ArchiveFault::Foreign), 0);
+        history.assert_matches(&node.storage.ledger);
+    }
+}
+
+#[test]
+fn a_recent_outdated_copy_is_refused_although_all_that_it_lacks_is_local() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(400));
+    upload_history(&tiers, &history);
+    let outdated = copy_directory(&tiers.get_archive_path());
+    history.add_blocks(200);
+    upload_history(&tiers, &history);
+    exchange_directories(outdated.path(), &tiers.get_archive_path());
+    let node = tiers.open(tiers.build_options());
+    wait_for_foreign_rounds(&node);
+    let status = get_status(&node);
+    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+}
+
+#[test]
+fn a_copy_with_the_upload_records_is_refused_if_it_lacks_an_evicted_segment() {
+    let tiers = Tiers::with_history();
+    let mut history = HISTORY.clone();
+    history.add_blocks(200);
+    let names = upload_history(&tiers, &history);
+    let evicted_index = names.iter().rposition(|name| !tiers.get_data_path(name).exists());
+    remove_objects(&tiers, &names[evicted_index.unwrap()..]);
+    let node = tiers.open(tiers.build_options());
+    wait_for_foreign_rounds(&node);
+    let status = get_status(&node);
+    assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
+}

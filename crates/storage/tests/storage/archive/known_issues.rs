@@ -37,52 +37,37 @@ fn separate_stores_with_equal_names_have_different_ids() {
     });
 }
 
+/// The node cannot know that the operator meant `archive`, and not `archvie`.
 #[test]
-fn the_two_newest_segments_are_restored_from_local_files() {
+fn no_file_moves_to_a_mistyped_first_url() {
     expect_failure(|| {
-        let (tiers, history) = (Tiers::new(), History::with_blocks(600));
+        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
         history.write_to(&tiers.get_data_path(""), history.commits.len());
-        let options = enable_scrubber(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
-        let node = tiers.open(options.clone());
-        wait_until("the backlog is uploaded", || {
+        fs::create_dir_all(tiers.get_archive_path().join("lost+found")).unwrap();
+        let url = format!("file://{}/archvie", tiers.root.path().display());
+        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        wait_until("a file is evicted, or several rounds fail", || {
             let status = get_status(&node);
-            status.archived_bytes > 0 && status.backlog_bytes == 0
+            status.evicted_file_total > 0 || status.get_error_total(ArchiveFault::Foreign) > 5
         });
-        drop(node);
-        let names = (0..).map(|index| format!("log/{index:010}.segment"));
-        let names = Vec::from_iter(names.take_while(|name| tiers.get_object_path(name).exists()));
-        for name in &names[names.len() - 2..] {
-            fs::remove_file(tiers.get_object_path(name)).unwrap();
-            fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();
-        }
-        let node = tiers.open(options);
-        let is_restored = || get_status(&node).restored_file_total >= 2;
-        wait_until("several rounds end", || {
-            is_restored() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
-        });
-        let is_correct = is_restored();
-        // The workaround.
-        let name = names.last().unwrap();
-        fs::copy(tiers.get_data_path(name), tiers.get_object_path(name)).unwrap();
-        wait_until("both segments are restored", is_restored);
-        is_correct
+        get_status(&node).evicted_file_total == 0
     });
 }
 
 #[test]
-fn a_rebuild_ends_the_log_before_an_object_that_gives_only_server_errors() {
+fn a_restored_node_starts_while_its_archive_is_unreachable() {
     expect_failure(|| {
         let tiers = Tiers::with_history();
         fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
-        // The object becomes readable after this many errors, so that a waiting start ends.
-        let mut remaining_errors = 0..8;
-        tiers.store.set_hook(move |_, path| {
-            match path.ends_with(SEGMENT) && remaining_errors.next().is_some() {
-                true => Response::Error("500 Internal Server Error"),
-                false => Response::Normal,
-            }
+        // The outage ends after this many errors, so that a waiting start ends.
+        let remaining_errors = Arc::new(Mutex::new(0..12));
+        let hook_errors = remaining_errors.clone();
+        tiers.store.set_hook(move |_, _| match hook_errors.lock().next() {
+            Some(_) => Response::Error("connection refused"),
+            None => Response::Normal,
         });
-        tiers.open(tiers.build_options()).storage.has_lost_records
+        let _node = tiers.open(tiers.build_options());
+        !remaining_errors.lock().is_empty()
     });
 }
 

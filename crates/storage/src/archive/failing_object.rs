@@ -1,0 +1,54 @@
+//! Tells one object that gives only server errors from an outage, for a start that waits for the archive.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use super::{Archive, ArchiveError, ArchiveFault};
+use crate::file_id::FileId;
+
+/// An object counts as lost once it alone has failed for this many times the bucket's timeout.
+const FAILURE_TIMEOUT_COUNT: u32 = 6;
+
+/// Follows the attempts of one read.
+#[derive(Default)]
+pub(super) struct FailureTracker {
+    first_isolated_failure_time: Mutex<Option<Instant>>,
+}
+
+impl FailureTracker {
+    /// Returns `error`, as damage if the read of `chunks` has failed for long while other reads worked.
+    pub async fn classify_failure(
+        &self,
+        archive: &Archive,
+        (file, chunks): (FileId, &Range<u64>),
+        error: ArchiveError,
+    ) -> ArchiveError {
+        // A start can do without a segment or a snapshot, but not without a table file.
+        let is_isolated = error.fault == ArchiveFault::Unavailable
+            && !matches!(file, FileId::Table { .. })
+            && archive.can_read_other_segment(file, chunks.end - chunks.start).await;
+        let mut start = self.first_isolated_failure_time.lock();
+        *start = is_isolated.then(|| start.unwrap_or_else(Instant::now));
+        let max_duration = archive.bucket.timeout.saturating_mul(FAILURE_TIMEOUT_COUNT);
+        if start.is_none_or(|start| start.elapsed() < max_duration) {
+            return error;
+        }
+        let detail = format!("only this object has failed for {max_duration:?}: {}", error.detail);
+        ArchiveError { fault: ArchiveFault::Missing, detail, ..error }
+    }
+}
+
+impl Archive {
+    /// The read is as long as the failed one, because a proxy may cut off only long responses.
+    async fn can_read_other_segment(&self, file: FileId, chunk_count: u64) -> bool {
+        let last_index = self.get_files().get_segment_end().saturating_sub(1);
+        for other in [0, last_index].map(FileId::Segment) {
+            if other != file && self.fetch_chunks(other, 0..chunk_count).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+}
