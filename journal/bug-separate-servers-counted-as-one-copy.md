@@ -12,7 +12,10 @@ Different objects at one URL prove separate servers. The object cannot replace t
 twice. A node that cannot read it adds no copy.
 
 **Cost.** One small read per round, and 65 bytes per report. Nodes that create the object concurrently can report different ones for a round.
-Servers with equal names still count once if their prefixes differ, and in the check before a removal.
+Servers with equal names still count once if their prefixes differ.
+
+**The check before a removal** at first still used the bucket's ID alone. Its answer now has the instance ID, from a new read, and it counts with the
+same function as health. Tests: `separate_servers_with_equal_names_are_separate_copies`, `a_challenge_distinguishes_separate_stores_with_equal_names`.
 
 **Test.** `only_different_instance_ids_at_one_url_count_as_separate_servers` and
 `nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store`.

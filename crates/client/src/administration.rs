@@ -96,6 +96,8 @@ pub struct ChallengeAnswer {
     pub digest: Digest,
     /// Equal on nodes that share an archive. `None` if all data is on the node's own disk.
     pub archive_id: Option<Digest>,
+    /// The digests of an S3 URL and of the random object at it, which distinguish servers with equal names.
+    pub archive_instance_id: Option<(Digest, Digest)>,
 }
 
 /// Consecutive blocks with their encoded batches. Only their replay verifies them.

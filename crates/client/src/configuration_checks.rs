@@ -104,7 +104,10 @@ async fn run_challenge(
         && let Some((node_id, result)) = requests.next().await
     {
         match result {
-            Ok(answer) => challenge.record_answer(node_id, answer.digest, answer.archive_id),
+            Ok(answer) => {
+                challenge.record_answer(node_id, answer.digest, answer.archive_id);
+                challenge.record_instance_id(node_id, answer.archive_instance_id);
+            }
             Err(error) => failures += &format!("\n  {error}"),
         }
     }

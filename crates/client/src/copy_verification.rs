@@ -75,6 +75,11 @@ impl Node {
     ) -> Result<(ChallengeAnswer, ChallengeHistoryResponse), NodeError> {
         let response = self.rpc.challenge_history(request.clone()).await?.into_inner();
         let archive_id = nuvale_api::decode_hashes(&response.archive_id)?.pop();
-        Ok((ChallengeAnswer { digest: decode(&response.digest)?, archive_id }, response))
+        let hashes = nuvale_api::decode_hashes(&response.archive_instance_id)?;
+        let archive_instance_id = <[_; 2]>::try_from(hashes).ok().map(Into::into);
+        Ok((
+            ChallengeAnswer { digest: decode(&response.digest)?, archive_id, archive_instance_id },
+            response,
+        ))
     }
 }

@@ -147,23 +147,11 @@ impl ClusterView<'_> {
         reports.filter(|report| report.has_complete_copy())
     }
 
-    /// Nodes with one archive ID count once, unless they have read different instance IDs at one URL.
     fn count_complete_copies(&self) -> usize {
-        let mut instance_ids = BTreeMap::<_, BTreeSet<_>>::new();
-        let (mut disk_count, mut server_counts) = (0, BTreeMap::new());
-        for report in self.iter_complete_reports() {
-            let Some(archive_id) = report.archive_id else {
-                disk_count += 1;
-                continue;
-            };
-            let server_count = server_counts.entry(archive_id).or_insert(1);
-            if let Some((url_digest, instance_id)) = report.archive_instance_id {
-                let ids = instance_ids.entry((archive_id, url_digest)).or_default();
-                ids.insert(instance_id);
-                *server_count = ids.len().max(*server_count);
-            }
-        }
-        disk_count + server_counts.values().sum::<usize>()
+        let reports = self.iter_complete_reports();
+        nuvale_types::count_independent_copies(
+            reports.map(|it| (it.archive_id, it.archive_instance_id)),
+        )
     }
 
     /// J5: of `max_faulty + 1` nodes that claim a complete copy, one has it.

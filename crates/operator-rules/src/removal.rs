@@ -2,13 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{Configuration, Digest, NodeId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Storage {
-    Disk(NodeId),
-    Archive(Digest),
-}
+use nuvale_types::{Configuration, Digest, NodeId, count_independent_copies};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -26,7 +20,9 @@ pub struct TooFewCopiesError {
 pub struct HistoryChallenge {
     remaining_ids: Vec<NodeId>,
     min_copy_count: usize,
-    answers: BTreeMap<NodeId, (Digest, Storage)>,
+    /// With the archive ID.
+    answers: BTreeMap<NodeId, (Digest, Option<Digest>)>,
+    instance_ids: BTreeMap<NodeId, Option<(Digest, Digest)>>,
     versions: BTreeMap<NodeId, String>,
 }
 
@@ -45,6 +41,7 @@ impl HistoryChallenge {
             remaining_ids,
             min_copy_count,
             answers: BTreeMap::new(),
+            instance_ids: BTreeMap::new(),
             versions: BTreeMap::new(),
         };
         (!removed_ids.is_empty()).then_some(challenge)
@@ -63,23 +60,28 @@ impl HistoryChallenge {
 
     /// `archive_id` is `None` if all data is on the node's own disk.
     pub fn record_answer(&mut self, node_id: NodeId, digest: Digest, archive_id: Option<Digest>) {
-        let storage = archive_id.map_or(Storage::Disk(node_id), Storage::Archive);
         if self.remaining_ids.contains(&node_id) {
-            self.answers.insert(node_id, (digest, storage));
+            self.answers.insert(node_id, (digest, archive_id));
         }
+    }
+
+    /// `instance_id` has the digests of the node's S3 URL and of the random object at it.
+    pub fn record_instance_id(&mut self, node_id: NodeId, instance_id: Option<(Digest, Digest)>) {
+        self.instance_ids.insert(node_id, instance_id);
     }
 
     /// Succeeds once enough distinct storages have given one answer.
     pub fn check_copies(&self) -> Result<(), TooFewCopiesError> {
-        let mut storages = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut storages = BTreeMap::<_, Vec<_>>::new();
         for version in BTreeSet::from_iter(self.answers.keys().map(|id| self.versions.get(id))) {
-            for (node_id, (digest, storage)) in &self.answers {
-                if matches!(storage, Storage::Disk(_)) || self.versions.get(node_id) == version {
-                    storages.entry((digest, version)).or_default().insert(storage);
+            for (node_id, (digest, archive_id)) in &self.answers {
+                if archive_id.is_none() || self.versions.get(node_id) == version {
+                    let instance_id = self.instance_ids.get(node_id).copied().flatten();
+                    storages.entry((digest, version)).or_default().push((*archive_id, instance_id));
                 }
             }
         }
-        let actual = storages.values().map(BTreeSet::len).max().unwrap_or(0);
+        let actual = storages.into_values().map(count_independent_copies).max().unwrap_or(0);
         let node_ids = self.answers.keys().map(|node_id| node_id.0).collect();
         let error = TooFewCopiesError { actual, required: self.min_copy_count, node_ids };
         (actual >= self.min_copy_count).then_some(()).ok_or(error)

@@ -10,6 +10,7 @@ mod block_time;
 mod certificate;
 mod committee;
 mod configuration;
+mod copy_count;
 mod digest;
 pub mod encoding;
 mod epoch;
@@ -42,6 +43,7 @@ pub use configuration::{
     ClientIdentity, ClientRole, CommitRule, Configuration, ConfigurationError, Limits,
     NodeIdentity, validate_address,
 };
+pub use copy_count::count_independent_copies;
 pub use digest::{Digest, Domain, LedgerId};
 pub use epoch::{
     ConfigurationChange, ConfigurationRecord, EpochChain, EpochProof, OperatorSignature,

@@ -191,6 +191,14 @@ pub async fn challenge_history(
         Ok(proto::ChallengeHistoryResponse {
             digest: encode_hashes(&[reader.answer_challenge(nonce, request.size)?]),
             archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
+            archive_instance_id: encode_hashes(
+                reader
+                    .ledger()
+                    .read_archive_instance_id()
+                    .map(<[_; 2]>::from)
+                    .as_slice()
+                    .as_flattened(),
+            ),
             verified_bytes: progress.map(|progress| progress.verified_bytes),
             is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
         })

@@ -3,12 +3,29 @@
 //! The first node at a URL writes a random object there. Nodes that read different objects at one URL
 //! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
 
+use std::sync::Arc;
+
 use nuvale_types::{Digest, generate_random_bytes};
 
-use super::{ArchiveError, ArchiveWriter};
+use super::{Archive, ArchiveError, ArchiveWriter};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
+
+impl Archive {
+    /// The digests of the URL and of the object. `None` for a directory, and after an error.
+    pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
+        let bucket = Some(self.bucket.clone()).filter(|it| it.find_directory().is_none())?;
+        let request =
+            async move { bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await };
+        let bytes = self.bucket.spawn_request(request).wait_for_result().ok()??;
+        Some((self.compute_url_digest(), Digest::hash_parts(&[&bytes])))
+    }
+
+    fn compute_url_digest(&self) -> Digest {
+        Digest::hash_parts(&[self.bucket.get_url("").as_bytes()])
+    }
+}
 
 impl ArchiveWriter {
     /// Updates [`super::ArchiveStatus::instance_id`]. An error only clears it, so that fewer copies count.
@@ -20,7 +37,7 @@ impl ArchiveWriter {
             tracing::debug!(%error, "cannot read or create the archive's instance ID");
             None
         });
-        let url_digest = Digest::hash_parts(&[self.archive.bucket.get_url("").as_bytes()]);
+        let url_digest = self.archive.compute_url_digest();
         self.archive.status.lock().instance_id = instance_id.map(|id| (url_digest, id));
     }
 

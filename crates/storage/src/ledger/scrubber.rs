@@ -92,7 +92,9 @@ fn scrub_archive(
     };
     for file in files.iter_files_from_random() {
         // Every object of an unmounted directory would be queued as missing.
-        while archive.get_status().is_failing && archive.check_marker().is_err() {
+        let has_fault =
+            |status: crate::ArchiveStatus| status.is_failing || status.damaged_file_count > 0;
+        while has_fault(archive.get_status()) && archive.check_marker().is_err() {
             stop.sleep(pause)?;
         }
         // During an outage the next file would fail too, so the pass waits for this one.

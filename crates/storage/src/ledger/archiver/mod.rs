@@ -85,8 +85,25 @@ pub(super) fn start_archive_identifier(
             if let Err(error) = archive.refresh_archive_id() {
                 tracing::warn!(%error, "cannot identify the archive");
             }
+            if let Err(Interruption::Failed(error)) = unlist_intact_files(&archive, &stop) {
+                tracing::warn!(%error, "cannot check the damaged objects again");
+            }
         }
     })
+}
+
+/// The fault may have been an unmounted directory, or the operator has restored the object.
+fn unlist_intact_files(archive: &Arc<Archive>, stop: &StopSignal) -> Result<(), Interruption> {
+    let mut pacer = Pacer::new(BYTES_PER_SECOND_PER_WAITING_SEGMENT, Instant::now());
+    let files: Vec<_> = archive.damaged_files.lock().keys().copied().collect();
+    for file in files {
+        stop.sleep(Duration::ZERO)?;
+        let limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
+        if verify_archived_file(archive, file, stop, limit_rate)?.is_none() {
+            archive.damaged_files.lock().remove(&file);
+        }
+    }
+    Ok(())
 }
 
 impl Archiver {

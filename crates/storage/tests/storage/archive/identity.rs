@@ -227,3 +227,33 @@ fn a_copy_with_the_upload_records_is_refused_if_it_lacks_an_evicted_segment() {
     let status = get_status(&node);
     assert_eq!((status.uploaded_file_total, status.evicted_file_total), (0, 0));
 }
+
+#[test]
+fn a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory() {
+    let tiers = Tiers::with_history();
+    let (mount_point, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    let node = tiers.open(build_options());
+    fs::rename(&mount_point, &unmounted).unwrap();
+    assert_read_fails(&node, ArchiveFault::Missing);
+    assert!(get_status(&node).damaged_file_count > 0);
+    fs::rename(unmounted, mount_point).unwrap();
+    wait_until("no damage is left", || get_status(&node).damaged_file_count == 0);
+}
+
+#[test]
+fn a_challenge_distinguishes_separate_stores_with_equal_names() {
+    let stores = [(); 2].map(|()| Arc::new(object_store::memory::InMemory::new()));
+    let [first, shared, separate] = [0, 0, 1].map(|store_index| {
+        let tiers = Tiers::new();
+        let mut node = tiers.open(tiers.change_options(|archive| {
+            archive.url = "s3://ledger/archive".into();
+            archive.store = Some(stores[store_index].clone());
+        }));
+        super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
+        tiers.wait_until_evicted(&[SEGMENT]);
+        let ledger = &node.storage.ledger;
+        (ledger.find_archive_id().unwrap(), ledger.read_archive_instance_id())
+    });
+    assert_eq!(nuvale_types::count_independent_copies([first, shared]), 1);
+    assert_eq!(nuvale_types::count_independent_copies([first, shared, separate]), 2);
+}

@@ -2,8 +2,6 @@
 
 use std::io::Write;
 
-use object_store::memory::InMemory;
-
 use super::backups::commit_missing_blocks;
 use super::*;
 
@@ -17,24 +15,6 @@ fn expect_failure(test: fn() -> bool) {
     let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
     // The test harness would capture the output of `eprintln!`.
     io::stderr().write_all(line.as_bytes()).unwrap();
-}
-
-/// The challenge before a removal uses this ID alone.
-#[test]
-fn separate_stores_with_equal_names_have_different_ids() {
-    expect_failure(|| {
-        let [first_id, second_id] = [(); 2].map(|()| {
-            let tiers = Tiers::new();
-            let mut node = tiers.open(tiers.change_options(|archive| {
-                archive.url = "s3://ledger/archive".into();
-                archive.store = Some(Arc::new(InMemory::new()));
-            }));
-            commit_missing_blocks(&mut node, &History::with_blocks(400));
-            tiers.wait_until_evicted(&[SEGMENT]);
-            node.storage.ledger.find_archive_id().unwrap().unwrap()
-        });
-        first_id != second_id
-    });
 }
 
 /// The node cannot know that the operator meant `archive`, and not `archvie`.
