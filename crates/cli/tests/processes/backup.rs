@@ -203,3 +203,20 @@ async fn a_backup_is_audited_after_its_archive_has_moved() {
         assert_eq!(report["copies"][0]["entry_count"], FIXTURE_ENTRY_COUNT);
     }
 }
+
+#[test]
+fn the_audit_of_an_archive_does_not_panic_without_descriptors() {
+    let root = copy_fixture();
+    let run_audit = |limit| {
+        let script = format!(
+            r#"ulimit -n {limit} && exec "$0" audit --cluster . --archive "file://$PWD/archive""#
+        );
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_nuvale")]).current_dir(root.path());
+        let output = shell.output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!stderr.contains("panicked"), "{limit} descriptors: {stderr}");
+        output.status.success()
+    };
+    assert!((10..200).any(run_audit));
+}

@@ -26,6 +26,10 @@ use super::s3::{build_s3_store, normalize_endpoint};
 use super::{ArchiveError, ArchiveFault};
 
 const RUNTIME_THREAD_COUNT: usize = 4;
+/// Longer than any process runs.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(u32::MAX as u64);
+/// Idle ones never end, so this bounds them. Each serves one file operation of a directory.
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 /// A directory's file is read in steps of this length, each of which counts as progress.
 const FILE_READ_BYTES: u64 = 1 << 20;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -292,7 +296,13 @@ fn build_runtime() -> std::io::Result<Runtime> {
     check_thread_capacity(RUNTIME_THREAD_COUNT + 1)?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
-    builder.on_thread_start(crate::worker::lower_thread_priority).build()
+    // A file operation panics if it can neither start a blocking thread nor wait for one, so one always exists.
+    builder
+        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    let runtime = builder.on_thread_start(crate::worker::lower_thread_priority).build()?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 /// Tokio panics if it cannot start its first worker, and never runs the others that it cannot start.
