@@ -15,5 +15,5 @@ Retrying from genesis after an error would have doubled every timeout, and the n
 
 **Cost.** One request for epoch proofs per voter. The copy of a node with entries that a recovery dropped is now a `fork`, if the saved epochs have that recovery.
 
-**Test.** `a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding`, `a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_truncated`,
+**Test.** `a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding`, `a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_a_finding`,
 `a_receipt_beyond_the_end_of_its_epoch_is_a_fork_although_the_copy_is_shorter`, `the_known_end_of_an_epoch_binds_only_a_copy_that_reaches_it`.

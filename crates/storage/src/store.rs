@@ -51,9 +51,10 @@ impl ReplayedStore {
         };
         let writer = archive_writer.as_mut().or(manifest_writer.as_mut());
         let recovery = recovery::recover(&segments, writer, initial_state, &options)?;
-        if let Some(writer) = &archive_writer {
+        if let Some(writer) = &mut archive_writer {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
             writer.load_damage_list()?;
+            writer.load_saved_status()?;
         }
         let space = DiskSpace::new(data_directory, &options);
         Ok(Self { recovery, segments, archive_writer, space, options })

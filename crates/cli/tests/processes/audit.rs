@@ -166,7 +166,7 @@ async fn a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding() {
 }
 
 #[tokio::test]
-async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_truncated() {
+async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_a_finding() {
     let mut cluster = TestCluster::start(4).await;
     cluster.kill_all_nodes();
     let back_up_node = |node_id| cluster.back_up_state(node_id, &StatePart::ALL).unwrap();
@@ -181,7 +181,7 @@ async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_truncated() {
     roll_back_cluster(&mut cluster, &backups).await;
     let audit =
         "audit --cluster auditor --key auditor.key --resume epoch-start --node 1 --timeout 5s";
-    cluster.invoke_as_operator(audit).expect_error(1, "(truncated)").await;
+    cluster.invoke_as_operator(audit).expect_error(1, "the first bad position is 0").await;
 }
 
 /// Leaves the cluster file and the epochs from before the rollback in `auditor/`.

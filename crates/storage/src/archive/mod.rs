@@ -17,6 +17,7 @@ mod newest_segments;
 mod object_upload;
 mod read;
 mod s3;
+mod saved_status;
 mod sequential;
 mod tags;
 mod truncation;

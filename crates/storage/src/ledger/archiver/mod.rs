@@ -148,6 +148,9 @@ impl Archiver {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
         let result = self.run_round(&bounds, evictor);
         self.stop.sleep(Duration::ZERO)?;
+        if let Err(error) = self.writer.save_status() {
+            tracing::warn!(%error, "cannot save the archive's status");
+        }
         self.archive.status.lock().is_failing = result.is_err();
         match result {
             Ok(true) => return Ok(()),

@@ -74,3 +74,25 @@ fn a_node_that_is_short_of_space_retains_nothing() {
     let _node = tiers.open(StorageOptions { page_io, ..options });
     tiers.wait_until_evicted(&[SEGMENT]);
 }
+
+#[test]
+fn a_restart_keeps_the_id_of_the_archive_and_the_start_of_its_outage() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.build_options());
+    let archive_id = node.storage.ledger.find_archive_id().unwrap();
+    wait_until("the archive is identified", || get_status(&node).archive_id == archive_id);
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    wait_until("the outage is noticed", || {
+        let status = get_status(&node);
+        status.unreachable_since.is_some() && status.get_error_total(ArchiveFault::Unavailable) > 20
+    });
+    drop(node);
+
+    // No round of the next process ends.
+    tiers.store.set_hook(|_, _| Response::Hang);
+    let status = get_status(&tiers.open(tiers.build_options()));
+    assert_eq!((status.archive_id, status.unreachable_since.is_some()), (archive_id, true));
+    tiers.store.set_hook(|_, _| Response::Normal);
+    let node = tiers.open(tiers.build_options());
+    wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
+}

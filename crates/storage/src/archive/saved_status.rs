@@ -1,0 +1,67 @@
+//! Keeps the archive's ID and the start of its outage across restarts, so that a restart during an outage
+//! does not raise the number of complete copies.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nuvale_types::Digest;
+
+use super::ArchiveWriter;
+use crate::layout::LogPart;
+use crate::{StorageError, file};
+
+const FILE_NAME: &str = "archive.status";
+const STATUS_MAGIC: [u8; 8] = *b"NUVALAST";
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SavedStatus {
+    archive_id: Option<Digest>,
+    outage_start_unix_s: Option<u64>,
+}
+
+fn read_unix_time_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl ArchiveWriter {
+    pub fn load_saved_status(&mut self) -> Result<(), StorageError> {
+        if self.manifest().files.get_segment_end() == 0 {
+            return Ok(());
+        }
+        let path = self.get_status_path();
+        let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
+        self.saved_status = file::decode_envelope(STATUS_MAGIC, &bytes, &path)?.unwrap_or_default();
+        let mut status = self.archive.status.lock();
+        // Unidentified archives may all be one, so they share an ID.
+        status.archive_id = self.saved_status.archive_id.or(Some(Digest::ZERO));
+        status.unreachable_since = self.saved_status.outage_start_unix_s.and_then(|start_s| {
+            Instant::now()
+                .checked_sub(Duration::from_secs(read_unix_time_s().saturating_sub(start_s)))
+        });
+        Ok(())
+    }
+
+    /// Writes any change. After an error, the next call tries again.
+    pub fn save_status(&mut self) -> Result<(), StorageError> {
+        let status = *self.archive.status.lock();
+        let outage_start_unix_s = status.unreachable_since.map(|start| {
+            let start_s = read_unix_time_s().saturating_sub(start.elapsed().as_secs());
+            self.saved_status.outage_start_unix_s.unwrap_or(start_s)
+        });
+        let current = SavedStatus { archive_id: status.archive_id, outage_start_unix_s };
+        if current != self.saved_status {
+            file::write_atomically(
+                &self.get_status_path(),
+                &file::encode_envelope(STATUS_MAGIC, &current),
+            )?;
+            self.saved_status = current;
+        }
+        Ok(())
+    }
+
+    fn get_status_path(&self) -> PathBuf {
+        let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
+        part.get_path(&self.data_directory, FILE_NAME)
+    }
+}
