@@ -1,6 +1,6 @@
 //! The newest entry that a command has appended to each stream, which a pinned node must not hide (P3).
 //!
-//! Each is an empty file named `MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock.
+//! Each is an empty file named `entry-MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -20,7 +20,8 @@ impl CheckpointFile {
     fn get_entry_file(&self, stream: StreamKey, location: EntryLocation) -> PathBuf {
         let (StreamKey { member_id, stream_id }, EntryLocation { sequence, position }) =
             (stream, location);
-        self.get_stream_directory().join(format!("{member_id}-{stream_id}-{sequence}-{position}"))
+        self.get_stream_directory()
+            .join(format!("entry-{member_id}-{stream_id}-{sequence}-{position}"))
     }
 
     /// Call it before [`CheckpointFile::load`], whose checkpoint then includes the entries.
@@ -67,7 +68,8 @@ impl CheckpointFile {
 }
 
 fn parse_file_name(name: &str) -> Option<(StreamKey, EntryLocation)> {
-    let [member_id, stream_id, sequence, position] = Vec::from_iter(name.split('-'))[..] else {
+    let ["entry", member_id, stream_id, sequence, position] = Vec::from_iter(name.split('-'))[..]
+    else {
         return None;
     };
     let (member_id, stream_id) =

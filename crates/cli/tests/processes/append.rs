@@ -187,11 +187,11 @@ async fn append_saves_its_newest_entry_for_pinned_reads() {
     let key_file = cluster.get_directory().get_member_key_file(nuvale_types::MemberId(0));
     let paths = std::fs::read_dir(key_file.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
     let mut directories = paths.filter(|path| path.extension() == Some("streams".as_ref()));
-    let directory = directories.find(|path| path.join("0-0-1-2").exists()).unwrap();
+    let directory = directories.find(|path| path.join("entry-0-0-1-2").exists()).unwrap();
     assert_eq!(directory.read_dir().unwrap().count(), 1);
 
     // The node sends position 1 as a hash, which is now on record as the member's own entry.
-    std::fs::write(directory.join("0-7-0-1"), "").unwrap();
+    std::fs::write(directory.join("entry-0-7-0-1"), "").unwrap();
     read("2s").expect_error(3, "hides this member's entry at 1").await;
     std::fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
     for _ in 0..2 {
