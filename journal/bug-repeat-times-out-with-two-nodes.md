@@ -5,5 +5,9 @@
 - **Cause.** Each page of receipts waited half of the timeout for confirmations, although the connections were refused.
 - **Fix.** The wait ends once each voter has sent a page or had a connection error. Later pages skip the block-time query until one is confirmed.
 - **Cost.** A brief connection error of nearly all voters leaves one node's certificate unconfirmed.
-- **Still open.** Nodes that are silent, and refuse no connection, cost up to 5 s per page.
-- **Test.** `python/tests/known_issues/test_repeat_times_out_with_two_nodes.py`: it passes with SIGKILL, and fails with SIGSTOP.
+- **Silent nodes** refuse no connection, and still cost 5 s per page. After the first such page, a background probe now waits for them, and
+  pages skip their confirmation while it has been waiting for 1 s. A flag alone would stay set after the outage, and let one node postdate a page.
+  The cost: pages stay unconfirmed until the probe reaches the nodes that have returned.
+- **The outcome** was wrong too. A writer with `first_sequence` reported each unsent entry as rejected, although it had not compared it with the
+  ledger. Such a timeout is now unknown, until a submission of the writer itself commits. The cost: so is that of a first attempt in an outage.
+- **Test.** `python/tests/sdk/test_repeat_in_outage.py` and `a_repeat_that_times_out_is_not_rejected`.

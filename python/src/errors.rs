@@ -20,6 +20,7 @@ pub fn convert_error(error: Error) -> PyErr {
     match error {
         Error::Timeout { .. }
         | Error::NoAgreement
+        | Error::UnconfirmedRepeat(_)
         | Error::UnconfirmedFirstSequence
         | Error::Shutdown => UnavailableError::new_err(message),
         Error::UnknownKey | Error::NotMember | Error::UnknownNode(_) | Error::UnknownMember(_) => {

@@ -59,6 +59,7 @@ fn get_client_exit_code(error: &ClientError) -> u8 {
             _ => 3,
         },
         ClientError::NoAgreement
+        | ClientError::UnconfirmedRepeat(_)
         | ClientError::UnconfirmedFirstSequence
         | ClientError::TooFewStatuses { .. }
         | ClientError::UnconfirmedChange(_)

@@ -14,6 +14,7 @@ use crate::clock::read_time;
 use crate::connection::{ConnectionPool, Rpc};
 use crate::own_entries::KnownEntries;
 use crate::read_confirmation::ConfirmationState;
+use crate::receipt_times::ReachabilityProbe;
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
@@ -59,6 +60,7 @@ pub(crate) struct ClientState {
     pub is_linking: AtomicBool,
     /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
     pub is_confirmation_unavailable: AtomicBool,
+    pub reachability_probe: Mutex<Option<ReachabilityProbe>>,
     pub router: Router,
     pub confirmation: Mutex<ConfirmationState>,
     pub known_entries: Mutex<BTreeMap<StreamId, KnownEntries>>,
@@ -98,6 +100,7 @@ impl Client {
             checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
             is_linking: AtomicBool::new(false),
             is_confirmation_unavailable: AtomicBool::new(false),
+            reachability_probe: Mutex::default(),
             confirmation: Mutex::default(),
             known_entries: Mutex::default(),
             epoch_search_times: Mutex::default(),

@@ -106,6 +106,9 @@ pub enum Error {
          again, with the result of get_next_sequence as first_sequence"
     )]
     UnconfirmedFirstSequence,
+    /// With `first_sequence`, an entry timed out before the writer had compared it with the ledger.
+    #[error("the entry was not sent, and an earlier writer may have committed it: {0}")]
+    UnconfirmedRepeat(Arc<Error>),
     #[error("the ledger has {size} entries, and the proof needs {required_size}")]
     BeyondLedger { size: u64, required_size: u64 },
     #[error(
@@ -138,7 +141,7 @@ pub enum AppendError {
     /// outcome was unknown, that earlier one may still be committed.
     #[error("rejected: {0}")]
     Rejected(#[from] Rejection),
-    /// The entry has left the client. It may be committed, now or later, at most once.
+    /// The entry has left the client, or may repeat one that has. It may be committed, now or later, at most once.
     #[error("outcome unknown: {0}")]
     Unknown(Error),
 }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use nuvale_flow::StreamQuery;
-use nuvale_types::NodeId;
+use nuvale_types::{NodeId, Position};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::Node;
 use crate::clock::read_time;
@@ -22,6 +22,18 @@ const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
 const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 
+/// Nodes that are only slow to send a page answer a probe within this time.
+const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
+
+/// Waits for silent nodes in the background, so that each page of receipts need not.
+#[derive(Clone)]
+pub(crate) struct ReachabilityProbe {
+    started_at: Instant,
+    is_in_use: Arc<AtomicBool>,
+    /// Closed when the probe ends.
+    end: watch::Receiver<()>,
+}
+
 impl Client {
     /// Gives `entries`, which `origin` sent, certificates that are close to their block times or as early
     /// as an honest node's. It may keep only a part of them. In an outage that leaves at most
@@ -31,7 +43,7 @@ impl Client {
         origin: NodeId,
         entries: &mut Vec<CommittedEntry>,
     ) {
-        if entries.is_empty() || self.is_pinned() {
+        if entries.is_empty() || self.is_pinned() || self.are_other_nodes_silent().await {
             return;
         }
         let confirm = Box::pin(async {
@@ -44,7 +56,52 @@ impl Client {
                 self.adopt_earlier_certificates(origin, entries).await;
             }
         });
-        timeout(MAX_CONFIRMATION_DURATION.min(self.0.options.timeout / 2), confirm).await.ok();
+        let max_duration = MAX_CONFIRMATION_DURATION.min(self.0.options.timeout / 2);
+        if timeout(max_duration, confirm).await.is_err() {
+            self.start_reachability_probe(origin);
+        }
+    }
+
+    /// Whether a probe has been waiting for `max_faulty` further nodes since [`MIN_SILENCE_DURATION`] ago.
+    async fn are_other_nodes_silent(&self) -> bool {
+        let Some(mut probe) = self.0.reachability_probe.lock().clone() else { return false };
+        probe.is_in_use.store(true, Ordering::Relaxed);
+        let deadline = probe.started_at + MIN_SILENCE_DURATION.min(self.0.options.timeout / 8);
+        timeout_at(deadline, probe.end.changed()).await.is_err() && probe.end.has_changed().is_ok()
+    }
+
+    /// The probe ends when enough nodes answer, or when the client reads no more receipts.
+    fn start_reachability_probe(&self, origin: NodeId) {
+        let mut current = self.0.reachability_probe.lock();
+        if current.as_ref().is_some_and(|probe| probe.end.has_changed().is_ok()) {
+            return;
+        }
+        let ((end_sender, end), is_in_use) = (watch::channel(()), Arc::new(AtomicBool::new(true)));
+        *current = Some(ReachabilityProbe {
+            started_at: Instant::now(),
+            is_in_use: is_in_use.clone(),
+            end,
+        });
+        let client = self.clone();
+        tokio::spawn(async move {
+            let _end_sender = end_sender;
+            while is_in_use.swap(false, Ordering::Relaxed) {
+                let deadline = Instant::now() + MAX_CONFIRMATION_DURATION;
+                let mut node_ids = Vec::new();
+                let record_answer = |node_id, _| {
+                    node_ids.push(node_id);
+                    node_ids.clone()
+                };
+                let read = |node: Node| node.read(Position(0), 0, 0);
+                let required_count = client.count_required_confirmations(origin);
+                let request =
+                    client.collect_confirmations(Some(origin), required_count, read, record_answer);
+                // An attempt that fails early leaves the next page to ask the nodes itself.
+                if timeout_at(deadline, request).await.is_ok() {
+                    return;
+                }
+            }
+        });
     }
 
     async fn are_certificates_timely(&self, entries: &[CommittedEntry]) -> bool {

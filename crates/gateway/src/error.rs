@@ -123,6 +123,7 @@ impl From<Error> for ApiError {
             | Error::TooFewStatuses { .. }
             | Error::UnconfirmedChange(_)
             | Error::NoAgreement
+            | Error::UnconfirmedRepeat(_)
             | Error::UnconfirmedFirstSequence
             | Error::Shutdown => ErrorCode::Unavailable,
         };
@@ -134,7 +135,9 @@ impl From<AppendError> for ApiError {
     fn from(error: AppendError) -> Self {
         match error {
             AppendError::Rejected(rejection) => rejection.into(),
-            AppendError::Unknown(fork @ Error::Fork(_)) => fork.into(),
+            AppendError::Unknown(cause @ (Error::Fork(_) | Error::UnconfirmedRepeat(_))) => {
+                cause.into()
+            }
             AppendError::Unknown(cause) => ErrorCode::CommitTimeout.with_message(cause),
         }
     }

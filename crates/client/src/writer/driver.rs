@@ -219,6 +219,9 @@ impl Driver {
                         self.refresh_epochs();
                     }
                 }
+                if !response.appended.is_empty() {
+                    self.inbox.record_new_entry();
+                }
                 self.writer.handle_response(call_id, response, read_time());
             }
         }
@@ -282,8 +285,9 @@ impl Driver {
         };
         for (recipient, result) in self.writer.drain_outcomes() {
             committed_bytes += result.as_ref().map_or(0, |entry| get_queue_cost(&entry.payload));
-            let result =
-                result.map(Into::into).map_err(|error| convert_error(error, &mut get_cause));
+            let result = result
+                .map(Into::into)
+                .map_err(|error| convert_error(error, &self.inbox, &mut get_cause));
             match recipient {
                 Recipient::Future(sender) => drop(sender.send(result)),
                 Recipient::Callback(tag) => self.completions.push(Completion { tag, result }),
@@ -303,10 +307,14 @@ impl Driver {
     }
 }
 
-fn convert_error(error: EntryError, get_cause: impl FnOnce() -> Error) -> AppendError {
+fn convert_error(
+    error: EntryError,
+    inbox: &Inbox,
+    get_cause: impl FnOnce() -> Error,
+) -> AppendError {
     match error {
         EntryError::Unknown => AppendError::Unknown(get_cause()),
-        EntryError::NotSent => Rejection::NotSent(get_cause()).into(),
+        EntryError::NotSent => inbox.convert_rejection(Rejection::NotSent(get_cause())),
         EntryError::SequenceConflict { sequence, position } => {
             Rejection::SequenceConflict { sequence, position }.into()
         }

@@ -24,9 +24,9 @@ pub(super) enum Recipient {
 }
 
 impl Recipient {
-    pub fn reject(self, rejection: Rejection) {
+    pub fn reject(self, error: AppendError) {
         if let Self::Future(sender) = self {
-            sender.send(Err(rejection.into())).ok();
+            sender.send(Err(error)).ok();
         }
     }
 }
@@ -64,6 +64,10 @@ struct State {
     call_count: u64,
     /// The lowest index of a call with a rejected entry, or `u64::MAX`.
     rejected_call_index: u64,
+    /// Whether an earlier writer may have committed the next entries.
+    may_repeat_entries: bool,
+    /// The first timeout of such an entry.
+    repeat_failure: Option<Error>,
     open_chain_count: usize,
     /// Of the entries that are accepted, and wait behind a chain.
     deferred_bytes: usize,
@@ -75,6 +79,21 @@ impl State {
     fn start_call(&mut self) -> u64 {
         self.call_count += 1;
         self.call_count
+    }
+
+    /// A timeout must not report an entry as rejected that may be in the ledger.
+    fn convert_rejection(&mut self, rejection: Rejection) -> AppendError {
+        match (rejection, &self.repeat_failure) {
+            (Rejection::NotSent(cause @ Error::Timeout { .. }), _) if self.may_repeat_entries => {
+                let error = Error::UnconfirmedRepeat(Arc::new(cause));
+                self.repeat_failure.get_or_insert_with(|| error.clone());
+                AppendError::Unknown(error)
+            }
+            (Rejection::EarlierEntryRejected, Some(error)) if self.may_repeat_entries => {
+                AppendError::Unknown(error.clone())
+            }
+            (rejection, _) => rejection.into(),
+        }
     }
 
     /// Includes the entries that the task has not taken.
@@ -111,6 +130,8 @@ impl Inbox {
             needs_epochs: false,
             call_count: 0,
             rejected_call_index: u64::MAX,
+            may_repeat_entries: options.first_sequence.is_some(),
+            repeat_failure: None,
             open_chain_count: 0,
             deferred_bytes: 0,
             is_closed: false,
@@ -154,7 +175,7 @@ impl Inbox {
             let mut completions = Vec::new();
             inbox.push_entries(entries, admission, |recipient, rejection| match recipient {
                 Recipient::Callback(tag) => {
-                    completions.push(Completion { tag, result: Err(rejection.into()) })
+                    completions.push(Completion { tag, result: Err(rejection) })
                 }
                 future => future.reject(rejection),
             });
@@ -170,7 +191,7 @@ impl Inbox {
         self: &Arc<Self>,
         entries: impl IntoIterator<Item = (Bytes, Recipient)>,
         admission: Admission,
-        mut reject: impl FnMut(Recipient, Rejection),
+        mut reject: impl FnMut(Recipient, AppendError),
     ) {
         let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
         let mut state = self.state.lock();
@@ -194,7 +215,7 @@ impl Inbox {
             {
                 state.rejected_call_index = state.rejected_call_index.min(call_index);
                 state.needs_epochs |= payload.len() > max_entry_bytes;
-                reject(recipient, rejection);
+                reject(recipient, state.convert_rejection(rejection));
                 continue;
             }
             if must_defer {
@@ -288,6 +309,17 @@ impl Inbox {
     pub fn record_commit(&self, byte_count: usize) {
         self.state.lock().window.record_commit(byte_count, read_time());
         self.has_space.notify_waiters();
+    }
+
+    /// The writer's own submission has committed, so no earlier writer's entry can follow.
+    pub fn record_new_entry(&self) {
+        if self.has_fixed_sequences {
+            self.state.lock().may_repeat_entries = false;
+        }
+    }
+
+    pub fn convert_rejection(&self, rejection: Rejection) -> AppendError {
+        self.state.lock().convert_rejection(rejection)
     }
 
     pub fn get_last_commit_time(&self) -> Timestamp {

@@ -200,7 +200,7 @@ impl StreamWriter {
         let mut result = Ok(());
         let entries = [(payload, Recipient::Callback(tag))];
         self.inbox.push_entries(entries, Admission::IfSpace, |_, rejection| {
-            result = Err(rejection.into());
+            result = Err(rejection);
         });
         result
     }

@@ -127,3 +127,16 @@ async fn a_waiting_call_does_not_time_out_while_it_is_not_polled() {
     tokio::time::sleep(SHORT_TIMEOUT * 3 / 2).await;
     calls.await.unwrap();
 }
+
+#[tokio::test]
+async fn a_repeat_that_times_out_is_not_rejected() {
+    let mock = MockCluster::start().await;
+    let payloads = build_payloads("entry", 3);
+    mock.lock_ledger().commit_entries(STREAM, &payloads);
+    let writer = open_writer(&mock, Some(1), SHORT_TIMEOUT).await;
+    mock.set_all_behaviors(&Behavior::Recovering);
+    for payload in &payloads[1..] {
+        let result = writer.append_when_ready(payload.clone()).await.await;
+        assert!(matches!(result, Err(AppendError::Unknown(_))), "{result:?}");
+    }
+}

@@ -1,4 +1,4 @@
-"""SDK-5: repeated entries get their original positions, which needs no quorum."""
+"""Repeated entries get their original positions, which needs no quorum."""
 
 import signal
 import time
@@ -9,15 +9,14 @@ from support import LocalCluster
 
 # A page of receipts has 32 certificates, which are at least 250 ms apart.
 PAYLOADS = [b"entry %d" % index for index in range(100)]
-KNOWN_ISSUE = pytest.mark.xfail(reason="each page waits half of the timeout for further nodes")
 
 
 @pytest.mark.parametrize(
     ("running_count", "signal_number"),
     [
         (3, signal.SIGKILL),
-        pytest.param(2, signal.SIGKILL, marks=KNOWN_ISSUE),
-        pytest.param(2, signal.SIGSTOP, marks=KNOWN_ISSUE),
+        (2, signal.SIGKILL),
+        (2, signal.SIGSTOP),
     ],
 )
 def test_a_repeat_of_committed_entries_gets_its_receipts(tmp_path, running_count, signal_number):
