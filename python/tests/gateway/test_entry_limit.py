@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -40,6 +41,22 @@ def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_pa
     assert gateway.put_entries(0, 302, path.read_bytes()).status == 413
     assert gateway.fetch_lines("/streams/0")[0]["next_sequence"] == 302
     assert append_file(1, expected_code=1) == ""
+
+
+def test_a_running_command_stops_at_an_entry_above_a_lowered_limit(cluster, tmp_path):
+    options = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file(), "--timeout=60s"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    process = cluster.start_process("append", [BINARY, "append", *options, "--lines=-"], **pipes)
+    process.stdin.write(b"before the change\n")
+    assert process.stdout.readline()
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    process.stdin.write(b"after the change\n")
+    assert process.stdout.readline()
+    assert process.communicate(b"L" * 3000 + b"\n" + b"later\n" * 50)[0] == b""
+    assert (process.returncode, cluster.create_client().get_next_sequence(0)) == (1, 2)
 
 
 @pytest.mark.xfail(

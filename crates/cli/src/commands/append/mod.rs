@@ -9,8 +9,9 @@ mod tally;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use nuvale_client::{CommittedEntry, PendingAppend, StreamOptions, StreamWriter};
+use futures::future::{Either, Ready, ready};
+use futures::{FutureExt, StreamExt};
+use nuvale_client::{AppendError, CommittedEntry, PendingAppend, StreamOptions, StreamWriter};
 use nuvale_types::StreamId;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -58,7 +59,8 @@ pub struct Arguments {
 }
 
 /// A queued entry and its share of [`MAX_PENDING_BYTES`], or the input error that ends the queue.
-type QueueItem = anyhow::Result<(PendingAppend, OwnedSemaphorePermit)>;
+type QueueItem = anyhow::Result<(EntryOutcome, OwnedSemaphorePermit)>;
+type EntryOutcome = Either<PendingAppend, Ready<Result<CommittedEntry, AppendError>>>;
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { files, lines, stream, first_sequence, client } = arguments;
@@ -93,7 +95,17 @@ async fn queue_entries(payloads: Payloads, writer: &StreamWriter, queue: &mpsc::
         let cost = (payload.len() + ENTRY_OVERHEAD_BYTES) as u32;
         let permit =
             budget.clone().acquire_many_owned(cost).await.expect("the budget is never closed");
-        slot.send(Ok((chain.append_when_ready(payload).await, permit)));
+        let mut pending = chain.append_when_ready(payload).await;
+        // A chain continues after an entry that exceeds a lowered `max_entry_bytes`, and the input must not.
+        let outcome = tokio::task::unconstrained(&mut pending).now_or_never();
+        let has_failed = matches!(outcome, Some(Err(_)));
+        slot.send(Ok((
+            outcome.map_or(Either::Left(pending), |it| Either::Right(ready(it))),
+            permit,
+        )));
+        if has_failed {
+            return;
+        }
     }
 }
 
