@@ -16,6 +16,8 @@ use crate::{Client, Error, NodeError};
 
 /// A read waits for a range that ends this soon, which has ended by another machine's clock.
 const MAX_END_WAIT: Duration = Duration::from_secs(5);
+/// After this long without agreement, the client looks for a newer epoch.
+const EPOCH_SEARCH_DELAY: Duration = Duration::from_secs(1);
 /// A request for block times has positions within `MAX_READ_LEAVES` of each other, or else this many,
 /// each of which may cost the node a search.
 const MAX_SPARSE_POSITIONS: usize = 512;
@@ -164,6 +166,32 @@ impl Client {
         if self.0.options.pinned_node.is_some() {
             return self.retry(attempt).await;
         }
+        loop {
+            let epoch = self.cluster().get_committee().epoch();
+            let has_epoch_ended = || self.cluster().get_committee().epoch() > epoch;
+            // These answers have no certificate, which would reveal that the known voters have changed.
+            let wait_for_new_epoch = async {
+                tokio::time::sleep(EPOCH_SEARCH_DELAY.min(self.0.options.timeout / 4)).await;
+                Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
+                self.close_surplus_channels_later();
+                if !has_epoch_ended() {
+                    std::future::pending::<()>().await;
+                }
+            };
+            tokio::select! {
+                result = self.collect_equal_answers(&attempt) => match result {
+                    Err(error) if has_epoch_ended() && !matches!(error, Error::Fork(_)) => {}
+                    result => return result,
+                },
+                () = wait_for_new_epoch => {}
+            }
+        }
+    }
+
+    async fn collect_equal_answers<T: PartialEq, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        attempt: impl Fn(Node) -> Attempt,
+    ) -> Result<T, Error> {
         let required_count = self.cluster().get_committee().quorums().max_faulty + 1;
         let mut answers = Vec::<(NodeId, T)>::new();
         let record_answer = |node_id, answer| {

@@ -25,7 +25,7 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
-    pub(super) async fn fetch_epochs_from_reachable_nodes(&self) {
+    pub(crate) async fn fetch_epochs_from_reachable_nodes(&self) {
         loop {
             let committee = self.cluster().get_committee();
             let voters = committee.configuration().nodes.iter();

@@ -198,3 +198,15 @@ async fn a_request_without_certificates_finds_the_voters_of_a_new_epoch() {
         result = client.get_evidence() => panic!("the epoch is unknown after {result:?}"),
     }
 }
+
+#[tokio::test]
+async fn a_request_for_block_times_finds_nodes_that_have_moved() {
+    let mock = MockCluster::start().await;
+    let mut configuration = mock.genesis.clone();
+    for index in 1..4 {
+        configuration.nodes[index].client_address = mock.add_listener(index).await;
+    }
+    mock.lock_ledger().change_configuration(configuration);
+    mock.close_genesis_listeners(1..4).await;
+    assert_eq!(mock.build_client().get_block_times(&[Position(0)]).await.unwrap().len(), 1);
+}

@@ -18,6 +18,7 @@ use nuvale_types::{Configuration, MemberId, NodeId, PublicKey, StreamId, StreamK
 use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
@@ -74,6 +75,7 @@ pub struct MockCluster {
     pub genesis: Configuration,
     pub cluster: Cluster,
     nodes: Vec<Arc<MockNode>>,
+    listener_tasks: Vec<AbortHandle>,
 }
 
 impl MockCluster {
@@ -89,6 +91,7 @@ impl MockCluster {
         let cluster = Cluster::new(genesis.clone()).unwrap();
         let ledger = Arc::new(Mutex::new(MockLedger::new(&cluster.get_committee())));
         let link = Arc::<link::SharedLink>::default();
+        let mut listener_tasks = Vec::new();
         let start_node = |(id, listener)| {
             let (behavior, submission_count) = (Mutex::new(Behavior::Honest), AtomicUsize::new(0));
             let node = Arc::new(MockNode {
@@ -101,11 +104,11 @@ impl MockCluster {
                 barrier_count: 0.into(),
                 link: link.clone(),
             });
-            tokio::spawn(serve_node(node.clone(), listener));
+            listener_tasks.push(tokio::spawn(serve_node(node.clone(), listener)).abort_handle());
             node
         };
         let nodes = (0..).map(NodeId).zip(listeners).map(start_node).collect();
-        Self { genesis, cluster, nodes }
+        Self { genesis, cluster, nodes, listener_tasks }
     }
 
     /// Serves a node on a second port, and returns that address.
@@ -113,6 +116,15 @@ impl MockCluster {
         let (listener, address) = bind_free_port().await;
         tokio::spawn(serve_node(self.nodes[node_index].clone(), listener));
         address
+    }
+
+    pub async fn close_genesis_listeners(&self, node_indexes: std::ops::Range<usize>) {
+        for task in &self.listener_tasks[node_indexes] {
+            task.abort();
+            while !task.is_finished() {
+                tokio::task::yield_now().await;
+            }
+        }
     }
 
     pub fn lock_ledger(&self) -> MutexGuard<'_, MockLedger> {
