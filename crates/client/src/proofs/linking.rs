@@ -61,8 +61,21 @@ impl Client {
         Ok(())
     }
 
+    /// Responses are checked against the highest checkpoint, and an epoch's end may have superseded
+    /// `known_checkpoint` without a proof.
+    pub(crate) async fn link_supplied_checkpoint(&self) -> Result<(), Error> {
+        if self.0.options.known_checkpoint.is_some()
+            && let Some(supplied) =
+                self.list_unlinked_checkpoints().into_iter().find(|it| !it.can_link_later())
+        {
+            Box::pin(self.link_pair(supplied, &self.get_trusted_checkpoint())).await?;
+        }
+        Ok(())
+    }
+
     /// Applies [`MAX_UNLINKED_CHECKPOINTS`], by waiting for the proofs of the newer half.
     pub(crate) async fn limit_unlinked_checkpoints(&self) -> Result<(), Error> {
+        self.link_supplied_checkpoint().await?;
         if self.0.checkpoints.lock().get_unlinked().len() > MAX_UNLINKED_CHECKPOINTS {
             let mut oldest = self.list_unlinked_checkpoints();
             oldest.truncate(MAX_UNLINKED_CHECKPOINTS / 2);

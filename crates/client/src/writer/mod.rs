@@ -109,6 +109,7 @@ impl Client {
         is_head_confirmed: bool,
         options: StreamOptions,
     ) -> Result<StreamWriter, Error> {
+        self.link_supplied_checkpoint().await?;
         if head == StreamHead::EMPTY {
             self.check_stream_limit(stream).await?;
         }

@@ -210,3 +210,18 @@ async fn a_request_for_block_times_finds_nodes_that_have_moved() {
     mock.close_genesis_listeners(1..4).await;
     assert_eq!(mock.build_client().get_block_times(&[Position(0)]).await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn an_epoch_end_does_not_hide_a_known_checkpoint_that_differs() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 3));
+    mock.lock_ledger().change_configuration(mock.genesis.clone());
+    let known_checkpoint =
+        Some(nuvale_types::Checkpoint { size: 2, root: nuvale_types::Digest::ZERO });
+    let client = mock.build_client_with(ClientOptions { known_checkpoint, ..Default::default() });
+    let result = async {
+        client.refresh_epochs().await?;
+        client.read(Position(0), 1, 0).await
+    };
+    assert!(matches!(result.await, Err(Error::Fork(_))));
+}
