@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::Context;
 
+use crate::blocking_stream::BlockingStream;
 use crate::exit::ClassifyError;
 
 pub fn is_stdin(path: &Path) -> bool {
@@ -15,7 +16,7 @@ pub fn is_stdin(path: &Path) -> bool {
 /// Opens `path`, or stdin if `path` is `-`.
 pub fn open_input(path: &Path) -> anyhow::Result<Box<dyn Read + Send>> {
     if is_stdin(path) {
-        return Ok(Box::new(io::stdin()));
+        return Ok(Box::new(BlockingStream(io::stdin())));
     }
     let file =
         File::open(path).with_context(|| format!("cannot open {path:?}")).or_usage_error()?;

@@ -2,6 +2,7 @@
 //!
 //! Data goes to stdout through [`output`]. Progress, logs and errors go to stderr.
 
+mod blocking_stream;
 mod checkpoint_file;
 mod commands;
 mod exit;

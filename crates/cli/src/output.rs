@@ -15,6 +15,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use serde::Serialize;
 
+use crate::blocking_stream::BlockingStream;
+
 /// The lines that one thread formats at a time.
 const LINES_PER_JOB: usize = 128;
 
@@ -40,7 +42,7 @@ pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
     if is_stdout_closed() {
         return Ok(());
     }
-    let mut stdout = stdout().lock();
+    let mut stdout = BlockingStream(stdout().lock());
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => {
             IS_STDOUT_CLOSED.store(true, Ordering::Relaxed);

@@ -48,13 +48,19 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     let text = text.trim();
     match Date::strptime("%Y-%m-%d", text) {
         // The customary open end lies just beyond the library's range.
-        _ if text.starts_with("9999-12-31") => Ok(Timestamp::MAX),
+        _ if is_valid_on_last_day(text) => Ok(Timestamp::MAX),
         // The format also takes a year of fewer digits, which may be a day.
         Ok(date) if text.find('-') == Some(4) => Ok(date.to_zoned(TimeZone::UTC)?.timestamp()),
         _ => text.parse().map_err(|error| {
             anyhow!("expected a date such as 2027-01-08, or a time with an offset ({error})")
         }),
     }
+}
+
+/// Checks the time and offset on an earlier day, which the library can represent.
+fn is_valid_on_last_day(text: &str) -> bool {
+    let suffix = text.strip_prefix("9999-12-31");
+    suffix.is_some_and(|suffix| parse_time(&format!("2000-12-31{suffix}")).is_ok())
 }
 
 #[cfg(test)]
@@ -67,7 +73,10 @@ mod tests {
             assert_eq!(parse_time(text).unwrap().to_string(), "2027-01-08T00:00:00Z");
         }
         assert_eq!(parse_time("9999-12-31").unwrap(), Timestamp::MAX);
-        for text in ["2027-01-08T00:00:00", "08-01-27", "2027-02-30", "1799366400", ""] {
+        assert_eq!(parse_time("9999-12-31T23:59:59Z").unwrap(), Timestamp::MAX);
+        for text in
+            ["9999-12-31junk", "2027-01-08T00:00:00", "08-01-27", "2027-02-30", "1799366400", ""]
+        {
             assert!(parse_time(text).is_err(), "{text}");
         }
     }

@@ -71,6 +71,8 @@ fn read_genesis(cluster_file: &Path) -> Result<EpochChain, FileError> {
 fn read_proofs(path: &Path) -> Result<Vec<Box<RawValue>>, FileError> {
     match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        // A shell creates it so for `nuvale epochs > cluster.epochs.json`.
+        Ok(metadata) if metadata.is_file() && metadata.len() == 0 => Ok(Vec::new()),
         _ => read_json_file(path),
     }
 }

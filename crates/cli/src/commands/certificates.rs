@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use nuvale_api::files::replace_file_with_mode;
@@ -10,6 +11,10 @@ use nuvale_api::tls::{PemIdentity, format_trusted_certificates};
 use crate::exit::ClassifyError;
 use crate::options::ClientOptions;
 use crate::output::print_line;
+use crate::session::Session;
+
+/// The command also works without a node.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Write the TLS files with which a stock gRPC client connects to the nodes
 #[derive(clap::Args)]
@@ -27,8 +32,15 @@ pub struct Arguments {
     client: ClientOptions,
 }
 
-pub fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::Result<()> {
-    let (epochs, identity) = (client.cluster.load_epochs()?, PemIdentity::new(&client.load_key()?));
+pub async fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::Result<()> {
+    let identity = PemIdentity::new(&client.load_key()?);
+    let client = Session::load(client).or_usage_error()?.client;
+    if !matches!(tokio::time::timeout(EPOCH_TIMEOUT, client.refresh_epochs()).await, Ok(Ok(()))) {
+        tracing::warn!(
+            "cannot fetch the epochs, so the files lack any later change of nodes or keys"
+        );
+    }
+    let epochs = client.cluster().get_epochs();
     let write_file = |name: &str, mode, content: String| {
         let path = output_directory.join(name);
         fs::create_dir_all(output_directory)

@@ -75,7 +75,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments),
             Self::Epochs(arguments) => block_on(epochs::run(arguments)),
             Self::Gateway(arguments) => block_on(gateway::run(arguments)),
-            Self::Certificates(arguments) => certificates::run(&arguments),
+            Self::Certificates(arguments) => block_on(certificates::run(&arguments)),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Bench(arguments) => block_on(bench::run(arguments)),
             Self::BenchMerge(arguments) => bench::run_merge(&arguments),

@@ -57,8 +57,8 @@ pub(super) fn check_documents(
 fn describe_certificate_error(error: &VerifyError) -> anyhow::Error {
     anyhow::Error::new(error.clone()).context(match error {
         VerifyError::UnknownEpoch(_) => {
-            "the certificate needs newer epoch proofs; save the output of `nuvale epochs` as \
-             cluster.epochs.json beside cluster.toml, or pass it to `nuvale verify --epochs`"
+            "the certificate needs newer epoch proofs; run `nuvale configuration fetch`, or pass \
+             the output of `nuvale epochs` to `nuvale verify --epochs`"
         }
         _ => "invalid certificate",
     })
