@@ -157,7 +157,7 @@ impl Ledger for MockService {
             entry.payload = "forged".into();
         }
         let behavior = self.get_behavior();
-        for (position, leaf) in (from_position..).zip(&mut response.leaves) {
+        for (position, leaf) in (from_position..=u64::MAX).zip(&mut response.leaves) {
             if matches!(behavior, Behavior::HideContent)
                 || matches!(&behavior, Behavior::HidePositions(all) if all.contains(&position))
             {
