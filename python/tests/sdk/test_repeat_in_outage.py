@@ -2,6 +2,7 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -30,3 +31,20 @@ def test_a_repeat_of_committed_entries_gets_its_receipts(tmp_path, running_count
             cluster.processes[node_id].send_signal(signal_number)
         writer = cluster.create_client(timeout=10).open_stream(0, first_sequence=0)
         assert [receipt.position for receipt in writer.append_many(PAYLOADS)] == positions
+
+
+def test_an_entry_from_before_an_outage_keeps_its_time(cluster):
+    leader_id = cluster.run_status()["leader_id"]
+    stopped_ids = [(leader_id + offset) % 4 for offset in (1, 2)]
+    client = cluster.create_client(pinned_node=leader_id)
+    writer = client.open_stream(0)
+    with ThreadPoolExecutor() as executor:
+        original = writer.append(b"acknowledged")
+        for node_id in stopped_ids:
+            cluster.stop_process(node_id)
+        interrupted = executor.submit(writer.append, b"interrupted")
+        time.sleep(3)
+        cluster.start_nodes(stopped_ids)
+        interrupted.result()
+    listed = next(cluster.create_client().list_receipts(0))
+    assert (listed.recorded_at - original.recorded_at).total_seconds() <= 1
