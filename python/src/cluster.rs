@@ -78,7 +78,7 @@ impl Cluster {
         py: Python,
         verify: impl FnOnce(&mut EpochChain) -> T + Send,
     ) -> PyResult<T> {
-        let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool());
+        let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool()?);
         py.detach(|| {
             cluster.reload_epoch_file();
             let mut epochs = EpochChain::clone(&cluster.get_epochs());

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use pyo3::exceptions::PyRuntimeError;
+use pyo3::exceptions::{PyOSError, PyRuntimeError};
 use pyo3::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::Runtime;
@@ -28,18 +28,29 @@ impl Executor {
             return Ok(executor);
         }
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.min(MAX_NETWORK_THREADS))
-            .thread_name("nuvale")
-            .enable_all()
-            .build()?;
+        let build_runtime = || {
+            tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(core_count.min(MAX_NETWORK_THREADS))
+                .thread_name("nuvale")
+                .enable_all()
+                .build()
+        };
+        // Tokio panics if it gets no thread, or no descriptor for its signal handling.
+        let runtime = std::panic::catch_unwind(build_runtime).map_err(|_| {
+            PyOSError::new_err("cannot start the network threads: the process is at its limit of threads or open files")
+        })??;
         let executor = Self { process_id, runtime, thread_pool: OnceLock::new() };
         Ok(current.insert(Box::leak(Box::new(executor))))
     }
 
-    pub fn get_thread_pool(&self) -> &ThreadPool {
-        let start_pool = || ThreadPoolBuilder::new().build().expect("cannot start threads");
-        self.thread_pool.get_or_init(start_pool)
+    pub fn get_thread_pool(&self) -> PyResult<&ThreadPool> {
+        if let Some(pool) = self.thread_pool.get() {
+            return Ok(pool);
+        }
+        let pool = ThreadPoolBuilder::new().build();
+        let pool =
+            pool.map_err(|error| PyOSError::new_err(format!("cannot start threads: {error}")))?;
+        Ok(self.thread_pool.get_or_init(|| pool))
     }
 
     fn is_inherited(&self) -> bool {

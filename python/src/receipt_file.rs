@@ -19,7 +19,7 @@ pub fn write_receipts(py: Python, receipts: Vec<Py<Receipt>>, file: &Bound<PyAny
     if receipts.array_windows().any(|[left, right]| get_ledger_id(left) != get_ledger_id(right)) {
         return Err(PyValueError::new_err("the receipts are of different ledgers"));
     }
-    let pool = Executor::get_current()?.get_thread_pool();
+    let pool = Executor::get_current()?.get_thread_pool()?;
     for group in receipts.chunks(LINES_PER_GROUP) {
         let format_group = || format_receipts_in_parallel(group, |receipt| receipt.build_receipt());
         let texts = py.detach(|| pool.install(format_group));

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file, get_epoch_file, read_epochs};
 use nuvale_api::files::FileError;
 use nuvale_flow::ClusterHealth;
@@ -16,6 +18,7 @@ use nuvale_types::{
     VerifyError,
 };
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
 
 use crate::certificate_cache::CertificateCache;
 use crate::quorum_rounds::QuorumRounds;
@@ -150,7 +153,10 @@ impl Cluster {
                 cluster.save_epochs(&epochs);
                 cluster.adopt_epochs(epochs);
             };
-            tokio::task::spawn_blocking(save_and_adopt).await.ok();
+            match run_on_new_thread(save_and_adopt.clone()) {
+                Ok(completion) => drop(completion.await),
+                Err(_) => save_and_adopt(),
+            }
         }
         Ok(proofs)
     }
@@ -179,13 +185,15 @@ impl Cluster {
             && !file.loaded_version.is_locked()
         {
             *next_poll_time = Instant::now() + EPOCH_FILE_POLL_INTERVAL;
-            self.start_epoch_file_reload();
+            drop(self.start_epoch_file_reload());
         }
     }
 
-    pub(crate) fn start_epoch_file_reload(&self) -> tokio::task::JoinHandle<()> {
+    /// Without a thread, it leaves the file to a later poll.
+    pub(crate) fn start_epoch_file_reload(&self) -> impl Future<Output = ()> + use<> {
         let cluster = self.clone();
-        tokio::task::spawn_blocking(move || cluster.reload_epoch_file())
+        let completion = run_on_new_thread(move || cluster.reload_epoch_file());
+        OptionFuture::from(completion.ok()).map(drop)
     }
 
     /// Adds the known epochs to the epoch file, if this cluster has one. Blocks on the disk.
@@ -225,4 +233,16 @@ impl Cluster {
     pub(crate) fn health(&self) -> &ClusterHealth {
         &self.0.health
     }
+}
+
+/// If the process cannot start a thread, `spawn_blocking` panics or never runs its task.
+fn run_on_new_thread(
+    task: impl FnOnce() + Send + 'static,
+) -> std::io::Result<oneshot::Receiver<()>> {
+    let (sender, completion) = oneshot::channel();
+    std::thread::Builder::new().name("nuvale-epochs".into()).spawn(move || {
+        task();
+        sender.send(()).ok();
+    })?;
+    Ok(completion)
 }
