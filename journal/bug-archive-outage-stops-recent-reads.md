@@ -17,3 +17,12 @@ stream could before. `link_checkpoints` and Python's `get_checkpoint` still fail
 place of the old checkpoint, and would never find the fork.
 
 **Test:** `a_checkpoint_stays_saved_until_it_is_proved_consistent`.
+
+## What remained
+
+- A follower of a time range read position 0 to learn the ledger's size. It now reads no leaf. An independent model tester of the clients found
+  it, and the test is `a_follower_of_a_time_range_reads_no_leaf_to_find_its_start`.
+- A member's `list` and `export` of a recent time range still need the archive. They search each stream for the range, and only an entry
+  proves its position. One idle stream whose last entry is archived is enough, so a search from the end would not help.
+- `get_checkpoint` has no right answer while the proof is unavailable. The older checkpoint omits the client's appends (P3), and the newer one
+  forgets the prefix that a fork would contradict (P2). It therefore fails, and the caller keeps its saved checkpoint.

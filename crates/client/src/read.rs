@@ -100,6 +100,20 @@ impl Client {
         Reader { is_following: true, ..self.read_range(from, count, min_size) }
     }
 
+    /// Waits without a timeout for a ledger of `min_size` leaves, and returns its size. It reads no leaf,
+    /// which may be archived.
+    async fn wait_for_size(&self, min_size: u64) -> Result<u64, Error> {
+        loop {
+            let page = match self.read_page(Position(0), 0, min_size).await {
+                Err(Error::Timeout { .. }) => self.read_page(Position(0), 0, 0).await?,
+                result => result?,
+            };
+            if page.certificate.checkpoint().size >= min_size {
+                return Ok(page.certificate.checkpoint().size);
+            }
+        }
+    }
+
     /// Waits without a timeout for a leaf at `from`, as long as the cluster answers.
     async fn wait_for_page(
         &self,
@@ -175,11 +189,11 @@ impl Reader {
         }
         let (remaining_duration, mut searched_size) = (times.get_remaining_duration(), None);
         let ranges = if self.is_following && !remaining_duration.is_zero() {
-            let wait = client.wait_for_page(Position(search.start), 1, 0);
-            let Ok(page) = tokio::time::timeout(remaining_duration, wait).await else {
+            let wait = client.wait_for_size(search.start.saturating_add(1));
+            let Ok(size) = tokio::time::timeout(remaining_duration, wait).await else {
                 return Ok(());
             };
-            searched_size = Some(page?.certificate.checkpoint().size);
+            searched_size = Some(size?);
             let ranges = client.search_positions(times, searched_size).await?;
             if ranges.is_empty() {
                 tokio::time::sleep(TIME_POLL_INTERVAL).await;

@@ -225,3 +225,14 @@ async fn an_epoch_end_does_not_hide_a_known_checkpoint_that_differs() {
     };
     assert!(matches!(result.await, Err(Error::Fork(_))));
 }
+
+/// The leaves before the range may be in an unreachable archive.
+#[tokio::test]
+async fn a_follower_of_a_time_range_reads_no_leaf_to_find_its_start() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 3));
+    let times = TimeRange { since: Some(std::time::UNIX_EPOCH), until: None };
+    let mut reader = mock.build_client().follow(Position(0), 3, 0).restrict_to_times(times);
+    assert_eq!(reader.next_page().await.unwrap().unwrap().leaves.len(), 3);
+    assert_eq!(mock.count_served_leaves(), 3);
+}
