@@ -16,8 +16,8 @@ def test_append_waits_on_non_blocking_pipes(cluster):
     with subprocess.Popen(command, stdin=input_reader, stdout=output_writer) as process:
         os.close(input_reader)
         os.close(output_writer)
-        with open(output_reader, "rb") as output:
-            with open(input_writer, "wb", buffering=0) as lines:
+        with os.fdopen(output_reader, "rb") as output:
+            with os.fdopen(input_writer, "wb", buffering=0) as lines:
                 lines.write(b"first\n")
                 assert output.readline()
                 lines.write(b"later\n" * 1000)
