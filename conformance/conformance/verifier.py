@@ -1,6 +1,7 @@
 """Verifies certificates, receipts, evidence and epoch proofs as docs/formats.md specifies."""
 
 import base64
+import re
 import struct
 import tomllib
 from datetime import UTC, datetime, timedelta
@@ -33,6 +34,7 @@ from .merkle import EMPTY_CHECKPOINT, hash_configuration_record, hash_entry, ver
 MAX_PREPARED_DISTANCE = 64
 MAX_EVIDENCE_HEADERS = 1024
 MAX_TIME_MS = 253_402_300_799_999
+TEXT_FIELDS = {"payload_base64", "peer_address", "client_address"}
 EVIDENCE_STATEMENTS = {
     "conflicting-proposals": ("proposal", "proposal"),
     "conflicting-votes": ("vote", "vote"),
@@ -54,6 +56,7 @@ class Verifier:
     def verify_document(self, document: Json) -> None:
         """Verifies a receipt or a piece of evidence, after the epoch proofs that it carries."""
         try:
+            document = normalize_hexadecimal(document)
             self.verify_epoch_proofs(document)
             if "kind" in document:
                 self.verify_evidence(document)
@@ -65,11 +68,16 @@ class Verifier:
     def verify_receipt(self, receipt: Json) -> None:
         fields = remove_epoch_proofs(receipt)
         if "recorded_at" in fields:
-            expected = format_time(receipt["certificate"]["header"]["timestamp_ms"])
+            header = receipt["certificate"]["header"]
+            require(header["view"] > 0, "a recovery certificate has no time for recorded_at")
+            expected = format_time(header["timestamp_ms"])
             require(fields.pop("recorded_at") == expected, f"recorded_at is not {expected}")
         RECEIPT(fields)
         checkpoint = self.verify_certificate(receipt["certificate"])
-        leaf_hash = hash_entry(receipt, base64.b64decode(receipt["payload_base64"], validate=True))
+        payload = base64.b64decode(receipt["payload_base64"], validate=True)
+        is_canonical = base64.b64encode(payload).decode() == receipt["payload_base64"]
+        require(is_canonical, "payload_base64 is not canonical Base64")
+        leaf_hash = hash_entry(receipt, payload)
         verify_inclusion(leaf_hash, receipt["position"], receipt["inclusion_proof"], checkpoint)
 
     def verify_certificate(self, certificate: Json) -> Json:
@@ -110,6 +118,7 @@ class Verifier:
 
     def _verify_epoch_proof(self, proof: Json) -> None:
         EPOCH_PROOF(proof)
+        proof = normalize_hexadecimal(proof)
         record, certificate = proof["record"], proof["certificate"]
         change, number = record["change"], certificate["header"]["epoch"]
         epoch, configuration = (
@@ -164,6 +173,19 @@ class Verifier:
             return header["checkpoint"]
         require(len(votes) >= epoch.get_quorum(), f"{len(votes)} votes are below the quorum")
         return header["prepared"]["checkpoint"]
+
+
+def normalize_hexadecimal(value: Json) -> Json:
+    """Returns a copy of `value` with its digests in lower case, so that they compare as text."""
+    if isinstance(value, dict):
+        return {
+            name: item if name in TEXT_FIELDS else normalize_hexadecimal(item)
+            for name, item in value.items()
+        }
+    if isinstance(value, list):
+        return [normalize_hexadecimal(item) for item in value]
+    is_digest = isinstance(value, str) and re.fullmatch("[0-9A-Fa-f]{64}", value)
+    return value.lower() if is_digest else value
 
 
 def remove_epoch_proofs(document: Json) -> Json:

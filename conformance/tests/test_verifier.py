@@ -3,6 +3,7 @@
 import copy
 import json
 import os
+import re
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -148,3 +149,32 @@ def test_published_vector_verifies_only_unaltered(name: str) -> None:
 def test_repeated_field_is_invalid() -> None:
     with pytest.raises(InvalidError, match="repeats a field"):
         parse_json('{"certificate": {"votes": [], "votes": []}}')
+
+
+def load_recovery_fixture() -> tuple[Verifier, list[str]]:
+    directory = REPOSITORY / "crates/cli/tests/fixtures/version-1-recovery"
+    lines = (directory / "receipts.jsonl").read_text().splitlines()
+    return load_verifier(directory / "cluster.toml"), lines
+
+
+def test_a_recovery_certificate_proves_no_time() -> None:
+    verifier, lines = load_recovery_fixture()
+    receipt = json.loads(lines[-1])
+    certificate = receipt["epoch_proofs"][-1]["certificate"]
+    backdated = receipt | {"certificate": certificate, "recorded_at": "1970-01-01T00:00:00.000Z"}
+    with pytest.raises(InvalidError, match="has no time"):
+        verifier.verify_document(backdated)
+
+
+def test_altered_padding_bits_are_invalid() -> None:
+    verifier, lines = load_recovery_fixture()
+    with pytest.raises(InvalidError, match="canonical"):
+        verifier.verify_document(json.loads(lines[0].replace('ZXI="', 'ZXJ="')))
+
+
+def test_hexadecimal_text_may_be_upper_case() -> None:
+    verifier, lines = load_recovery_fixture()
+    for line in lines:
+        upper_case = re.sub('"[0-9a-f]{32,}"', lambda match: match[0].upper(), line)
+        verifier.verify_document(json.loads(upper_case))
+        verifier.verify_document(json.loads(line))
