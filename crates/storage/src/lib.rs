@@ -43,7 +43,7 @@ pub use file::create_directory;
 pub use join::{HistoryWriter, install_join_snapshot};
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
-    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, StorageStatus, VerificationError,
+    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, StorageStatus, VerificationError,
     VerificationProgress,
 };
 pub use log::{

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nuvale_types::{Epoch, Height};
+
 use super::archiver::verify_archived_file;
 use super::block_search::search_range;
 use super::pacer::{Interruption, StopSignal};
@@ -12,7 +14,7 @@ use crate::file_id::FileId;
 use crate::index::{SubmissionRow, TableId};
 use crate::{LogItem, LogOffset, StorageError};
 
-/// The parameters of [`Ledger::list_missing_positions`].
+/// The parameters of [`Ledger::find_missing_history`].
 #[derive(Clone, Copy)]
 pub struct HistoryScan<'scan> {
     /// If false, the segments that only the archive has count as missing.
@@ -27,29 +29,50 @@ impl Default for HistoryScan<'_> {
     }
 }
 
+/// What a node has yet to fetch, or cannot read intact from either tier. The ranges may overlap.
+#[derive(Clone, Debug, Default)]
+pub struct MissingHistory {
+    pub positions: Vec<Range<u64>>,
+    /// A block without entries has no position, and catch-up and audits still need it.
+    pub blocks: Vec<Range<(Epoch, Height)>>,
+}
+
 impl Ledger {
-    /// The positions that the node has yet to fetch, or whose records cannot be read intact from either
-    /// tier. The ranges may overlap. Reads every segment.
-    pub fn list_missing_positions(&self, scan: HistoryScan<'_>) -> Vec<Range<u64>> {
-        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
-        let gaps = histories.map(|history| history.ledger.index.read().size()..history.get_size());
-        let damaged = self.iter_stores().flat_map(|store| store.list_unreadable_positions(scan));
-        gaps.chain(damaged).filter(|gap| !gap.is_empty()).collect()
+    /// Reads every segment.
+    pub fn find_missing_history(&self, mut scan: HistoryScan<'_>) -> MissingHistory {
+        let mut missing = MissingHistory::default();
+        for store in self.iter_stores() {
+            if let Some(history) = &store.history {
+                let index = history.ledger.index.read();
+                missing.positions.push(index.size()..history.get_size());
+                let ends = [index.get_epoch_and_height(), history.state().get_epoch_and_height()];
+                missing.blocks.push(get_next_block(ends[0])..get_next_block(ends[1]));
+            }
+            let unreadable = store.list_unreadable_ranges(&mut scan);
+            let reader =
+                LedgerReader { may_read_archive: scan.reads_archive, ..store.get_reader() };
+            for offsets in unreadable {
+                missing.positions.push(reader.find_positions_within(offsets.clone()));
+                missing.blocks.push(reader.find_blocks_within(offsets));
+            }
+        }
+        missing.positions.retain(|range| !range.is_empty());
+        missing.blocks.retain(|range| !range.is_empty());
+        missing
     }
 
     /// Of this store's segments.
-    fn list_unreadable_positions(&self, mut scan: HistoryScan<'_>) -> Vec<Range<u64>> {
+    fn list_unreadable_ranges(&self, scan: &mut HistoryScan<'_>) -> Vec<Range<LogOffset>> {
         let mut unreadable: Vec<Range<LogOffset>> = Vec::new();
         for index in 0..=self.get_checkable_end().segment {
-            for offsets in self.list_unreadable_offsets(index, &mut scan) {
+            for offsets in self.list_unreadable_offsets(index, scan) {
                 match unreadable.last_mut() {
                     Some(last) if last.end == offsets.start => last.end = offsets.end,
                     _ => unreadable.push(offsets),
                 }
             }
         }
-        let reader = LedgerReader { may_read_archive: scan.reads_archive, ..self.get_reader() };
-        unreadable.into_iter().map(|offsets| reader.find_positions_within(offsets)).collect()
+        unreadable
     }
 
     /// Clears `scan.reads_archive` once the whole archive fails, so that its timeout is awaited only once.
@@ -102,6 +125,10 @@ impl Ledger {
     }
 }
 
+fn get_next_block((epoch, height): (Epoch, Height)) -> (Epoch, Height) {
+    (epoch, Height(height.0 + 1))
+}
+
 /// Precedes the header of segment `index`.
 fn get_segment_start(index: u32) -> LogOffset {
     LogOffset { segment: index, byte: 0 }
@@ -126,6 +153,18 @@ fn check_archived_file(
 }
 
 impl LedgerReader<'_> {
+    /// The committed blocks within `offsets`. If the index is unreadable, the result extends to the store's end.
+    fn find_blocks_within(self, offsets: Range<LogOffset>) -> Range<(Epoch, Height)> {
+        let all_rows = self.ledger.get_rows(TableId::Blocks);
+        let rows = self.find_block_row(offsets.start).unwrap_or(all_rows.start)
+            ..self.find_block_row(offsets.end).unwrap_or(all_rows.end);
+        if rows.is_empty() {
+            return (Epoch(0), Height(0))..(Epoch(0), Height(0));
+        }
+        let index = self.ledger.index.read();
+        index.get_block_height(rows.start)..get_next_block(index.get_block_height(rows.end - 1))
+    }
+
     /// The positions of the committed submissions that start within `offsets`. Where rows of the index are
     /// unreadable, the result extends to the next readable row.
     fn find_positions_within(self, offsets: Range<LogOffset>) -> Range<u64> {

@@ -45,7 +45,7 @@ use durable_size::DurableSize;
 pub use entries::Leaf;
 pub(crate) use history::History;
 pub use history::HistoryStatus;
-pub use missing_positions::HistoryScan;
+pub use missing_positions::{HistoryScan, MissingHistory};
 use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;

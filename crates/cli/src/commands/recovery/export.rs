@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT
 use nuvale_node::get_restore_marker_file;
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
-    HistoryScan, Ledger, LogReader, Storage, StorageOptions, get_dirty_marker_file,
+    HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions, get_dirty_marker_file,
 };
 use nuvale_types::{Committee, Epoch, Height, NodeId};
 
@@ -64,12 +63,12 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
-    let missing_positions = scan_history(&ledger, node_id, !skip_archive);
+    let missing_history = scan_history(&ledger, node_id, !skip_archive);
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
     let result =
-        SurvivorReport::write(output, kind, node_id, &host_key, &recovered, &missing_positions);
+        SurvivorReport::write(output, kind, node_id, &host_key, &recovered, &missing_history);
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",
@@ -79,19 +78,19 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the missing positions, and warns of them.
-fn scan_history(ledger: &Ledger, node_id: NodeId, reads_archive: bool) -> Vec<Range<u64>> {
+/// Also warns of missing positions.
+fn scan_history(ledger: &Ledger, node_id: NodeId, reads_archive: bool) -> MissingHistory {
     let progress = start_progress_counter("bytes of history read");
     let record_progress = &|byte_count| progress.inc(byte_count as u64);
-    let positions = ledger.list_missing_positions(HistoryScan { reads_archive, record_progress });
+    let missing = ledger.find_missing_history(HistoryScan { reads_archive, record_progress });
     progress.finish_and_clear();
-    if !positions.is_empty() {
+    if !missing.positions.is_empty() {
         print_progress(format_args!(
             "warning: node {node_id} lacks history, so another survivor must have positions {}",
-            format_ranges(&positions)
+            format_ranges(&missing.positions)
         ));
     }
-    positions
+    missing
 }
 
 /// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.

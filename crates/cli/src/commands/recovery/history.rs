@@ -8,7 +8,15 @@ pub fn find_lost_positions(
     size: u64,
     gaps_by_node: impl Iterator<Item = Vec<Range<u64>>>,
 ) -> Vec<Range<u64>> {
-    invert_ranges(gaps_by_node.flat_map(|gaps| invert_ranges(gaps, size)).collect(), size)
+    find_common_gaps(0..size, gaps_by_node)
+}
+
+/// Like [`find_lost_positions`], for any ordered values within `bounds`.
+pub fn find_common_gaps<T: Copy + Ord>(
+    bounds: Range<T>,
+    gaps_by_node: impl Iterator<Item = Vec<Range<T>>>,
+) -> Vec<Range<T>> {
+    invert_ranges(gaps_by_node.flat_map(|gaps| invert_ranges(gaps, &bounds)).collect(), &bounds)
 }
 
 /// Formats nonempty `ranges` with inclusive ends.
@@ -16,12 +24,12 @@ pub fn format_ranges(ranges: &[Range<u64>]) -> String {
     Vec::from_iter(ranges.iter().map(|it| format!("{} to {}", it.start, it.end - 1))).join(", ")
 }
 
-/// The positions below `size` that are in none of `ranges`.
-fn invert_ranges(mut ranges: Vec<Range<u64>>, size: u64) -> Vec<Range<u64>> {
-    ranges.retain(|range| !range.is_empty() && range.start < size);
+/// The values within `bounds` that are in none of `ranges`.
+fn invert_ranges<T: Copy + Ord>(mut ranges: Vec<Range<T>>, bounds: &Range<T>) -> Vec<Range<T>> {
+    ranges.retain(|range| !range.is_empty() && range.start < bounds.end);
     ranges.sort_by_key(|range| range.start);
-    let (mut inverted, mut start) = (Vec::new(), 0);
-    for range in ranges.into_iter().chain(Some(size..size)) {
+    let (mut inverted, mut start) = (Vec::new(), bounds.start);
+    for range in ranges.into_iter().chain(Some(bounds.end..bounds.end)) {
         inverted.extend((start < range.start).then_some(start..range.start));
         start = start.max(range.end);
     }

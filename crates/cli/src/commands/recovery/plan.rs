@@ -1,7 +1,6 @@
 //! `nuvale recovery plan`: rebuilds the chain (C6), and writes the proposal that ends its epoch.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,9 +10,10 @@ use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
 };
-use nuvale_types::{Committee, Configuration, Epoch, EpochChain, EpochProof, NodeId};
+use nuvale_storage::MissingHistory;
+use nuvale_types::{Committee, Configuration, Epoch, EpochChain, EpochProof, Height, NodeId};
 
-use super::history::{find_lost_positions, format_ranges};
+use super::history::{find_common_gaps, find_lost_positions, format_ranges};
 use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
@@ -49,7 +49,7 @@ struct Survivors<'path> {
     /// Also has the standby nodes, whose reports have no effect on the rebuilt chain.
     kinds: BTreeMap<NodeId, ReportKind>,
     /// Also has the standby nodes.
-    missing_positions: BTreeMap<NodeId, Vec<Range<u64>>>,
+    missing_histories: BTreeMap<NodeId, MissingHistory>,
 }
 
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
@@ -81,7 +81,10 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     survivors.check_chain_holders(&next, &lagging_survivors)?;
     let snapshot_id = chain.compute_snapshot_id(&next_committee);
     let size = plan.header.prepared.checkpoint.size;
-    if let Some(loss) = survivors.describe_lost_history(&next, &lagging_survivors, size) {
+    let tip = (plan.header.epoch, plan.header.prepared.height);
+    let loss = (survivors.describe_lost_history(&next, &lagging_survivors, size))
+        .or_else(|| survivors.describe_lost_blocks(&next, &lagging_survivors, tip));
+    if let Some(loss) = loss {
         ensure!(
             arguments.accept_lost_history,
             "{loss}; add the report of a node that has them, and keep that node, or export again if an \
@@ -110,7 +113,7 @@ impl<'path> Survivors<'path> {
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered, missing_positions } = report;
+            let SurvivorReport { kind, node_id, host_key, recovered, missing_history } = report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -128,7 +131,7 @@ impl<'path> Survivors<'path> {
                 survivors.standby_states.insert(node_id, recovered.state);
             }
             survivors.kinds.insert(node_id, kind);
-            survivors.missing_positions.insert(node_id, missing_positions);
+            survivors.missing_histories.insert(node_id, missing_history);
         }
         let required = get_min_survivor_count(&committee);
         ensure!(
@@ -172,12 +175,43 @@ impl<'path> Survivors<'path> {
             let voter_state = self.reports.get(&node_id).map(|report| &report.state);
             let state = voter_state.or(self.standby_states.get(&node_id))?;
             let tail = lagging_ids.contains(&node_id).then(|| state.tip().checkpoint.size..size);
-            Some(self.missing_positions.get(&node_id)?.iter().cloned().chain(tail).collect())
+            Some(
+                self.missing_histories
+                    .get(&node_id)?
+                    .positions
+                    .iter()
+                    .cloned()
+                    .chain(tail)
+                    .collect(),
+            )
         };
         let lost =
             find_lost_positions(size, next.iter_all_nodes().filter_map(|node| list_gaps(node.id)));
         (!lost.is_empty())
             .then(|| format!("no remaining node holds positions {}", format_ranges(&lost)))
+    }
+
+    /// Like [`Self::describe_lost_history`], for the blocks up to `tip`, some of which have no position.
+    fn describe_lost_blocks(
+        &self,
+        next: &Configuration,
+        lagging_ids: &[NodeId],
+        tip: (Epoch, Height),
+    ) -> Option<String> {
+        let get_next = |(epoch, height): (Epoch, Height)| (epoch, Height(height.0 + 1));
+        let list_gaps = |node_id| {
+            let voter_state = self.reports.get(&node_id).map(|report| &report.state);
+            let end = voter_state.or(self.standby_states.get(&node_id))?.get_epoch_and_height();
+            let tail = lagging_ids.contains(&node_id).then(|| get_next(end)..get_next(tip));
+            Some(self.missing_histories.get(&node_id)?.blocks.iter().cloned().chain(tail).collect())
+        };
+        let gaps = next.iter_all_nodes().filter_map(|node| list_gaps(node.id));
+        let lost = find_common_gaps((Epoch(0), Height(1))..get_next(tip), gaps);
+        let (epoch, height) = lost.first()?.start;
+        Some(format!(
+            "no remaining node holds block {height} of epoch {epoch}, without which no copy is \
+             complete and no audit passes, although no entry is lost"
+        ))
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {

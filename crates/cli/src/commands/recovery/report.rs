@@ -1,7 +1,6 @@
 //! What a surviving node contributes to a disaster recovery: the end of its log, signed by its host.
 
 use std::fs;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,13 +9,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_api::files::create_file;
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_operator_rules::ReportKind;
+use nuvale_storage::MissingHistory;
 use nuvale_types::encoding::{decode, decode_prefix, encode};
 use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
-/// Starts the report of a node that lacks history. Any other report starts with its `ReportKind`.
+/// One of these starts the report of a node that lacks history, and any other report starts with its
+/// `ReportKind`. The first precedes only positions, and the second also blocks.
 const MISSING_HISTORY_TAG: u8 = 3;
+const MISSING_BLOCKS_TAG: u8 = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -30,10 +32,20 @@ struct Content {
 }
 
 impl Content {
-    fn encode_signed_bytes(&self, missing_positions: &[Range<u64>]) -> Vec<u8> {
-        match missing_positions {
-            [] => Domain::SurvivorReport.encode(self),
-            _ => Domain::SurvivorReport.encode(&(MISSING_HISTORY_TAG, missing_positions, self)),
+    fn encode_signed_bytes(&self, missing_history: &MissingHistory) -> Vec<u8> {
+        Domain::SurvivorReport.encode(&(Prefix(missing_history), self))
+    }
+}
+
+/// The part of a report that states its missing history.
+struct Prefix<'history>(&'history MissingHistory);
+
+impl BorshSerialize for Prefix<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match (&self.0.positions[..], &self.0.blocks[..]) {
+            ([], []) => Ok(()),
+            (positions, []) => (MISSING_HISTORY_TAG, positions).serialize(writer),
+            (positions, blocks) => (MISSING_BLOCKS_TAG, positions, blocks).serialize(writer),
         }
     }
 }
@@ -52,7 +64,7 @@ pub struct SurvivorReport {
     pub host_key: PublicKey,
     pub recovered: Recovered,
     /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
-    pub missing_positions: Vec<Range<u64>>,
+    pub missing_history: MissingHistory,
 }
 
 impl SurvivorReport {
@@ -63,7 +75,7 @@ impl SurvivorReport {
         node_id: NodeId,
         host_key: &SigningKey,
         recovered: &Recovered,
-        missing_positions: &[Range<u64>],
+        missing_history: &MissingHistory,
     ) -> std::io::Result<()> {
         let content = Content {
             kind,
@@ -73,12 +85,9 @@ impl SurvivorReport {
             recent_blocks: recovered.recent_blocks.clone(),
             full_blocks: recovered.uncommitted_blocks.clone(),
         };
-        let signature = host_key.sign(&content.encode_signed_bytes(missing_positions));
+        let signature = host_key.sign(&content.encode_signed_bytes(missing_history));
         let file = ReportFile { content, host_key: host_key.public_key(), signature };
-        match missing_positions {
-            [] => create_file(path, 0o600, &encode(&file)),
-            _ => create_file(path, 0o600, &encode(&(MISSING_HISTORY_TAG, missing_positions, file))),
-        }
+        create_file(path, 0o600, &encode(&(Prefix(missing_history), file)))
     }
 
     /// Verifies the report's signature, epoch proofs and certificate.
@@ -90,13 +99,17 @@ impl SurvivorReport {
         );
         let (bytes, expectation) =
             (fs::read(path)?, "expected the output of `nuvale recovery export`");
-        let (missing_positions, rest) = match bytes.strip_prefix(&[MISSING_HISTORY_TAG]) {
-            Some(mut rest) => (decode_prefix(&mut rest).context(expectation)?, rest),
-            None => (Vec::new(), &bytes[..]),
-        };
+        let (mut missing_history, mut rest) = (MissingHistory::default(), &bytes[..]);
+        if let [tag @ (MISSING_HISTORY_TAG | MISSING_BLOCKS_TAG), tail @ ..] = rest {
+            rest = tail;
+            missing_history.positions = decode_prefix(&mut rest).context(expectation)?;
+            if *tag == MISSING_BLOCKS_TAG {
+                missing_history.blocks = decode_prefix(&mut rest).context(expectation)?;
+            }
+        }
         let ReportFile { content, host_key, signature } = decode(rest).context(expectation)?;
         drop(bytes);
-        host_key.verify(&content.encode_signed_bytes(&missing_positions), &signature)?;
+        host_key.verify(&content.encode_signed_bytes(&missing_history), &signature)?;
         let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
         // An adopted snapshot has no certificate, and ends with its last block (J1).
@@ -110,6 +123,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),
         };
-        Ok(Self { kind, node_id, host_key, recovered, missing_positions })
+        Ok(Self { kind, node_id, host_key, recovered, missing_history })
     }
 }

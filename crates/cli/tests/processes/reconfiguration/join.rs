@@ -274,6 +274,38 @@ async fn after_a_disaster_new_nodes_join_from_the_snapshot_of_the_signed_plan() 
 }
 
 #[tokio::test]
+async fn a_plan_names_lost_blocks_without_entries() {
+    let (mut cluster, _) = start_filled_cluster(7).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_until("node 0 has every entry", async || {
+        let status = cluster.invoke_as_operator("status --json --node 0").read_json().await;
+        status[0]["committed_size"] == OLD_ENTRY_COUNT
+    })
+    .await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    // Each start commits blocks without entries.
+    for node_id in [3, 1, 2].map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        if node_id != NodeId(3) {
+            cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+            write_settings(&cluster, node_id, Backfill::Suspended);
+        }
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_until_active(TIMEOUT).await.unwrap();
+    }
+    cluster.append_lines(0, "after the joins").await;
+    cluster.kill_all_nodes();
+    for node_id in [0, 1, 2, 3].map(NodeId) {
+        cluster.run_as_operator(&format_export(node_id)).await;
+    }
+    let edits = generate_replacements(&mut cluster, [4, 5, 6].map(NodeId)).await;
+    let plan = format!("recovery plan --output plan.json {edits} 0.report 1.report 2.report");
+    let refused = cluster.invoke_as_operator(&format!("{plan} --remove 3 --max-faulty 1"));
+    refused.expect_error(1, "no remaining node holds block").await;
+    cluster.run_as_operator(&format!("{plan} 3.report")).await;
+}
+
+#[tokio::test]
 async fn a_plan_names_the_history_that_no_survivor_has_fetched() {
     let (mut cluster, _) = start_filled_cluster(4).await;
     for node_id in [0, 1].map(NodeId) {

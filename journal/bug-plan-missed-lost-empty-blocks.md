@@ -1,0 +1,11 @@
+# A recovery plan missed lost blocks without entries
+
+- **Found by** an independent model tester of the operators' tools.
+- **Symptom.** One survivor had stopped a few empty blocks below the snapshots from which the other two had joined. `plan` named no loss, and afterward no copy
+  became complete, and audits and selections by time failed.
+- **Cause.** Reports and the plan compared only positions, and those blocks have none. Catch-up and the fetch of history need every block.
+- **Fix.** A report also lists its missing blocks, and `plan` refuses without `--accept-lost-history` if no remaining node holds one.
+- **What remains.** After `--accept-lost-history`, nothing passes the gap: the history after it is not copied, and audits and selections by time fail. Passing it needs a
+  signed record of the gap, which every reader of blocks would have to accept. That was not attempted.
+- **Cost.** Earlier releases cannot read the report of a node that lacks blocks.
+- **Test.** `a_plan_names_lost_blocks_without_entries`.
