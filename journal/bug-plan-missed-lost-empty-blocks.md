@@ -8,4 +8,4 @@
 - **What remains.** After `--accept-lost-history`, nothing passes the gap: the history after it is not copied, and audits and selections by time fail. Passing it needs a
   signed record of the gap, which every reader of blocks would have to accept. That was not attempted.
 - **Cost.** Earlier releases cannot read the report of a node that lacks blocks.
-- **Test.** `a_plan_names_lost_blocks_without_entries`.
+- **Tests.** `a_plan_names_lost_blocks_without_entries`, and the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.

@@ -2,7 +2,7 @@
 
 mod clients;
 mod counters;
-mod disaster;
+pub mod disaster;
 mod epoch_file;
 mod false_reports;
 mod identities;
@@ -10,7 +10,7 @@ mod join;
 mod lost_state;
 mod nodes;
 mod operators;
-pub mod plans;
+mod plans;
 mod proposals;
 mod replacement;
 pub mod retirement;
