@@ -55,6 +55,15 @@ impl TimeIndex {
         }
     }
 
+    /// Removes the blocks above `last_heights`, which has one item per epoch.
+    fn truncate_runs(&mut self, last_heights: &[u64]) {
+        self.0.retain_mut(|run| {
+            let last_height = last_heights.get(run.epoch.0 as usize).unwrap_or(&0);
+            run.heights.end = run.heights.end.min(last_height + 1);
+            !run.heights.is_empty()
+        });
+    }
+
     /// The first block that no run covers. `last_heights` has one item per epoch.
     fn find_gap(&self, last_heights: &[u64]) -> Option<(Epoch, Range<u64>)> {
         let mut runs = self.0.iter().peekable();
@@ -75,11 +84,12 @@ impl TimeIndex {
 impl Ledger {
     /// The runs of all committed blocks.
     pub(super) fn list_runs(&self) -> Result<Vec<Run>, StorageError> {
-        let (last_heights, index) = (self.list_last_heights(), self.time_index.lock());
+        let (last_heights, mut index) = (self.list_last_heights(), self.time_index.lock().clone());
+        // A commit adds its headers before its blocks are readable.
+        index.truncate_runs(&last_heights);
         if index.find_gap(&last_heights).is_none() {
-            return Ok(index.0.clone());
+            return Ok(index.0);
         }
-        drop(index);
         Err(match self.find_history_status().is_some_and(|history| !history.is_complete) {
             true => StorageError::MissingHistory,
             false => StorageError::IncompleteTimeIndex,
@@ -103,11 +113,7 @@ impl Ledger {
         let bytes = file::read_envelope_file(&path).ok()?;
         let (log_id, mut index): (LogId, TimeIndex) =
             file::decode_envelope(TIME_INDEX_MAGIC, &bytes, &path).ok()??;
-        index.0.retain_mut(|run| {
-            let last_height = last_heights.get(run.epoch.0 as usize).unwrap_or(&0);
-            run.heights.end = run.heights.end.min(last_height + 1);
-            !run.heights.is_empty()
-        });
+        index.truncate_runs(&last_heights);
         (log_id == self.log.segments.log_id).then_some(index)
     }
 }
@@ -155,4 +161,22 @@ fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
         stop.sleep(Duration::ZERO)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::fixtures::build_committee;
+
+    use crate::StorageOptions;
+
+    #[test]
+    fn a_search_ignores_a_block_whose_commit_is_in_progress() {
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), build_committee(4, 1));
+        let commit = ChainBuilder::new(genesis.clone()).commit_batches(Vec::new());
+        let storage =
+            crate::open(directory.path(), genesis, StorageOptions::default(), drop).unwrap();
+        storage.ledger.time_index.lock().insert_header(&commit.blocks[0].full_block.block.header);
+        assert_eq!(storage.ledger.get_reader().find_positions(0..u64::MAX, u64::MAX).unwrap(), []);
+    }
 }
