@@ -54,6 +54,7 @@ pub(crate) struct ConnectionPool {
     /// The nodes to which writers have made gRPC calls. Later writers must share those connections.
     grpc_append_nodes: Mutex<HashSet<NodeId>>,
     read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
+    replacement_times: Mutex<HashMap<NodeId, Instant>>,
     meters: Mutex<HashMap<NodeId, ReceiveMeter>>,
 }
 
@@ -78,6 +79,7 @@ impl Default for ConnectionPool {
             connections: Mutex::default(),
             grpc_append_nodes: Mutex::default(),
             read_channels: Mutex::default(),
+            replacement_times: Mutex::default(),
             meters: Mutex::default(),
         }
     }
@@ -159,6 +161,15 @@ impl ConnectionPool {
     pub fn close_read_channels_unless(&self, is_kept: impl Fn(NodeId) -> bool) {
         let mut channels = self.read_channels.lock();
         channels.retain(|id, pooled| is_kept(*id) || Arc::strong_count(&pooled.channel) > 1);
+    }
+
+    /// Discards the connection at most once per `min_interval`, so that concurrent requests share the next.
+    pub fn replace_silent_connection(&self, node_id: NodeId, min_interval: Duration) {
+        let mut times = self.replacement_times.lock();
+        if times.get(&node_id).is_none_or(|time| time.elapsed() >= min_interval) {
+            times.insert(node_id, Instant::now());
+            self.discard_connection(node_id);
+        }
     }
 
     /// Makes the next request connect again. Calls in progress continue.

@@ -73,3 +73,16 @@ def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(cluster, tmp_path
     cluster.change_configuration("--from", tmp_path / "next.toml")
     with pytest.raises(nuvale.RejectedError):
         writer.append(bytes(3000))
+
+
+@pytest.mark.xfail(
+    raises=nuvale.RejectedError, strict=True, reason="the current limit also applies to repeats"
+)
+def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tmp_path):
+    original = cluster.create_client().open_stream(first_sequence=0).append(bytes(3000))
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    writer = cluster.create_client().open_stream(first_sequence=0)
+    assert writer.append(bytes(3000)).position == original.position

@@ -1,12 +1,17 @@
 //! Answers that have no proof. A certificate shows that a prefix is committed, and not that it is the newest.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_flow::limits::CATCH_UP_WAIT;
-use nuvale_types::Committee;
+use nuvale_types::{Committee, NodeId};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
+
+/// How long a voter may be silent on an existing connection before it is asked on a new one too.
+const RECONNECT_DELAY: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns at the first answer that `is_conclusive` accepts, or when `quorum` voting nodes of the
@@ -86,6 +91,27 @@ impl Client {
         }
     }
 
+    /// The quorum may need this node, and a firewall may have dropped its connection without a reset.
+    async fn ask_voter<T, Attempt: Future<Output = Result<T, NodeError>>>(
+        &self,
+        node_id: NodeId,
+        attempt: impl Fn(Node) -> Attempt,
+    ) -> Result<T, Error> {
+        let was_connected = self.0.connections.list_read_channel_nodes().contains(&node_id);
+        let ask_on_new_connection = async {
+            tokio::time::sleep(RECONNECT_DELAY.min(self.0.options.timeout / 2)).await;
+            if self.is_receiving_from(node_id) {
+                return None;
+            }
+            self.0.connections.replace_silent_connection(node_id, RECONNECT_DELAY);
+            Box::pin(self.retry_on_node(node_id, &attempt)).await.ok()
+        };
+        tokio::select! {
+            result = self.retry_on_node(node_id, &attempt) => result,
+            Some(answer) = ask_on_new_connection, if was_connected => Ok(answer),
+        }
+    }
+
     /// Returns `None` once `committee` is known to have ended.
     async fn ask_voters<T, Attempt: Future<Output = Result<T, NodeError>>>(
         &self,
@@ -95,7 +121,7 @@ impl Client {
     ) -> Result<Option<Vec<T>>, Error> {
         let (voters, quorums) = (&committee.configuration().nodes, committee.quorums());
         let mut requests: FuturesUnordered<_> =
-            voters.iter().map(|node| self.retry_on_node(node.id, &attempt)).collect();
+            voters.iter().map(|node| self.ask_voter(node.id, &attempt)).collect();
         let (mut answers, mut failure_count, mut refusal_count) = (Vec::new(), 0, 0);
         while answers.len() < quorums.quorum {
             // A retired node reveals the next epoch, and its request keeps failing.

@@ -236,3 +236,13 @@ async fn a_follower_of_a_time_range_reads_no_leaf_to_find_its_start() {
     assert_eq!(reader.next_page().await.unwrap().unwrap().leaves.len(), 3);
     assert_eq!(mock.count_served_leaves(), 3);
 }
+
+#[tokio::test]
+async fn a_voter_whose_connection_drops_packets_is_asked_on_a_new_one() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior(3, Behavior::Recovering);
+    let client = mock.build_client();
+    client.get_next_sequence(STREAM).await.unwrap();
+    mock.stall_connections(1);
+    assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 0);
+}

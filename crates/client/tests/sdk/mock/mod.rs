@@ -17,7 +17,7 @@ use nuvale_types::fixtures::{build_configuration, derive_host_key, derive_member
 use nuvale_types::{Configuration, MemberId, NodeId, PublicKey, StreamId, StreamKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -68,6 +68,7 @@ pub struct MockNode {
     leaf_count: AtomicUsize,
     short_page_count: AtomicUsize,
     barrier_count: AtomicUsize,
+    stall_signal: Notify,
     link: Arc<link::SharedLink>,
 }
 
@@ -102,6 +103,7 @@ impl MockCluster {
                 leaf_count: 0.into(),
                 short_page_count: 0.into(),
                 barrier_count: 0.into(),
+                stall_signal: Notify::new(),
                 link: link.clone(),
             });
             listener_tasks.push(tokio::spawn(serve_node(node.clone(), listener)).abort_handle());
@@ -125,6 +127,11 @@ impl MockCluster {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// The node's open connections carry no more bytes, and stay open.
+    pub fn stall_connections(&self, node_index: usize) {
+        self.nodes[node_index].stall_signal.notify_waiters();
     }
 
     pub fn lock_ledger(&self) -> MutexGuard<'_, MockLedger> {
@@ -183,19 +190,23 @@ async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
     let config = build_server_config(&derive_host_key(node.id), Arc::new(is_allowed), &[b"h2"]);
     let (connections, incoming) = mpsc::unbounded_channel::<std::io::Result<_>>();
     let server = tonic::transport::Server::builder().serve_with_incoming(
-        LedgerServer::new(service::MockService(node)),
+        LedgerServer::new(service::MockService(node.clone())),
         UnboundedReceiverStream::new(incoming),
     );
     tokio::spawn(server);
     while let Ok((stream, _)) = listener.accept().await {
         let (acceptor, connections) = (TlsAcceptor::from(config.clone()), connections.clone());
-        let link = link.clone();
+        let (link, node) = (link.clone(), node.clone());
         tokio::spawn(async move {
             stream.set_nodelay(true)?;
             let stream = acceptor.accept(stream).await?;
             let (near_end, far_end) = tokio::io::duplex(1 << 20);
             connections.send(Ok(far_end)).ok();
-            link.relay_bytes(stream, near_end).await
+            let mut relay = std::pin::pin!(link.relay_bytes(stream, near_end));
+            tokio::select! {
+                result = &mut relay => result,
+                () = node.stall_signal.notified() => std::future::pending().await,
+            }
         });
     }
 }
