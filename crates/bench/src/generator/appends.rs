@@ -23,7 +23,8 @@ use crate::schedule::{
 use crate::statistics::Observed;
 use crate::workload::Reads;
 
-const MAX_CONCURRENT_OPENS: usize = 16;
+/// Concurrent opens share their queries of a quorum.
+const MAX_CONCURRENT_OPENS: usize = 128;
 
 struct Connection {
     session: Arc<Session>,
