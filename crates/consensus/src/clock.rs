@@ -85,6 +85,12 @@ impl ClusterClock {
             .saturating_add_signed(self.adopted_offset_ms.unwrap_or(self.own_offset_ms))
     }
 
+    /// B4: the time without what delayed announcements may have taken off a correct clock.
+    pub fn get_undelayed_time_ms(&self, now: Timestamp) -> u64 {
+        let time_ms = self.get_time_ms(now);
+        self.get_own_time_ms(now).clamp(time_ms, time_ms.saturating_add_signed(MAX_DELAY_MS))
+    }
+
     fn get_own_time_ms(&self, now: Timestamp) -> u64 {
         (now.as_millis() as u64).saturating_add_signed(self.own_offset_ms)
     }

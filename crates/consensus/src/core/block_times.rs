@@ -49,6 +49,20 @@ impl Chain {
             ..=parent_ms.max(clock_ms.saturating_add(MAX_AHEAD_MS))
     }
 
+    /// B4: whether the validated block `key` appends a leaf at a time that this node cannot confirm.
+    pub fn has_stale_leaf(&self, key: BlockKey, clock_ms: u64) -> bool {
+        let Some(block) = self.iter_uncommitted(key).next() else { return false };
+        let header = &block.full_block.block.header;
+        let parent = self.find_extendable(get_parent_key(header));
+        // The next epoch's block times continue from this header, and B3 lets it precede its own epoch.
+        let precedes_epoch = self.state().epochs().proofs().last().is_some_and(|proof| {
+            let start_ms = proof.certificate.header.timestamp_ms;
+            header.timestamp_ms < start_ms && !is_far_ahead(start_ms, clock_ms)
+        });
+        parent.is_some_and(|parent| parent.checkpoint.size < header.checkpoint.size)
+            && (!is_recent(header, clock_ms) || block.execution.seal.is_some() && precedes_epoch)
+    }
+
     /// B6: whether the log has a block that B3 refuses, although no difference between
     /// correct clocks explains that. They explain no time above `max_plausible_ms`.
     pub fn needs_waiver(&self, clock_ms: u64, max_plausible_ms: u64) -> bool {

@@ -124,6 +124,11 @@ fn an_invalid_vote_does_not_count_toward_a_certificate() {
 
 /// The heights of the blocks of `branch` that node 0 votes for.
 fn list_votes(branch: &Branch) -> Vec<Height> {
+    list_votes_at(branch, |block| block.block.header.timestamp_ms)
+}
+
+/// Like `list_votes`, with the node's time at the validation of each block.
+fn list_votes_at(branch: &Branch, get_clock_ms: impl Fn(&FullBlock) -> u64) -> Vec<Height> {
     let config =
         EpochConfig { committee: branch.state.committee().clone(), ..build_config(NodeId(0)) };
     let chain = Chain::new(branch.state.clone(), Vec::new());
@@ -131,7 +136,7 @@ fn list_votes(branch: &Branch) -> Vec<Height> {
         (Core::new(config, chain, Counter::default(), Default::default()), Outbox::new(Epoch(0)));
     for block in branch.iter_full_blocks() {
         core.validate_carried_block(block.clone(), &mut outbox).unwrap();
-        core.queue_vote(&block, START_TIME, 0);
+        core.queue_vote(&block, START_TIME, get_clock_ms(&block));
     }
     core.set_durable_record_count(branch.blocks.len() as u64);
     core.request_signatures(PERMISSION, &mut outbox);
@@ -175,6 +180,38 @@ fn a_stale_block_gets_no_vote() {
             matches!(event, Some(super::EnclaveEvent::Voted { votes, .. }) if votes.len() == expected_count)
         );
     }
+}
+
+#[test]
+fn no_descendant_of_a_stale_entry_is_signed_until_a_quorum_has_certified_it() {
+    let first = Branch::new(build_committee(7, 1)).add_entries(&["a"]);
+    let get_clock_ms = |block: &FullBlock| {
+        block.block.header.timestamp_ms + if block.id.height == Height(1) { 10_001 } else { 0 }
+    };
+    assert_eq!(list_votes_at(&first.add_pipelined_entry("b"), get_clock_ms), []);
+    assert_eq!(list_votes_at(&first.add_entries(&["b"]), get_clock_ms), [Height(1), Height(2)]);
+}
+
+#[test]
+fn a_change_that_is_dated_before_its_epoch_is_not_signed() {
+    let mut builder = ChainBuilder::new(build_committee(7, 1));
+    let build_change = |builder: &ChainBuilder| {
+        let record =
+            sign_configuration_record(builder.state.committee(), build_configuration(7, 1));
+        ControlRecord::Configuration(record.into())
+    };
+    builder.timestamp_ms = 50_000;
+    let batch = builder.build_batch(Vec::new(), vec![build_change(&builder)]);
+    builder.commit_batches(vec![batch]);
+    let state = builder.state.clone();
+    builder.timestamp_ms = 49_999;
+    let batch = builder.build_batch(Vec::new(), vec![build_change(&builder)]);
+    let block = builder.commit_batches(vec![batch]).blocks[0].clone();
+    let (key, mut chain) = (get_key(block.full_block.id), Chain::new(state, Vec::new()));
+    chain.insert_validated(block);
+    assert!(chain.has_stale_leaf(key, 50_000));
+    // The clocks were corrected after the epoch had started.
+    assert!(!chain.has_stale_leaf(key, 39_999));
 }
 
 #[test]

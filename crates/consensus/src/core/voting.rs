@@ -58,6 +58,8 @@ struct QueuedVote {
     validated_at: Timestamp,
     /// B4.
     is_recent: bool,
+    /// B4: no request ends at this vote until that height is certified.
+    stale_height: Height,
     /// S7: set at intervals, so that a request can end at a block that the chain no longer holds.
     proof: Option<Arc<VoteProof>>,
 }
@@ -67,6 +69,8 @@ struct QueuedVote {
 pub(super) struct VoteQueue {
     /// The last block that was queued or voted for in this view.
     tip: Option<BlockId>,
+    /// B4: the height of the last queued block with a stale leaf, or 0.
+    stale_height: Height,
     queued: VecDeque<QueuedVote>,
     /// The votes of the next request, which waits for the `record_count` of the last one.
     selected: Vec<QueuedVote>,
@@ -79,7 +83,13 @@ impl VoteQueue {
             .last_vote
             .map(|vote| vote.block)
             .filter(|vote| (counter.epoch, vote.view) == (epoch, view));
-        Self { tip, queued: VecDeque::new(), selected: Vec::new(), has_requested: tip.is_some() }
+        Self {
+            tip,
+            stale_height: Height(0),
+            queued: VecDeque::new(),
+            selected: Vec::new(),
+            has_requested: tip.is_some(),
+        }
     }
 }
 
@@ -139,6 +149,9 @@ impl Core {
                 return true;
             }
             queue.tip = Some(full_block.id);
+            if self.chain.has_stale_leaf(get_key(full_block.id), clock_ms) {
+                queue.stale_height = full_block.id.height;
+            }
             let keeps_proof =
                 full_block.id.height.0.is_multiple_of(self.chain.windows.recent_height_count);
             let proof = keeps_proof.then(|| self.chain.build_vote_proof(full_block.id)).flatten();
@@ -149,6 +162,7 @@ impl Core {
                 record_count: self.log.get_record_count(),
                 validated_at,
                 is_recent: is_recent(&block.header, clock_ms),
+                stale_height: queue.stale_height,
                 proof: proof.map(Arc::new),
             });
         }
@@ -228,8 +242,13 @@ impl Core {
     /// S3, S7: selects the queued blocks that are durable, up to one whose proof is available.
     fn select_votes(&mut self, outbox: &mut Outbox) {
         let queued = &self.view.vote_queue.queued;
+        let certified_height = self.chain.get_certified_height();
         let ready = queued.iter().take_while(|vote| self.log.is_durable(vote.record_count));
         let find_end = |(index, vote): (usize, &QueuedVote)| {
+            // B4: even an unsent vote would be in this node's report, and count toward a base (V4).
+            if vote.stale_height > vote.header.prepared.height.max(certified_height) {
+                return None;
+            }
             if !self.is_vote_old(vote.id, self.chain.get_top_height()) {
                 return Some((index, None));
             }

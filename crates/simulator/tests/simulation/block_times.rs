@@ -1,5 +1,6 @@
 //! B1 to B7.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use nuvale_consensus::{ClockAnnouncement, Envelope, Message};
 use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_types::fixtures::sign_statement;
-use nuvale_types::{Block, Header, Statement, VerifiedCertificate};
+use nuvale_types::{Block, Header, NodeId, Statement, VerifiedCertificate};
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
@@ -443,5 +444,92 @@ fn the_blocks_certify_an_entry_within_a_second_although_the_leaders_enclave_stop
     simulation.start_hang(leader, Hang::Enclave, Duration::from_secs(60));
     simulation.run_for(Duration::from_secs(5))?;
     assert_times(&simulation, host, &[time_ms], 1000);
+    Ok(())
+}
+
+/// Makes the median of `host` lag by `lag_ms`, until it gets true announcements again.
+fn lower_median(simulation: &mut Simulation, host: usize, lag_ms: i64) {
+    let time_ms = simulation.get_wall_time_ms() as i64;
+    let echoed_times_ms = vec![(NodeId(host as u16), time_ms)];
+    let announcement =
+        ClockAnnouncement { offset_ms: time_ms - lag_ms, echoed_times_ms, ..Default::default() };
+    let (epoch, message) = (simulation.get_committee().epoch(), Message::Clock(announcement));
+    let packet = Packet::Message(Envelope { epoch, message });
+    let senders = (0..7).filter(|sender| *sender != host);
+    senders.for_each(|sender| simulation.deliver_packet(sender, host, packet.clone()));
+}
+
+/// After a minute without a block, the first `faulty_count` leaders act as if no time had passed.
+/// Returns by how many milliseconds the block time of the next entry precedes its submission.
+fn measure_backdating_ms(faulty_count: usize) -> Result<u64, Violation> {
+    let (mut simulation, hosts) = start_cluster()?;
+    simulation.run_for(Duration::from_secs(60))?;
+    let faulty_hosts = hosts[..faulty_count].to_vec();
+    let honest_host = (hosts[2] + 1) % 7;
+    simulation.set_packet_filter(move |sender, recipient, packet| match packet.find_message() {
+        Some(Message::Clock(_)) => !faulty_hosts.contains(&recipient),
+        // The reports of the faulty hosts are among those that select the base.
+        Some(Message::Report(_)) => (sender + 7 - honest_host) % 7 > 1,
+        _ => true,
+    });
+    simulation.run_for(Duration::from_millis(10))?;
+    for &host in &hosts[..faulty_count] {
+        simulation.set_clock_error(host, -60_000);
+        lower_median(&mut simulation, host, 60_000);
+    }
+    simulation.run_for(Duration::from_millis(10))?;
+    let submitted_ms = simulation.get_wall_time_ms();
+    simulation.submit_entries(0, hosts[0], 1);
+    simulation.run_for(Duration::from_millis(20))?;
+    let backdated = find_last_header(&simulation, hosts[2]).expect("the view has a block");
+    assert!(backdated.checkpoint.size == 1 && backdated.timestamp_ms < submitted_ms - 50_000);
+    hosts[..faulty_count].iter().for_each(|host| simulation.set_clock_error(*host, 0));
+    assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
+    simulation.run_for(Duration::from_secs(1))?;
+
+    let mut replay = Replay::new(CommittedState::new(simulation.get_committee().clone()));
+    let records = simulation.get_log_records(hosts[2]).iter();
+    let commits = records.filter_map(|record| replay.push_record(record.clone()).unwrap());
+    let mut headers = commits.flat_map(|commit| commit.blocks).map(|it| it.full_block.block.header);
+    let header = headers.find(|header| header.checkpoint.size == 1).expect("the entry committed");
+    Ok(submitted_ms.saturating_sub(header.timestamp_ms))
+}
+
+#[test]
+fn one_leader_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
+    assert_eq!(measure_backdating_ms(1)?, 0);
+    Ok(())
+}
+
+/// The other nodes cannot tell this from a block that committed in one round while they were cut off.
+#[test]
+fn known_issue_two_nodes_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
+    let outcome = if measure_backdating_ms(2)? <= 10_000 { "XPASS" } else { "XFAIL" };
+    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
+    // The test harness would capture the output of `eprintln!`.
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+    Ok(())
+}
+
+#[test]
+fn delayed_announcements_get_no_vote_for_a_header_that_is_over_10_s_old() -> Result<(), Violation> {
+    for (age_ms, expects_vote) in [(9_900, true), (10_100, false)] {
+        let (mut simulation, [leader, _, host]) = start_cluster()?;
+        simulation.run_for(Duration::from_secs(12))?;
+        simulation.corrupt_host(leader)?;
+        let vote_count = Arc::new(AtomicUsize::new(0));
+        let filter_count = vote_count.clone();
+        simulation.set_packet_filter(move |sender, _, packet| {
+            let is_vote = matches!(packet.find_message(), Some(Message::Votes(_)));
+            filter_count.fetch_add((is_vote && sender == host).into(), Ordering::Relaxed);
+            !matches!(packet.find_message(), Some(Message::Clock(_)))
+        });
+        simulation.run_for(Duration::from_millis(10))?;
+        lower_median(&mut simulation, host, 1_900);
+        let timestamp_ms = simulation.get_wall_time_ms() - age_ms;
+        assert!(propose_child(&mut simulation, (leader, host), timestamp_ms)?);
+        simulation.run_for(Duration::from_millis(20))?;
+        assert_eq!(vote_count.load(Ordering::Relaxed) > 0, expects_vote, "{age_ms}");
+    }
     Ok(())
 }
