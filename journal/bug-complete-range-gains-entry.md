@@ -17,3 +17,15 @@ if more than `f` voters report a time over 5 s before its own (C8).
 **Cost.** While most clocks are behind the ledger's block time, operators must correct them before any change.
 
 **Test.** `a_change_may_lower_block_times_only_to_the_operators_time`.
+
+## With the operator's clock behind too
+
+One wrong time source can set all those clocks back, and a routine change then passed the check. No clock can decide that case, so lowering block times is
+no longer a side effect: the clients refuse such a change unless the operator passes `--lower-block-times`. They ask until their timeout, because delayed
+announcements can make block times appear ahead for a moment.
+
+**Cost.** The remedy for clocks that were ahead needs that option, and so does any other change until then.
+
+**What remains.** The clocks can fall behind between the check and the commit. Nodes cannot check it at the commit, as above.
+
+**Tests.** `test_complete_range_gains_no_entry_while_all_clocks_are_behind`. `test_complete_range_gains_no_entry` is expected to fail.

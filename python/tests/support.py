@@ -201,16 +201,16 @@ class LocalCluster(ExitStack):
             "evidence is found",
         )
 
-    def change_configuration(self, *options):
+    def change_configuration(self, *options, submit_options=(), expected_code=0):
         """Proposes a change with `options`, has the operators sign it, and submits it."""
         proposal = self.directory / "change.json"
 
-        def run_step(operator_id, step, *arguments):
+        def run_step(operator_id, step, *arguments, **run_options):
             key_file = self.directory / f"operators/{operator_id}.key"
             identity = ["--cluster", self.cluster_file, "--key", key_file]
-            run_command(BINARY, "configuration", step, *identity, *arguments)
+            run_command(BINARY, "configuration", step, *identity, *arguments, **run_options)
 
         run_step(0, "propose", "--output", proposal, *options)
         for operator_id in self.node_ids:
             run_step(operator_id, "sign", proposal)
-        run_step(0, "submit", proposal)
+        run_step(0, "submit", proposal, *submit_options, expected_code=expected_code)

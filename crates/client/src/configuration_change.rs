@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::select_ok;
 use nuvale_api::proto;
+use nuvale_operator_rules::check_block_times;
 use nuvale_types::encoding::encode;
-use nuvale_types::{ConfigurationChange, ConfigurationRecord, Position};
+use nuvale_types::{Committee, ConfigurationChange, ConfigurationRecord, Position};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -19,8 +20,9 @@ const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 impl Client {
     /// Operators only. Submits the record, and waits for the proof of its epoch (C3) and for a commit in
     /// that epoch, after which the removed nodes may stop (C9). Returns [`Error::Refused`] if another
-    /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8)
-    /// or too few would hold the history (J5), and [`Error::UnconfirmedChange`] if no such commit is seen.
+    /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8),
+    /// too few would hold the history (J5) or block times would decrease, and
+    /// [`Error::UnconfirmedChange`] if no such commit is seen.
     pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
         self.change_configuration_with(record, None).await
     }
@@ -31,10 +33,29 @@ impl Client {
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
+        self.submit_checked_change(record, min_history_copies, false).await
+    }
+
+    /// Like [`Client::change_configuration_with`], and lets block times that are ahead continue from the
+    /// nodes' clocks. If those are behind, time ranges that have ended gain entries.
+    pub async fn change_configuration_lowering_block_times(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+    ) -> Result<(), Error> {
+        self.submit_checked_change(record, min_history_copies, true).await
+    }
+
+    async fn submit_checked_change(
+        &self,
+        record: &ConfigurationRecord,
+        min_history_copies: Option<usize>,
+        may_lower_block_times: bool,
+    ) -> Result<(), Error> {
         let change = &record.change;
         let retires_own_key =
             change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
-        match self.commit_record(record, min_history_copies).await {
+        match self.commit_record(record, min_history_copies, may_lower_block_times).await {
             Ok(()) => self.wait_for_first_commit(record).await,
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
@@ -59,10 +80,25 @@ impl Client {
         self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 
+    /// C8: waits until a change would not lower block times. Delayed announcements make that appear so.
+    async fn wait_for_block_times(&self, current: &Committee) -> Result<(), Error> {
+        let deadline = Instant::now() + self.0.options.timeout;
+        loop {
+            let lowering_ids = self.get_status().await.into_iter().filter_map(|report| {
+                report.status.ok()?.lowered_block_time_ms.and(Some(report.node_id))
+            });
+            match check_block_times(current, lowering_ids) {
+                Err(_) if Instant::now() + EPOCH_WAIT < deadline => sleep(EPOCH_WAIT).await,
+                result => return result.map_err(|error| Error::UnsafeChange(error.to_string())),
+            }
+        }
+    }
+
     async fn commit_record(
         &self,
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
+        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         let has_committed = || {
@@ -72,7 +108,8 @@ impl Client {
         if has_committed() {
             return Ok(());
         }
-        let result = self.check_and_submit_record(record, min_history_copies).await;
+        let result =
+            self.check_and_submit_record(record, min_history_copies, may_lower_block_times).await;
         // Another operator's commit can fail the checks, and can remove the pinned node.
         if matches!(result, Err(Error::UnsafeChange(_))) {
             self.fetch_epochs_from_any_node().await.ok();
@@ -87,14 +124,18 @@ impl Client {
         &self,
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
+        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         self.retry(Node::fetch_epochs).await?;
         let current = self.cluster().get_committee();
+        let run_checks = async {
+            self.check_configuration(&current, configuration, min_history_copies).await?;
+            if may_lower_block_times { Ok(()) } else { self.wait_for_block_times(&current).await }
+        };
         // Another operator may commit the record during the checks.
         if current.epoch() < *epoch
-            && let Err(error) =
-                self.check_configuration(&current, configuration, min_history_copies).await
+            && let Err(error) = run_checks.await
             && self.cluster().get_committee().epoch() < *epoch
         {
             return Err(error);

@@ -1,7 +1,7 @@
 //! C8: a change restarts block times from the cluster's time. If that is behind the true time, later
 //! entries would join time ranges that were reported as complete.
 
-use nuvale_types::Committee;
+use nuvale_types::{Committee, NodeId};
 
 use crate::ReportedStatuses;
 
@@ -32,13 +32,38 @@ pub fn check_clocks(
     (lag_ms <= MAX_LAG_MS).then_some(()).ok_or(ClockError { lag_ms })
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "block times are ahead of the nodes' clocks, and the change would move them back. If these clocks \
+     and this machine's are behind, time ranges that have ended would gain entries. Check them against \
+     an independent source, and then submit with change_configuration_lowering_block_times"
+)]
+pub struct LoweredBlockTimeError;
+
+/// Fails if more than `max_faulty` voters would lower block times. `lowering_ids` are the nodes that
+/// report that. No clock can show that it is right, because all of them may be behind.
+pub fn check_block_times(
+    current: &Committee,
+    lowering_ids: impl Iterator<Item = NodeId>,
+) -> Result<(), LoweredBlockTimeError> {
+    let count = lowering_ids.filter(|node_id| current.get_voter(*node_id).is_ok()).count();
+    (count <= current.quorums().max_faulty).then_some(()).ok_or(LoweredBlockTimeError)
+}
+
 #[cfg(test)]
 mod tests {
-    use nuvale_types::NodeId;
     use nuvale_types::fixtures::build_committee;
 
     use super::*;
     use crate::ReportedStatus;
+
+    #[test]
+    fn faulty_voters_and_other_nodes_cannot_report_lowered_block_times() {
+        let check_ids =
+            |ids: [u16; 3]| check_block_times(&build_committee(7, 1), ids.map(NodeId).into_iter());
+        assert_eq!(check_ids([0, 1, 7]), Ok(()));
+        assert_eq!(check_ids([0, 1, 2]), Err(LoweredBlockTimeError));
+    }
 
     #[test]
     fn a_change_may_lower_block_times_only_to_the_operators_time() {

@@ -9,7 +9,7 @@ mod removal;
 #[cfg(test)]
 mod tests;
 
-pub use self::clocks::{ClockError, check_clocks};
+pub use self::clocks::{ClockError, LoweredBlockTimeError, check_block_times, check_clocks};
 pub use self::readiness::{
     ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,
