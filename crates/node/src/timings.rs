@@ -62,11 +62,12 @@ impl Timings {
             Input::Message {
                 sender,
                 envelope: Envelope { epoch, message: Message::Votes(ref votes) },
-            } if votes
-                .last()
-                .is_some_and(|vote| (epoch, vote.block.view) >= self.committed_view) =>
-            {
-                self.activity.record_vote(sender)
+            } => {
+                if let Some(vote) = votes.last()
+                    && (epoch, vote.block.view) >= self.committed_view
+                {
+                    self.activity.record_vote(sender, *vote)
+                }
             }
             _ => {}
         }

@@ -182,7 +182,7 @@ impl Sampler {
         }
         let silent_ids = (view.iter_voter_reports())
             .filter(|(id, report)| {
-                report.find_unavailability().is_none() && !activity.voter_ids.contains(id)
+                report.find_unavailability().is_none() && !activity.has_voted(*id, view.committee)
             })
             .map(|(node_id, _)| node_id)
             .collect();

@@ -3,13 +3,16 @@
 
 mod committed_size;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{NodeState, Status, Timestamp};
-use nuvale_types::{Epoch, EpochChain, EvidenceKind, NodeId, VerifiedEvidence};
+use nuvale_consensus::{NodeState, Status, Timestamp, Vote};
+use nuvale_types::{
+    Committee, Epoch, EpochChain, EvidenceKind, NodeId, SignedStatement, Statement,
+    VerifiedEvidence,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -44,9 +47,24 @@ pub struct Activity {
     /// Of the oldest log record that was not durable at `stepped_at`. A blocked consensus thread
     /// does not learn of later completions.
     pub write_age: Duration,
-    /// These two cover the time since the previous [`SharedActivity::take_activity`].
+    /// These three cover the time since the previous [`SharedActivity::take_activity`].
     pub has_committed: bool,
-    pub voter_ids: BTreeSet<NodeId>,
+    /// The signers of verified certificates.
+    pub certified_ids: BTreeSet<NodeId>,
+    /// Each peer's last vote, unverified.
+    pub received_votes: BTreeMap<NodeId, Vote>,
+}
+
+impl Activity {
+    /// Whether `node_id` has signed a certificate, or its last vote is valid.
+    pub fn has_voted(&self, node_id: NodeId, committee: &Committee) -> bool {
+        let is_valid = |&Vote { block, signature, .. }: &Vote| {
+            let statement = Statement::Vote(block);
+            SignedStatement { node_id, statement, signature }.verify(committee).is_ok()
+        };
+        self.certified_ids.contains(&node_id)
+            || self.received_votes.get(&node_id).is_some_and(is_valid)
+    }
 }
 
 /// What the consensus thread has done lately.
@@ -60,14 +78,14 @@ impl SharedActivity {
         activity.write_age = now.saturating_sub(oldest_write_at.unwrap_or(now));
     }
 
-    pub fn record_vote(&self, voter_id: NodeId) {
-        self.0.lock().voter_ids.insert(voter_id);
+    pub fn record_vote(&self, voter_id: NodeId, vote: Vote) {
+        self.0.lock().received_votes.insert(voter_id, vote);
     }
 
     pub fn record_commit(&self, voter_ids: impl Iterator<Item = NodeId>) {
         let mut activity = self.0.lock();
         activity.has_committed = true;
-        activity.voter_ids.extend(voter_ids);
+        activity.certified_ids.extend(voter_ids);
     }
 
     pub fn get_step_time(&self) -> Option<Timestamp> {
@@ -76,9 +94,12 @@ impl SharedActivity {
 
     pub fn take_activity(&self) -> Activity {
         let activity = &mut *self.0.lock();
-        let (has_committed, voter_ids) =
-            (take(&mut activity.has_committed), take(&mut activity.voter_ids));
-        Activity { has_committed, voter_ids, ..*activity }
+        Activity {
+            has_committed: take(&mut activity.has_committed),
+            certified_ids: take(&mut activity.certified_ids),
+            received_votes: take(&mut activity.received_votes),
+            ..*activity
+        }
     }
 }
 
@@ -126,7 +147,24 @@ impl SharedEvidence {
 
 #[cfg(test)]
 mod tests {
+    use nuvale_types::fixtures::{build_committee, sign_statement};
+    use nuvale_types::{BlockId, Digest, Height, View};
+
     use super::*;
+
+    #[test]
+    fn a_vote_with_an_invalid_signature_does_not_count() {
+        let (committee, shared) = (build_committee(4, 1), SharedActivity::default());
+        let block = BlockId { view: View(1), height: Height(1), digest: Digest::ZERO };
+        let signature = sign_statement(&committee, NodeId(1), Statement::Vote(block)).signature;
+        for sender in [1, 2].map(NodeId) {
+            shared.record_vote(sender, Vote { block, signature, proposal_signature: signature });
+        }
+        shared.record_commit([NodeId(0)].into_iter());
+        let activity = shared.take_activity();
+        let results = [0, 1, 2, 3].map(|id| activity.has_voted(NodeId(id), &committee));
+        assert_eq!(results, [true, true, false, false]);
+    }
 
     #[test]
     fn a_write_ages_only_while_the_consensus_thread_runs() {
