@@ -60,6 +60,7 @@ impl Inbound {
         &self,
         link: &Link,
         channel: Channel,
+        socket: &Arc<PeerSocket>,
         frames: Vec<Frame>,
     ) -> Result<Vec<Arrival>, VerifyError> {
         let (sender, mut arrivals) = (link.peer_id, Vec::with_capacity(frames.len()));
@@ -81,7 +82,7 @@ impl Inbound {
                             self.peers.record_vote_latency(sender, acknowledgement.vote_latency_us);
                         }
                         Message::PauseLiveTraffic(is_paused) => {
-                            link.set_live_traffic_paused(*is_paused)
+                            link.handle_pause_request(socket, *is_paused)
                         }
                         Message::CommittedPage(page) if channel == Channel::CatchUp => {
                             self.certified_batches.inc_by(page.decode_batches()? as u64);

@@ -116,8 +116,17 @@ impl Link {
         self.is_live_traffic_paused.load(Ordering::Relaxed)
     }
 
+    /// Ignores a request that was read from a replaced `source`, because the peer may have restarted
+    /// since, and would never withdraw it.
+    pub fn handle_pause_request(&self, source: &Arc<PeerSocket>, is_paused: bool) {
+        let current = self.channels[Channel::Control as usize].socket.lock();
+        if current.as_ref().is_some_and(|socket| Arc::ptr_eq(socket, source)) {
+            self.set_live_traffic_paused(is_paused);
+        }
+    }
+
     /// A pause also drops the queued batches, which would occupy a slow link for minutes.
-    pub fn set_live_traffic_paused(&self, is_paused: bool) {
+    fn set_live_traffic_paused(&self, is_paused: bool) {
         self.is_live_traffic_paused.store(is_paused, Ordering::Relaxed);
         if is_paused && let Some(socket) = self.find_socket(Channel::Payload) {
             socket.clear_queue();
@@ -181,9 +190,36 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use nuvale_types::fixtures::build_committee;
+    use nuvale_api::tls::{TlsSocket, build_client_config, get_server_name};
+    use nuvale_types::fixtures::{build_committee, derive_host_key};
+    use tokio::io::BufReader;
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio_rustls::rustls::ClientConnection;
 
     use super::*;
+    use crate::metrics::Metrics;
+
+    async fn open_socket(link: &Link, listener: &TcpListener) -> Arc<PeerSocket> {
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let config = build_client_config(&derive_host_key(NodeId(1)), link.host_key, &[]);
+        let tls = ClientConnection::new(config, get_server_name()).unwrap();
+        let socket = TlsSocket::new(BufReader::new(stream), tls).unwrap();
+        Arc::new(PeerSocket::new(socket, Arc::new(Metrics::new())))
+    }
+
+    #[tokio::test]
+    async fn only_the_current_connection_pauses_live_traffic() {
+        let committee = build_committee(4, 1);
+        let (link, _) = Link::new(&committee.configuration().nodes[0], EventSender::new(drop));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sockets = [open_socket(&link, &listener).await, open_socket(&link, &listener).await];
+        sockets.iter().for_each(|it| link.set_connection(Channel::Control, Some(it.clone())));
+        let paused_states = sockets.map(|socket| {
+            link.handle_pause_request(&socket, true);
+            link.is_live_traffic_paused()
+        });
+        assert_eq!(paused_states, [false, true]);
+    }
 
     #[test]
     fn idle_intervals_are_not_counted_while_reading_is_paused() {

@@ -181,9 +181,10 @@ impl PeerReaders {
             if inbound.forward_batches(&frames, &mut self.forwarding_sockets) {
                 self.flush_forwarded_batches();
             }
-            let OpenConnection { link, inbound, channel, .. } = &self.readers[key].connection;
+            let OpenConnection { link, inbound, channel, socket, .. } =
+                &self.readers[key].connection;
             let (arrivals, committee) = (
-                inbound.decode_frames(link, *channel, frames)?,
+                inbound.decode_frames(link, *channel, socket, frames)?,
                 inbound.membership.get_committee(),
             );
             let mut inputs = self.stage.verify_arrivals(link.peer_id, arrivals, &committee);
