@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use nuvale_enclave::Counter;
 use nuvale_execution::{JoinSnapshot, Recovered, SnapshotId};
-use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, NodeId, VerifyError};
+use nuvale_types::{
+    Committee, Epoch, EpochChain, EpochProof, NodeId, StreamHead, StreamKey, VerifyError,
+};
 
 use super::attestation_poll::AttestationPoll;
 use super::provider::{MAX_ATTESTED_SNAPSHOTS, MAX_EPOCH_PROOFS};
@@ -15,8 +17,24 @@ use crate::{Timestamp, Transfer, TransferGoal};
 
 /// After this long without a snapshot, the node also catches up block by block.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Above 10 million stream heads.
+/// The least limit on a snapshot, which covers all that is not a stream head.
 const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
+const STREAM_HEAD_BYTES: usize = size_of::<(StreamKey, StreamHead)>();
+
+/// A stream outlasts its member's removal and a lower limit, so every epoch counts.
+fn compute_max_snapshot_bytes(epochs: &EpochChain) -> usize {
+    let committees =
+        (0..=epochs.current().epoch().0).flat_map(|it| epochs.get_committee(Epoch(it)));
+    let mut stream_counts = BTreeMap::<_, u32>::new();
+    for configuration in committees.map(|committee| committee.configuration()) {
+        for member in &configuration.members {
+            let count = stream_counts.entry(member.id).or_default();
+            *count = configuration.limits.max_streams_per_member.max(*count);
+        }
+    }
+    let head_bytes = stream_counts.values().map(|count| *count as usize * STREAM_HEAD_BYTES);
+    MAX_SNAPSHOT_BYTES + head_bytes.sum::<usize>()
+}
 
 /// J3: whether the node's log lacks the block of its last vote. Any other node catches up block by
 /// block, because it needs that block's chain to report (V2).
@@ -103,6 +121,7 @@ impl Joiner {
             self.fetched_id = Some(id);
             self.polls.values_mut().for_each(AttestationPoll::skip_interval);
             self.transfer.restart(0..1);
+            self.transfer.set_max_item_bytes(compute_max_snapshot_bytes(&self.epochs));
         }
         let (mut requests, fetched_digest) = (Vec::new(), self.fetched_id.map(|id| id.digest));
         let committee = self.epochs.current();
@@ -206,5 +225,20 @@ impl Joiner {
             && state.committee().genesis_block() == self.epochs.current().genesis_block();
         let error = VerifyError::InvalidProof("the snapshot is not the attested one");
         is_attested.then_some(snapshot).ok_or(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::fixtures::build_configuration;
+
+    use super::*;
+
+    #[test]
+    fn the_limit_on_a_snapshot_covers_every_allowed_stream() {
+        let mut configuration = build_configuration(4, 400);
+        configuration.limits.max_streams_per_member = 1 << 16;
+        let max_bytes = compute_max_snapshot_bytes(&EpochChain::new(configuration).unwrap());
+        assert!(max_bytes > (400 << 16) * 48, "{max_bytes}");
     }
 }

@@ -102,6 +102,10 @@ impl<Item: BorshSerialize + BorshDeserialize> Transfer<Item> {
         }
     }
 
+    pub(crate) fn set_max_item_bytes(&mut self, max_item_bytes: usize) {
+        self.max_item_bytes = max_item_bytes;
+    }
+
     pub fn get_next_index(&self) -> u64 {
         self.indexes.start
     }
