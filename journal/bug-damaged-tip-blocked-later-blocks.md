@@ -14,3 +14,9 @@ Skipping the comparison for fetched blocks would also end the stall. It would le
 **Cost.** One read of a header per repaired block.
 
 **Test.** `a_node_votes_again_after_the_repair_of_the_tip_of_its_snapshot` in `crates/cli/tests/processes/storage.rs`.
+
+## The logged block did not stay pending
+
+An independent model tester of the core found that five nodes still stalled after such a repair, until another restart. The start took every replayed block that it could not
+validate for one of a losing fork, so it was neither validated nor fetched again. Only a block that does not continue the committed tip is discarded now.
+`a_replayed_block_that_continues_the_tip_is_not_discarded` shows that.

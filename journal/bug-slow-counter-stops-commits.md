@@ -14,3 +14,24 @@ Linear growth gives about 3 minutes after an hour of failing views. Views fail o
 **Cost.** After views have failed for a long time, a leader that sends timeouts and then stalls holds its view for that longer timeout. A disconnected or silent leader does not.
 
 **Test.** `long_outages::a_quorum_commits_although_a_view_needs_longer_than_the_maximum_backoff` in the simulator.
+
+## Appends still took a minute
+
+The backoff had to climb to the needed timeout through about ten views, each of which cost several slow writes, and it fell again between appends. The round delay
+did not help: it shows a write only afterward, for 1 s, and only to origins.
+
+A node now announces a slow write while it lasts, as an acknowledgement of no batch, which 0.4.0 ignores. A view gets eight such writes of the fastest connected quorum, and a commit two. The append of the original case now takes 10 s.
+Faulty nodes cannot raise that while the honest ones are a quorum, and it ends a second after the write.
+
+A view's first certificate also ended the extension without renewing the timer, so a view that had started slowly could time out at its first commit. It renews the timer now.
+
+Disks thus no longer need the extension, so it stops at a view timeout of 16 s. A block that takes over 10 s to arrive gets no vote anyway (B4).
+
+| Rejected | Why |
+|---|---|
+| Measure how late the last timeout of a quorum arrives | It needs a failed view first, and an outage looks the same |
+| Stop the timers during a slow write | A leader could censor for as long as three disks are busy |
+
+**Cost.** While a quorum's disks are slow, a leader that censors, or fails before its first commit, is replaced after eight of their writes. An append still needs two to three writes, and a leader change three more.
+
+**Tests.** `a_slow_counter_that_the_quorum_needs_ends_no_view`, `two_slow_counters_do_not_keep_a_failed_leader` and `no_view_lasts_over_16_s_however_many_views_have_failed`.

@@ -26,3 +26,21 @@ window, and these would shorten it. Neither was built:
 other kinds are left to the store.
 
 **Tests.** `a_second_vote_in_the_newest_slot_is_evidence_without_the_store`, `a_clean_stop_waits_until_the_received_statements_are_stored`.
+
+## Votes below the highest, and at different heights
+
+A pair below the signer's highest vote still waited 1.5 s for the store, and so did a pair at different heights. The witness now keeps each signer's
+1,536 highest votes, so any pair in one slot is evidence before its message has another effect. Votes of different heights need headers, and so the store.
+One of them usually contradicts a block in the log. Such a vote sends its sender's queue to the store at once, which leaves the time of one write.
+A peer gets that once a second, because its signature is not verified yet.
+
+**What remains.** A vote for the logged chain waits 1.5 s, and its only recipient can crash before the conflicting vote exists. Only a write per vote would
+shorten that for all votes. Such a vote is in no certificate and has changed no output, so the run equals one in which the network dropped it.
+
+**Cost.** About 0.3 MB per voter on a node that receives votes.
+
+**Tests.** `conflicting_votes_survive_an_immediate_crash_of_their_only_recipient`, `a_second_vote_in_a_lower_slot_is_evidence_without_the_store` and
+`a_vote_against_a_logged_block_is_stored_at_once_with_the_signers_other_votes`. `known_issue_a_first_vote_survives_a_crash_of_its_only_recipient` is expected to fail.
+
+**The simulator's checker** counted time with a full disk toward the 2.5 s after which a statement must be stored. In seed 339 with long faults, the only recipient's disk filled
+20 ms after a proposal arrived, and it lost power 0.6 s after the disk had space again. That time no longer counts.

@@ -193,5 +193,5 @@ Refusing every return of an ID would also forbid suspending a member or a node, 
 that it last had. Auditors and operators may reuse an ID, because nothing in the ledger belongs to theirs. The rule
 could not bind epoch proofs, since old ledgers break it. As a rule for votes alone it would have halted the ledger:
 each honest leader would propose the signed record again, and nobody would vote. So the pool and the leader drop
-such a batch too. It is no absolute bar: a faulty leader's block can become a view's base through a faulty report
-(V4), and operators with an old binary can sign a recovery plan. Reads are therefore filtered in any ledger.
+such a batch too. It is no absolute bar: [a base once bypassed it](bug-forbidden-change-commits-through-base.md),
+and operators with an old binary can sign a recovery plan. Reads are therefore filtered in any ledger.

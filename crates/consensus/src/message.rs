@@ -156,6 +156,7 @@ pub struct Vote {
 /// What an origin needs to judge the leader, and to know which nodes are well placed to lead (V1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {
+    /// `Digest::ZERO` names no batch, and announces a write in progress that takes `vote_latency_us`.
     pub digest: Digest,
     /// How long the sender takes from validating a block to voting for it.
     pub vote_latency_us: u32,

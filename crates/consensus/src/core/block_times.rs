@@ -64,7 +64,8 @@ impl Chain {
     }
 
     /// B6: whether the log has a block that B3 refuses, although no difference between
-    /// correct clocks explains that. They explain no time above `max_plausible_ms`.
+    /// correct clocks explains that, or one that C7 refuses. Correct clocks explain no time above
+    /// `max_plausible_ms`.
     pub fn needs_waiver(&self, clock_ms: u64, max_plausible_ms: u64) -> bool {
         let mut uncertified = (self.iter_validated())
             .filter(|block| block.full_block.id.height > self.get_certified_height());
@@ -75,6 +76,7 @@ impl Chain {
                 header.timestamp_ms < *allowed.start()
                     || is_far_ahead(header.timestamp_ms, clock_ms)
                     || header.timestamp_ms > max_plausible_ms.max(*allowed.end())
+                    || self.has_forbidden_change(&block.full_block)
             })
     }
 }

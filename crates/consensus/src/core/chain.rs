@@ -5,8 +5,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use nuvale_execution::{
-    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_vote_rules,
-    validate_executed_block,
+    Ancestry, Commit, CommittedState, ExecutedBlock, Execution, FullBlock, check_batch_vote_rules,
+    check_vote_rules, validate_executed_block,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{
@@ -176,6 +176,13 @@ impl Chain {
             || self.validated.range(keys).any(|(_, executed)| executed.full_block.id.view == view)
     }
 
+    /// Whether another validated or recently committed block has the view and height of `id`.
+    pub fn has_competing_block(&self, id: BlockId) -> bool {
+        let keys = (id.height, Digest::ZERO)..=(id.height, Digest([u8::MAX; 32]));
+        let validated = self.validated.range(keys).map(|(_, executed)| executed.full_block.id);
+        validated.chain(self.find_committed_id(id.height)).any(|it| it.view == id.view && it != id)
+    }
+
     /// Whether a pending or validated block of any view has `height`.
     pub fn has_block_of_height(&self, height: Height) -> bool {
         let keys = (height, Digest::ZERO)..(height.next(), Digest::ZERO);
@@ -295,6 +302,11 @@ impl Chain {
             let parent = get_parent_key(&block.full_block.block.header);
             self.apply_to_ancestry(parent, |ancestry| check_vote_rules(ancestry, block))
         })
+    }
+
+    /// Whether a configuration record of `block` breaks C7.
+    pub fn has_forbidden_change(&self, block: &FullBlock) -> bool {
+        block.batches.iter().any(|it| check_batch_vote_rules(self.state.epochs(), it).is_err())
     }
 
     fn apply_to_ancestry<T>(&self, parent: BlockKey, apply: impl FnOnce(&Ancestry<'_>) -> T) -> T {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use nuvale_execution::{LogRecord, LoggedVotes};
 
+use super::WriteCounts;
 use crate::Output;
 use crate::output::Outbox;
 
@@ -59,6 +60,10 @@ impl Log {
 
     pub fn get_record_count(&self) -> u64 {
         self.durable_count + self.backlog.len() as u64
+    }
+
+    pub fn count_writes(&self) -> WriteCounts {
+        WriteCounts { requested: self.get_record_count(), completed: self.durable_count }
     }
 
     pub fn is_durable(&self, record_count: u64) -> bool {

@@ -52,6 +52,13 @@ pub(crate) struct Core {
     view: ViewState,
 }
 
+/// How many writes to one file were requested, and how many of them are durable.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WriteCounts {
+    pub requested: u64,
+    pub completed: u64,
+}
+
 /// What starts anew in each view.
 #[derive(Clone, Debug)]
 struct ViewState {
@@ -142,6 +149,11 @@ impl Core {
 
     pub fn is_log_full(&self) -> bool {
         self.log.is_full()
+    }
+
+    /// Of the log and of the counter.
+    pub fn count_writes(&self) -> [WriteCounts; 2] {
+        [self.log.count_writes(), self.enclave.count_writes()]
     }
 
     pub fn set_durable_record_count(&mut self, record_count: u64) {

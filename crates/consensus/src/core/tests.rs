@@ -215,6 +215,13 @@ fn a_change_that_is_dated_before_its_epoch_is_not_signed() {
 }
 
 #[test]
+fn a_replayed_block_that_continues_the_tip_is_not_discarded() {
+    let (mut core, block) = receive_first_block(Vec::new());
+    core.discard_pending_block(block.id);
+    assert!(validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0))).is_some());
+}
+
+#[test]
 fn a_view_start_waits_until_its_base_is_durable_in_the_log() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     core.enter_view(View(2));
@@ -245,6 +252,28 @@ fn a_base_with_a_useless_batch_is_logged_after_a_start_or_if_a_quorum_has_certif
         let validated = validate_block(&mut core, &block, false, &mut Outbox::new(Epoch(0)));
         assert_eq!(validated.is_some(), is_starting || is_certified);
         assert!(!core.chain.needs_waiver(0, 0));
+    }
+}
+
+#[test]
+fn a_base_that_reuses_a_key_is_logged_after_a_start_only_with_a_waiver() {
+    let mut configuration = build_configuration(7, 1);
+    configuration.members[0].id.0 += 1;
+    let genesis = Branch::new(build_committee(7, 1));
+    let record = sign_configuration_record(genesis.state.committee(), configuration);
+    let branch = genesis.add_control_record(ControlRecord::Configuration(record.into()));
+    let batch = branch.iter_full_blocks().next().unwrap().batches[0].clone();
+    for has_waiver in [false, true] {
+        let (mut core, block) = receive_first_block(vec![batch.clone()]);
+        core.enter_view(View(2));
+        core.set_base(get_key(block.id));
+        let validated = core.validate_next_block(
+            &mut (Height(0), Digest::ZERO),
+            |_| Some(&batch),
+            |_| Some(LoggingRules { clock_ms: 0, has_waiver }),
+            &mut Outbox::new(Epoch(0)),
+        );
+        assert_eq!((validated.is_some(), core.chain.needs_waiver(0, 0)), (has_waiver, has_waiver));
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) struct ValidatedBlock {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LoggingRules {
     pub clock_ms: u64,
-    /// B6: B3 does not apply.
+    /// B6: B3 does not apply, and C7 yields like the rule on useless batches.
     pub has_waiver: bool,
 }
 
@@ -46,9 +46,12 @@ impl Core {
     }
 
     /// Keeps a replayed block that forks below the committed tip, because a report still needs it if
-    /// it is the last vote (V2).
+    /// it is the last vote (V2). One that continues the tip stays pending until an ancestor's repair (R5).
     pub fn discard_pending_block(&mut self, id: BlockId) {
-        self.chain.discard_pending(get_key(id));
+        let (_, root) = self.chain.list_pending_chain(get_key(id));
+        if self.chain.find_extendable(root).is_none() {
+            self.chain.discard_pending(get_key(id));
+        }
     }
 
     /// Validates the first valid block after `cursor` whose parent and batches are present, and moves
@@ -136,7 +139,11 @@ impl Core {
         let ExecutedBlock { full_block, execution } = block;
         let accepts_useless_batch = match self.chain.find_requirement(get_key(full_block.id)) {
             Some(Requirement::Certified) => true,
-            Some(Requirement::Reported) => self.accepts_reported_useless_batches,
+            // Faulty reports can yield a base, so they alone must not get a forbidden change committed.
+            Some(Requirement::Reported) => {
+                self.accepts_reported_useless_batches
+                    && (rules.has_waiver || !self.chain.has_forbidden_change(full_block))
+            }
             None => false,
         };
         if let Some(index) = execution.useless_batch_index.filter(|_| !accepts_useless_batch) {

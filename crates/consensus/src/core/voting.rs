@@ -11,7 +11,7 @@ use nuvale_types::{
 };
 
 use super::block_times::is_recent;
-use super::{Core, ViewState, get_key, get_parent_key};
+use super::{Core, ViewState, WriteCounts, get_key, get_parent_key};
 use crate::output::Outbox;
 use crate::{EnclaveChannel, Output, Timestamp, Vote};
 
@@ -25,6 +25,7 @@ pub(super) struct EnclaveState {
     pub counter: Counter,
     is_proposal_in_flight: bool,
     is_counter_request_in_flight: bool,
+    counter_request_count: u64,
     /// The votes that the request in flight asks for.
     requested_votes: Vec<QueuedVote>,
     /// The highest timeout that the counter has or was asked to record.
@@ -37,12 +38,22 @@ impl EnclaveState {
             counter,
             is_proposal_in_flight: false,
             is_counter_request_in_flight: false,
+            counter_request_count: 0,
             requested_votes: Vec::new(),
             requested_timeout: counter.timeout,
         }
     }
 
+    pub fn count_writes(&self) -> WriteCounts {
+        let requested = self.counter_request_count;
+        WriteCounts {
+            requested,
+            completed: requested - u64::from(self.is_counter_request_in_flight),
+        }
+    }
+
     fn send_counter_request(&mut self, request: Request, outbox: &mut Outbox) {
+        self.counter_request_count += 1;
         self.is_counter_request_in_flight = true;
         outbox.push(Output::CallEnclave(EnclaveChannel::Counter, request));
     }

@@ -162,6 +162,11 @@ impl Queue {
         self.statements.push_back((received, now));
     }
 
+    /// Ends the wait of the queued statements.
+    pub fn expedite_statements(&mut self) {
+        self.statements.iter_mut().for_each(|(_, received_at)| *received_at = Timestamp::ZERO);
+    }
+
     fn take_statements(
         &mut self,
         committed_ids: &CommittedIds,

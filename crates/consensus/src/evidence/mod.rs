@@ -43,6 +43,8 @@ use crate::{Envelope, Message, Recipients, Timestamp};
 const STORE_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the queues are compacted while the store does not respond.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between two writes that one peer's votes bring forward.
+const EXPEDITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer with this many queued pages is paused. An honest one waits for the answer to each.
 const MAX_QUEUED_PAGES: usize = 8;
 
@@ -79,6 +81,10 @@ pub(crate) struct Witness {
     requested_until: Timestamp,
     /// The peers whose apparent conflict was verified since the last request. The store finds the others.
     checked_peers: BTreeSet<NodeId>,
+    /// When each peer's queue may be expedited again.
+    next_expedite_times: BTreeMap<NodeId, Timestamp>,
+    /// Whether the next request skips `STORE_INTERVAL`.
+    is_expedited: bool,
     /// Failed views can raise it far above the committed height.
     highest_logged: (Epoch, Height),
     events: VecDeque<WitnessEvent>,
@@ -106,6 +112,8 @@ impl Witness {
             stored_until: Timestamp::ZERO,
             requested_until: Timestamp::ZERO,
             checked_peers: BTreeSet::new(),
+            next_expedite_times: BTreeMap::new(),
+            is_expedited: false,
             highest_logged: (Epoch(0), Height(0)),
             events: VecDeque::new(),
         }
@@ -196,6 +204,16 @@ impl Witness {
             && let Ok(evidence) = evidence.verify(committee)
         {
             self.keep_evidence(evidence);
+        }
+    }
+
+    /// `peer` has voted against a block in the log, so its queue may hold both halves of a proof. They
+    /// go to the store at once.
+    pub fn expedite_peer(&mut self, now: Timestamp, peer: NodeId) {
+        let allowed_at = self.next_expedite_times.entry(peer).or_default();
+        if now >= *allowed_at {
+            (*allowed_at, self.is_expedited) = (now + EXPEDITE_INTERVAL, true);
+            self.inbox.get_queue(Source::Peer(peer)).expedite_statements();
         }
     }
 
@@ -310,14 +328,16 @@ impl Witness {
         committed_height: Height,
     ) {
         let is_shutting_down = self.is_shutting_down;
-        if now < self.next_step_at && (self.is_store_busy || !is_shutting_down) {
+        if now < self.next_step_at
+            && (self.is_store_busy || !is_shutting_down && !self.is_expedited)
+        {
             return;
         }
         if self.is_store_busy {
             self.next_step_at = now + COMPACTION_INTERVAL;
             return self.inbox.compact_queues(epochs);
         }
-        self.next_step_at = now + STORE_INTERVAL;
+        (self.next_step_at, self.is_expedited) = (now + STORE_INTERVAL, false);
         let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
         self.exchange_evidence(progress.epoch);
         let reached_height = self.newest.get_reached_height(epochs.current());

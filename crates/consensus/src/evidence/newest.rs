@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use nuvale_types::{Committee, Epoch, Height, NodeId, SignedStatement};
 
-use super::record::{StatementKind, get_kind, get_slot};
+use super::record::{Slot, StatementKind, get_kind, get_slot};
+
+/// Per signer. It covers the votes that wait for the store, at a block per millisecond.
+const MAX_RECENT_VOTES: usize = 1536;
 
 #[derive(Clone, Debug, Default)]
 struct HighestStatements(
@@ -39,6 +42,8 @@ pub(super) struct NewestStatements {
     verified: HighestStatements,
     /// Statements that their signers delivered. Each is verified only if it is asked for.
     claimed: HighestStatements,
+    /// The last vote that each signer has delivered for each of its highest slots.
+    recent_votes: BTreeMap<NodeId, BTreeMap<(Epoch, Slot), SignedStatement>>,
 }
 
 impl NewestStatements {
@@ -48,14 +53,22 @@ impl NewestStatements {
 
     pub fn record_claimed(&mut self, epoch: Epoch, signed: SignedStatement) {
         self.claimed.raise_statement(epoch, &signed);
+        if get_kind(&signed.statement) == StatementKind::Vote {
+            let votes = self.recent_votes.entry(signed.node_id).or_default();
+            votes.insert((epoch, get_slot(&signed.statement)), signed);
+            if votes.len() > MAX_RECENT_VOTES {
+                votes.pop_first();
+            }
+        }
     }
 
-    /// Another vote in the slot of the vote `signed`, among the signer's highest. Either may be invalid.
+    /// Another vote in the slot of the vote `signed`, among the signer's recent ones. Either may be invalid.
     pub fn find_conflict(&self, epoch: Epoch, signed: &SignedStatement) -> Option<SignedStatement> {
         let kind = Some(get_kind(&signed.statement)).filter(|kind| *kind == StatementKind::Vote)?;
-        let key = (signed.node_id, kind);
-        let highest = [&self.verified, &self.claimed].map(|it| it.find_statement(epoch, key));
-        highest.into_iter().flatten().find(|SignedStatement { statement, .. }| {
+        let highest = self.verified.find_statement(epoch, (signed.node_id, kind));
+        let recent = (self.recent_votes.get(&signed.node_id))
+            .and_then(|votes| votes.get(&(epoch, get_slot(&signed.statement))).copied());
+        highest.into_iter().chain(recent).find(|SignedStatement { statement, .. }| {
             get_slot(statement) == get_slot(&signed.statement) && *statement != signed.statement
         })
     }

@@ -782,6 +782,15 @@ fn a_second_vote_in_the_newest_slot_is_evidence_without_the_store() {
 }
 
 #[test]
+fn a_second_vote_in_a_lower_slot_is_evidence_without_the_store() {
+    let mut node = Node::new(5);
+    [invent_block(1, 20), node.get_committed_id(3), invent_block(1, 3)]
+        .into_iter()
+        .for_each(|block| node.receive_vote(block));
+    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+}
+
+#[test]
 fn slots_are_reserved_along_a_long_uncommitted_chain() {
     let mut node = Node::new(1000);
     let uncommitted = node.ledger.0.split_off(5);

@@ -10,6 +10,7 @@ mod suspensions;
 mod tests;
 mod timeouts;
 mod watchdog;
+mod write_delay;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,13 +19,14 @@ use std::time::Duration;
 use nuvale_enclave::Counter;
 use nuvale_execution::FullBlock;
 use nuvale_flow::{Backoff, MovingAverage};
-use nuvale_types::{Batch, CommitPath, NodeId, SigningKey, Timeout, VerifyError, View};
+use nuvale_types::{Batch, CommitPath, Digest, NodeId, SigningKey, Timeout, VerifyError, View};
 
 use self::baseline::Baseline;
 use self::suspensions::Suspensions;
 use self::timeouts::Timeouts;
 use self::watchdog::{LeaderFault, Watchdog};
-use crate::core::Chain;
+use self::write_delay::WriteDelays;
+use crate::core::{Chain, WriteCounts};
 use crate::environment::{ConnectedPeers, Environment};
 use crate::epoch_config::EpochConfig;
 use crate::timers::Timer;
@@ -36,6 +38,13 @@ const ROUNDS_PER_COMMIT: u32 = 4;
 const ROUND_TRIPS_PER_LEADER_CHANGE: u32 = 6;
 /// After one round of votes, this many of those have needed no write.
 const ROUNDS_WITHOUT_WRITES: u32 = 2;
+/// A node's sequential writes up to a view's first commit: one in progress, the report, the base, the
+/// view start, and the log and the counter in each of two rounds.
+const WRITES_PER_VIEW: u32 = 8;
+/// The log and the counter in one round. With more, rare slow writes would hide a slow leader.
+const WRITES_PER_COMMIT: u32 = 2;
+/// The view timeout then exceeds the age beyond which a block gets no vote (B4).
+const MAX_TIMEOUT_EXTENSION_COUNT: u32 = 3;
 /// This many failed views raise no limit, because two faulty leaders in a row explain them.
 const TOLERATED_VIEW_COUNT: u32 = 2;
 /// Enough doublings to reach `max_view_timeout`.
@@ -82,6 +91,9 @@ pub(crate) struct Pacemaker {
     /// How many views have failed although the view timeout was at `max_view_timeout`.
     timeout_extension_count: u32,
     baseline: Baseline,
+    write_delays: WriteDelays,
+    /// How long the slow writes of a quorum take at present, or zero.
+    quorum_write_delay: Duration,
     /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
     signing_blocked_at: Timestamp,
     /// The time from a batch's arrival to its commit. No limit on the leader depends on it.
@@ -107,6 +119,8 @@ impl Pacemaker {
             failed_view_count_changed_at: now,
             timeout_extension_count: 0,
             baseline: Baseline::default(),
+            write_delays: WriteDelays::default(),
+            quorum_write_delay: Duration::ZERO,
             signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
             config,
@@ -121,6 +135,7 @@ impl Pacemaker {
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         if !std::mem::take(&mut self.is_view_end_expected) {
             if self.get_backoff_level() > 0
+                && self.timeout_extension_count < MAX_TIMEOUT_EXTENSION_COUNT
                 && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
             {
                 self.timeout_extension_count += 1;
@@ -245,7 +260,23 @@ impl Pacemaker {
         acknowledgement: Acknowledgement,
         now: Timestamp,
     ) {
+        if acknowledgement.digest == Digest::ZERO {
+            let delay = Duration::from_micros(acknowledgement.vote_latency_us.into());
+            return self.write_delays.record_announcement(peer, delay, now);
+        }
         self.baseline.record_acknowledgement(peer, acknowledgement, &self.config, now);
+    }
+
+    /// Call it at each step, with the counts of the log and of the counter.
+    pub fn measure_writes(&mut self, counts: [WriteCounts; 2], environment: &mut Environment) {
+        let (settings, now) = (&self.config.settings, environment.now());
+        // The round delay covers a shorter write.
+        let min_delay = (self.baseline.get_vote_latency(now))
+            .min(settings.retry_interval)
+            .max(settings.commit_allowance);
+        self.write_delays.measure_writes(counts, min_delay, &self.config, environment);
+        self.quorum_write_delay =
+            self.write_delays.get_quorum_delay(&self.config, &environment.peers, now);
     }
 
     /// Takes each block of the current view that was not committed when this node validated it.
@@ -268,7 +299,11 @@ impl Pacemaker {
     pub fn record_own_commit(&mut self, sent_at: Timestamp, path: CommitPath, now: Timestamp) {
         let delay = self.watchdog.get_delay(sent_at, now);
         let limit = self.apply_backoff(self.get_base_commit_limit(path, now));
-        self.watchdog.record_commit_delay(delay, limit, now);
+        self.watchdog.record_commit_delay(
+            delay,
+            limit.max(WRITES_PER_COMMIT * self.quorum_write_delay),
+            now,
+        );
     }
 
     /// Requests a timeout if the leader has failed. `offered_at` is when this node first offered the
@@ -313,7 +348,7 @@ impl Pacemaker {
         if !participation.has_view_started && self.is_leader_silent(chain) {
             timeout = self.get_base_view_timeout(now);
         } else if !chain.has_certificate_in(view) {
-            // No constant bounds the time that the quorum's slowest disk or link needs for a view.
+            // The quorum's slowest link may need longer than `max_view_timeout` for a view.
             timeout += self.timeout_extension_count * self.config.settings.max_view_timeout;
         }
         // After an outage no round delay is current.
@@ -322,10 +357,17 @@ impl Pacemaker {
             let round_trip = round_trip.min(self.config.settings.min_view_timeout);
             timeout = timeout.max(ROUND_TRIPS_PER_LEADER_CHANGE * round_trip);
         }
+        let batch_timeout = timeout.max(WRITES_PER_VIEW * self.quorum_write_delay);
+        // Once the view has committed, heartbeats renew the timer, and they need no write.
+        if !chain.has_certificate_in(view) {
+            timeout = batch_timeout;
+        }
         let fault =
             match environment.timers.is_due(Timer::View, self.watchdog.leader_heard_at + timeout) {
                 true => Some(LeaderFault::NoProgress),
-                false => self.watchdog.find_fault(offered_at, timeout, now).filter(|_| !is_leader),
+                false => {
+                    self.watchdog.find_fault(offered_at, batch_timeout, now).filter(|_| !is_leader)
+                }
             };
         if let Some(fault) = fault {
             tracing::info!(%view, ?fault, ?timeout, "the leader timed out");

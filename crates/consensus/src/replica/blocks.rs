@@ -180,6 +180,9 @@ impl Replica {
         sender: NodeId,
         votes: &[Vote],
     ) -> Result<(), VerifyError> {
+        if votes.iter().any(|vote| self.core.chain().has_competing_block(vote.block)) {
+            self.witness.expedite_peer(self.environment.now(), sender);
+        }
         self.core.insert_votes(sender, votes)?;
         let epoch = self.config.epoch();
         for vote in votes {
@@ -212,9 +215,11 @@ impl Replica {
         let view = certificate.header.view;
         if self.core.chain().is_certificate_newer(view, certificate.committed_block().height) {
             self.enter_view(view);
+            let is_first = !self.core.chain().has_certificate_in(view);
             self.core.set_highest_certificate(certificate.clone());
-            // Without proposals, only new certificates show that the leader works.
-            if self.catch_up.is_live_traffic_paused() {
+            // Without proposals, only new certificates show that the leader works. The first one
+            // shortens the view timeout, so the time that the view took to start must not count.
+            if is_first && view == self.core.view() || self.catch_up.is_live_traffic_paused() {
                 self.pacemaker.record_leader_message(self.core.chain(), self.environment.now());
             }
         }

@@ -126,6 +126,7 @@ impl Replica {
             &mut self.environment.outbox,
         );
         self.core.request_signatures(self.get_signing_permission(), &mut self.environment.outbox);
+        self.pacemaker.measure_writes(self.core.count_writes(), &mut self.environment);
         self.advance_proposer();
         match self.advance_catch_up() {
             true => self.defer_fetches(),

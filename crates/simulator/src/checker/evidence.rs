@@ -20,8 +20,8 @@ use super::{Checker, Violation};
 use crate::host::Host;
 use crate::identity::find_enclave_id;
 
-/// A crash may lose a statement until its recipient has been running and current for this long: the
-/// wait for a commit, two store intervals, and stalled writes.
+/// A crash may lose a statement until its recipient has been running, current and able to write for this
+/// long: the wait for a commit, two store intervals, and stalled writes.
 const STORE_DELAY: Duration = Duration::from_millis(2500);
 /// A longer time between two steps of a process is a pause.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -92,9 +92,9 @@ impl Observations {
     }
 
     /// Removes the statements for whose loss a crash is no longer an excuse.
-    pub fn take_stored(&mut self, now: Timestamp, is_current: bool) -> Vec<Observation> {
+    pub fn take_stored(&mut self, now: Timestamp, can_store: bool) -> Vec<Observation> {
         let interval = now - std::mem::replace(&mut self.last_step_at, now);
-        if is_current {
+        if can_store {
             self.running_time += interval.min(MAX_STEP_INTERVAL);
         }
         let count =

@@ -117,10 +117,11 @@ impl Host {
 
     pub fn finish_turn(&mut self, environment: &mut Environment) -> Result<Status, Violation> {
         let status = self.run_consensus(environment, |stage, turn| stage.finish_turn(turn))?;
+        let is_disk_full = self.is_hung(super::Hang::FullDisk, environment.now);
         if let Some(process) = &mut self.process {
             process.is_serving = status.state != NodeState::CatchingUp;
-            let is_current = environment.checker.is_current(&process.state);
-            let stored = process.observations.take_stored(environment.now, is_current);
+            let can_store = environment.checker.is_current(&process.state) && !is_disk_full;
+            let stored = process.observations.take_stored(environment.now, can_store);
             self.disk.observations.extend(stored);
         }
         Ok(status)

@@ -1,6 +1,5 @@
 //! B1 to B7.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,6 +9,8 @@ use nuvale_execution::{CommittedState, LogRecord, Replay};
 use nuvale_simulator::{Fault, Hang, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{Block, Header, NodeId, Statement, VerifiedCertificate};
+
+use crate::known_issues::report_outcome;
 
 const MONTH_MS: i64 = 30 * 24 * 3600 * 1000;
 
@@ -504,10 +505,7 @@ fn one_leader_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violati
 /// The other nodes cannot tell this from a block that committed in one round while they were cut off.
 #[test]
 fn known_issue_two_nodes_cannot_backdate_an_entry_on_an_idle_ledger() -> Result<(), Violation> {
-    let outcome = if measure_backdating_ms(2)? <= 10_000 { "XPASS" } else { "XFAIL" };
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
+    report_outcome(measure_backdating_ms(2)? <= 10_000);
     Ok(())
 }
 

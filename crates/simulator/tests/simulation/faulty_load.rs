@@ -9,6 +9,8 @@ use nuvale_simulator::{Fault, HostIndex, Packet, Scenario, Simulation, Violation
 use nuvale_testkit::faults::iter_untimed_behavior_names;
 use rayon::prelude::*;
 
+use crate::known_issues::report_outcome;
+
 const NODE_COUNT: usize = 7;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long the cluster may take to get rid of the faulty leaders.
@@ -176,5 +178,17 @@ fn a_committed_rejoin_record_that_restarted_nodes_receive_again_leaves_their_poo
     simulation.run_for(Duration::from_secs(1))?;
     let statuses = restarted.map(|host| simulation.get_status(host));
     assert_eq!(statuses.map(|status| (status.pool_bytes, status.view)), [(0, view); 2]);
+    Ok(())
+}
+
+/// A follower judges the leader by its own batches, and one timeout ends no view.
+#[test]
+fn known_issue_a_slow_leader_is_replaced_with_one_writer() -> Result<(), Violation> {
+    let (mut simulation, honest) = start_faulty_cluster("slow-leader", [0, 3])?;
+    let view = simulation.get_status(honest[0]).view;
+    simulation.start_pinned_client(0, honest[0]);
+    let (interval, duration) = (Duration::from_millis(50), Duration::from_secs(6));
+    measure_max_latency(&mut simulation, &honest[..1], interval, duration)?;
+    report_outcome(simulation.get_status(honest[0]).view > view);
     Ok(())
 }

@@ -12,6 +12,8 @@ use nuvale_types::{
     Statement, View, VoteProof,
 };
 
+use crate::known_issues::report_outcome;
+
 const SIGNER: HostIndex = 3;
 const SIGNER_ID: NodeId = NodeId(SIGNER as u16);
 const HONEST_HOSTS: [HostIndex; 3] = [0, 1, 2];
@@ -307,4 +309,43 @@ fn the_invariant_fails_if_nodes_share_no_statements() -> Result<(), Violation> {
     cluster.simulation.run_for(Duration::from_secs(3))?;
     assert!(matches!(cluster.simulation.check_evidence(), Err(Violation::MissingEvidence { .. })));
     cluster.simulation.run_liveness_phase()
+}
+
+#[test]
+fn a_vote_against_a_logged_block_is_stored_at_once_with_the_signers_other_votes()
+-> Result<(), Violation> {
+    for (index, delay_ms) in [0, 50, 100, 150].into_iter().enumerate() {
+        let mut cluster = Cluster::start(VoteRouting::All)?;
+        let block = cluster.commit_blocks(10)?;
+        cluster.simulation.run_for(Duration::from_millis(2000 + delay_ms))?;
+        // Each pair follows another request to the store at a different distance.
+        cluster.send_statement(
+            0,
+            Statement::Report { view: View(9), last_vote: Some(block) },
+            true,
+        );
+        cluster.simulation.run_for(Duration::from_millis(delay_ms))?;
+        for statement in CONFLICTS[2 + index % 2](block).0 {
+            cluster.send_statement(0, statement, true);
+        }
+        cluster.simulation.run_for(Duration::from_millis(20))?;
+        cluster.simulation.restart_host(0);
+        cluster.simulation.run_for(Duration::from_secs(3))?;
+        assert_eq!(cluster.list_evidence(1), [(SIGNER_ID, EvidenceKind::ConflictingVotes)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn known_issue_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::All)?;
+    let block = cluster.commit_blocks(10)?;
+    cluster.simulation.run_for(Duration::from_secs(2))?;
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.simulation.run_for(Duration::from_millis(500))?;
+    cluster.simulation.restart_host(0);
+    cluster.send_statement(1, build_invented_vote(block, 0), true);
+    cluster.simulation.run_for(Duration::from_secs(5))?;
+    report_outcome(!cluster.list_evidence(1).is_empty());
+    Ok(())
 }

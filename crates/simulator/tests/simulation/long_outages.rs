@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use nuvale_consensus::{HeightWindows, Message};
 use nuvale_execution::LogRecord;
-use nuvale_simulator::{HostIndex, Scenario, Simulation, Violation};
+use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_types::fixtures::sign_submission;
+use nuvale_types::{Batch, BatchHeader, MemberId, NodeId, StreamHead, StreamId, StreamKey};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -148,4 +150,92 @@ fn followers_that_pause_repeatedly_replace_a_silent_leader() -> Result<(), Viola
     }
     assert_eq!(simulation.get_status(hosts[1]).committed_size, 1);
     Ok(())
+}
+
+#[test]
+fn a_slow_counter_that_the_quorum_needs_ends_no_view() -> Result<(), Violation> {
+    let write_delay = Duration::from_secs(2);
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    let view = simulation.get_status(hosts[3]).view;
+    simulation.set_counter_channel_delay(hosts[4], write_delay);
+    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
+    // The first append also waits for the writes of one leader change.
+    for (expected_size, write_count) in [(1, 7), (2, 4), (3, 4)] {
+        simulation.submit_entries(0, hosts[3], 1);
+        let has_committed =
+            |it: &Simulation| it.get_status(hosts[3]).committed_size == expected_size;
+        let timeout = write_count * write_delay;
+        assert!(simulation.run_until(Duration::from_millis(100), timeout, has_committed)?);
+        simulation.run_for(Duration::from_secs(20))?;
+    }
+    assert_eq!(simulation.get_status(hosts[3]).view, view.next());
+    Ok(())
+}
+
+#[test]
+fn two_slow_counters_do_not_keep_a_failed_leader() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    [hosts[0], hosts[6]]
+        .iter()
+        .for_each(|host| simulation.set_counter_channel_delay(*host, Duration::from_secs(60)));
+    append_blocks(&mut simulation, hosts[3], 2)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.set_packet_filter(move |sender, _, packet| {
+        sender != hosts[0] || matches!(packet.find_message(), Some(Message::BatchReceived(_)))
+    });
+    let size = simulation.get_status(hosts[3]).committed_size;
+    simulation.submit_entries(0, hosts[3], 1);
+    simulation.run_for(Duration::from_millis(300))?;
+    assert_eq!(simulation.get_status(hosts[3]).committed_size, size + 1);
+    Ok(())
+}
+
+#[test]
+fn no_view_lasts_over_16_s_however_many_views_have_failed() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    simulation.set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Report(_))));
+    simulation.submit_entries(0, hosts[1], 1);
+    simulation.run_for(Duration::from_millis(1))?;
+    simulation.stop_host(hosts[0]);
+    simulation.run_for(Duration::from_secs(100))?;
+    for _ in 0..2 {
+        let view = simulation.get_status(hosts[1]).view;
+        let has_ended = |it: &Simulation| it.get_status(hosts[1]).view > view;
+        assert!(simulation.run_until(
+            Duration::from_secs(1),
+            Duration::from_secs(17),
+            has_ended
+        )?);
+    }
+    Ok(())
+}
+
+/// One faulty origin has 48 MiB in the chain, and a pool keeps 16 MiB per source.
+#[test]
+fn nodes_fetch_a_base_that_exceeds_their_pools() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.corrupt_host(hosts[1])?;
+    simulation.set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Votes(_))));
+    let (committee, payloads) = (simulation.get_committee().clone(), vec![vec![0; 64 << 10]; 8]);
+    for index in 0..96 {
+        let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(100 + index) };
+        let submission = sign_submission(&committee, stream, StreamHead::EMPTY, &payloads);
+        let (epoch, origin) = (committee.epoch(), NodeId(hosts[1] as u16));
+        let header =
+            BatchHeader { epoch, origin, nonce: index.into(), control_records: Vec::new() };
+        let packet = Packet::Batch(Batch::new(header, vec![submission]).into());
+        for &host in hosts[..5].iter().filter(|host| **host != hosts[1]) {
+            simulation.deliver_packet(hosts[1], host, packet.clone());
+        }
+        if index % 12 == 11 {
+            simulation.run_for(Duration::from_millis(20))?;
+        }
+    }
+    assert_eq!(simulation.get_status(hosts[2]).uncommitted_entry_count, 96 * 8);
+    hosts[..2].iter().for_each(|host| simulation.stop_host(*host));
+    hosts[5..].iter().for_each(|host| simulation.restart_host(*host));
+    simulation.run_for(Duration::from_millis(200))?;
+    simulation.set_packet_filter(|_, _, _| true);
+    assert_new_commit(&mut simulation, hosts[2])
 }

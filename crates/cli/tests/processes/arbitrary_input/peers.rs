@@ -6,18 +6,20 @@ use std::sync::Arc;
 use memchr::memmem;
 use nuvale_api::files::read_key_file;
 use nuvale_api::tls::{build_client_config, build_server_config, get_server_name};
-use nuvale_consensus::{Envelope, Message, PageRequest};
+use nuvale_consensus::{Envelope, Message, PageRequest, Vote};
 use nuvale_flow::peer::Channel;
 use nuvale_testkit::faults::MessageSigner;
 use nuvale_types::encoding::{decode_prefix, encode};
-use nuvale_types::{Committee, Digest, Epoch, NodeId, NodeIdentity};
+use nuvale_types::{
+    BlockId, Committee, Digest, Epoch, Header, Height, NodeId, NodeIdentity, Signature,
+};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{assert_nodes_serve, connect_tls, draw_values, generate_bytes};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 /// The node with the highest ID opens all of its connections.
 const IMPERSONATED_ID: NodeId = NodeId(3);
@@ -231,4 +233,27 @@ async fn a_peer_of_protocol_1_is_refused_whichever_node_dials() {
     for node_id in [0, 2].map(NodeId) {
         cluster.wait_for_log(node_id, "peer protocol 1, and this node has 4").await;
     }
+}
+
+#[tokio::test]
+async fn conflicting_votes_survive_an_immediate_crash_of_their_only_recipient() {
+    let (mut cluster, signer) = start_without_one_node().await;
+    let receipt = cluster.append_lines(0, "entry").await.remove(0);
+    let header: Header = serde_json::from_value(receipt["certificate"]["header"].clone()).unwrap();
+    // The pair is below the signer's highest vote.
+    let votes = [(20, 0), (10, 1), (10, 2)].map(|(lead, byte)| {
+        let (height, digest) = (Height(header.height.0 + lead), Digest([byte; 32]));
+        let block = BlockId { view: header.view, height, digest };
+        Vote { block, signature: Signature::ZERO, proposal_signature: Signature::ZERO }
+    });
+    let mut message = Message::Votes(votes.into());
+    signer.sign_message(&mut message);
+    let node = &cluster.get_genesis().nodes[0];
+    assert!(send_and_await_answer(node, &signer, &encode_message(message)).await);
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    wait_until("evidence names the signer", async || {
+        !cluster.invoke_as_auditor("evidence --timeout 60s").read_json().await.is_empty()
+    })
+    .await;
 }

@@ -1,6 +1,5 @@
 //! Tests of the README's known issues, each of which is expected to fail.
 
-mod evidence;
 mod operations;
 mod storage;
 

@@ -1,0 +1,13 @@
+# Suspected consensus bugs that were not reproduced or not fixed
+
+| Lead | Result |
+|---|---|
+| A base exceeds the pool of a node that fetches it | Refuted in the simulator for 48 MiB of one source: `nodes_fetch_a_base_that_exceeds_their_pools`. Blocks are validated lowest first, and keep their batches |
+| Seed 2242 with 4 nodes, long faults and joins does not become idle | It passes. Its schedule has changed since, so that proves little |
+| C10 restarts a node prematurely | From reading: a node without a quorum restarts for any newer epoch, also one that changes no key. It saves the proofs first, so that happens once per epoch |
+| The read-back of a vote is not repeated after an archive's outage | From reading, true. It needs a log of 0.3.0 or earlier whose last vote is archived. The node warns, and reports again after a vote or a restart |
+| Validating an uncommitted chain is quadratic | From reading, true. It costs time, and no limit refuses the chain |
+| Short comparisons of evidence have no total limit | From reading, refuted: each has at most 16 steps, and a request takes a bounded number of statements per peer |
+| A signer fills its quota, or a vote's height is in an unreachable archive | From reading, the first only delays evidence. With both, the store drops a vote at an archived height. Reserving those slots would allow a statement per view and height. Keeping the vote in its pending search fails, because another view's vote replaces it. Neither was built |
+| A restart forgets the clocks that were wrong | From reading, true. Storing them would keep a corrected clock counted as a fault across restarts, and adds a durable record to a case that needs more than `f` wrong clocks, two nodes down and exactly two holders. Not built |
+| A slow leader stays while at most `f` followers have writers | Reproduced by an independent model tester, and in `known_issue_a_slow_leader_is_replaced_with_one_writer`. Appends take 63 ms, and none fails. Idle nodes could send test batches after a peer's timeout, but one faulty node could then keep an idle ledger writing |
