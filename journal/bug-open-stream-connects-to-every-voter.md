@@ -15,6 +15,10 @@ quorum as before. So does a request that is alone, or that has waited 2 s.
 make each client prove it consistent with its own checkpoint. Running the query on one client's open connections would tie the others to
 its key and its runtime.
 
-**Cost:** A concurrent request waits for up to two queries, and in an outage fails up to 2 s later.
+**Result:** A `bench` of 400 members on seven nodes opened 2,169 connections instead of 6,018, and held at most 1,046 descriptors instead of
+2,214, in one run each.
+
+**Cost:** A concurrent request waits for up to two queries, and in an outage fails up to 2 s later. On distant nodes that wait dominates. At a
+round trip of 60 ms, 100 streams opened 16 at a time took about 9 s instead of 5 s. `bench` now opens 128 at a time, and takes about 2 s.
 
 **Test:** `concurrent_clients_share_a_quorum_and_get_the_current_head`.
