@@ -8,7 +8,7 @@ use super::{BlockKey, Chain, get_parent_key, get_ref_key};
 
 /// B3: how far a block may move the time beyond the clock.
 const MAX_AHEAD_MS: u64 = 2_000;
-/// B4. It is above the longest view timeout, so that no view that could still commit loses a vote. It
+/// B4. It bounds the time from a proposal to its validation, and not that of a leader change or a vote. It
 /// is far above `MAX_AHEAD_MS`, so that no correct clock finds a block this far ahead that another
 /// correct clock has allowed.
 const MAX_ERROR_MS: u64 = 10_000;
