@@ -12,7 +12,7 @@ use nuvale_api::files::{ClusterDirectory, check_exists};
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
 use nuvale_execution::Attachment;
-use nuvale_storage::{RetainedLock, Storage, StorageError, StorageOptions};
+use nuvale_storage::{DeferrableParts, RetainedLock, Storage, StorageError, StorageOptions};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKey};
 use tokio::net::TcpListener;
 
@@ -79,12 +79,22 @@ impl Resources {
         options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
         let received_epoch_file = get_received_epoch_file(&options.data_directory);
         extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
-        options.check_keys()?;
+        let has_lost_state = options.check_keys()?.is_some_and(|counter| counter.has_lost_state);
         // A limit that is too low must not wait for the replay.
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 
         health.publish_start_step(StartStep::ReplayLog);
-        let mut storage = options.open_storage(retained_lock, events.clone(), health)?;
+        let restore_marker = get_restore_marker_file(&options.data_directory);
+        let has_restore_marker = check_exists(&restore_marker)?;
+        let is_restored = options.is_restored || has_restore_marker;
+        // J3: the last part of any other node's log may hold the only copy of its last vote.
+        let deferrable_parts =
+            match options.settings.join.enabled && (is_restored || has_lost_state) {
+                true => DeferrableParts::All,
+                false => DeferrableParts::History,
+            };
+        let mut storage =
+            options.open_storage(retained_lock, deferrable_parts, events.clone(), health)?;
         let mut epochs = storage.recovered.state.epochs().clone();
         let mut saved_proofs = options.known_epochs.proofs().iter();
         (saved_proofs.try_for_each(|proof| epochs.extend(proof.clone())))
@@ -93,11 +103,9 @@ impl Resources {
         options.build_check(&epochs).check_host_key(options.host_key.public_key())?;
 
         health.publish_start_step(StartStep::ConnectEnclave);
-        let restore_marker = get_restore_marker_file(&options.data_directory);
-        let has_restore_marker = check_exists(&restore_marker)?;
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter, attachments } =
-            options.open_session(&epochs, options.is_restored || has_restore_marker)?;
+            options.open_session(&epochs, is_restored)?;
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
         if has_restore_marker
             && counter.has_lost_state
@@ -156,12 +164,13 @@ impl NodeOptions {
         IdentityCheck { directory: &self.directory, node_id: self.node_id, epochs }
     }
 
-    fn check_keys(&self) -> anyhow::Result<()> {
+    /// Returns the counter, unless the enclave has exited.
+    fn check_keys(&self) -> anyhow::Result<Option<Counter>> {
         self.build_check(&self.known_epochs).check_host_key(self.host_key.public_key())?;
         match self.open_session(&self.known_epochs, false) {
-            Ok(opened) => opened.session.close(),
+            Ok(opened) => opened.session.close().map(|()| Some(opened.counter)),
             // The usual cause is a node that is running already, which the data directory reports.
-            Err(error) if error.is::<EnclaveExit>() => Ok(()),
+            Err(error) if error.is::<EnclaveExit>() => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -212,13 +221,17 @@ impl NodeOptions {
     fn open_storage(
         &self,
         retained_lock: &mut RetainedLock,
+        deferrable_parts: DeferrableParts,
         events: EventSender,
         health: &SharedHealth,
     ) -> anyhow::Result<Storage> {
         let genesis = Committee::clone(self.known_epochs.get_committee(Epoch(0))?);
         let replay_progress = health.replay_progress.clone();
-        let options =
-            StorageOptions { replay_progress, ..self.settings.get_storage_options(self.node_id) };
+        let options = StorageOptions {
+            replay_progress,
+            deferrable_parts,
+            ..self.settings.get_storage_options(self.node_id)
+        };
         Ok(nuvale_storage::open_retaining_lock(
             &self.data_directory,
             retained_lock,

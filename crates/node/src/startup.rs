@@ -20,8 +20,8 @@ use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::Channel;
 use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{
-    CopyVerifier, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter, StatementFile,
-    Storage,
+    CopyVerifier, DeferredReplay, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter,
+    StatementFile, Storage,
 };
 use nuvale_types::{Committee, Digest, EpochChain};
 use parking_lot::Mutex;
@@ -43,7 +43,10 @@ use crate::events::EventSender;
 use crate::full_disk::retry_while_disk_is_full;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
-use crate::join::{AdoptedSnapshot, Adoption, Backfill, JoinService, build_joiner};
+use crate::join::{
+    AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, build_joiner,
+    run_deferred_replays,
+};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -68,7 +71,8 @@ const MAX_VOTER_WRITE_AGE_MS: u32 = 5000;
 /// What the process should do after [`run_node`].
 pub enum NodeExit {
     Stop,
-    /// The node has adopted a snapshot (J3) or missed epochs (C10), which take effect at its next start.
+    /// The node has adopted a snapshot (J3), missed epochs (C10) or rebuilt an index, which take effect
+    /// at its next start.
     Restart,
 }
 
@@ -99,8 +103,16 @@ pub async fn run_node(
     }
     let listeners = options.bind_listeners(&epochs)?;
     monitor.listen_on(options.get_monitor_address(&epochs)?)?;
-    let Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history } =
-        storage;
+    let Storage {
+        recovered,
+        has_lost_records,
+        log,
+        ledger_writer,
+        ledger,
+        evidence,
+        history,
+        deferred_replays,
+    } = storage;
     let (node_id, committed_size) = (options.node_id, recovered.state.tip().checkpoint.size);
     let (has_lost_state, max_client_connections) =
         (counter.has_lost_state, listeners.limits.client_connections);
@@ -116,7 +128,12 @@ pub async fn run_node(
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
     let dirty_marker = DirtyMarker::new(&options.data_directory, &recovered, &counter);
-    let replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
+    let mut replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
+    let min_snapshot_size = deferred_replays.last().and_then(|replay| replay.min_snapshot_size);
+    if min_snapshot_size.is_some() {
+        replica =
+            Box::new(IdleReplica { status: replica.get_status(), advanced_at: clock.read_time() });
+    }
     let mut wiring = Wiring {
         membership: Membership::new(
             node_id,
@@ -156,7 +173,7 @@ pub async fn run_node(
         host: wiring.build_host(log, dirty_marker, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
-    let joins = wiring.start_join(joiner, history);
+    let joins = wiring.start_join(joiner, min_snapshot_size, history, deferred_replays);
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
     wiring.start_api(listeners.clients, listeners.limits, intake)?;
     let mut shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));
@@ -329,7 +346,9 @@ impl Wiring {
     fn start_join(
         &mut self,
         joiner: Option<Joiner>,
+        min_snapshot_size: Option<u64>,
         history: Vec<HistoryWriter>,
+        deferred_replays: Vec<DeferredReplay>,
     ) -> Arc<JoinService> {
         let recorder = self.snapshot_recorder.clone();
         let (service, [client, history_client, repair_client]) =
@@ -346,6 +365,7 @@ impl Wiring {
                 joiner,
                 gap_count: history.iter().filter(|writer| writer.has_gap()).count() as u32,
                 client,
+                min_snapshot_size,
                 min_lag_entries: self.settings.join.min_lag_entries.get(),
                 membership: self.membership.clone(),
                 status: self.status.clone(),
@@ -357,7 +377,13 @@ impl Wiring {
                 Ok(())
             });
         }
-        if !history.is_empty() {
+        if !deferred_replays.is_empty() {
+            let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
+            self.start_worker("history", move || {
+                run_deferred_replays(&deferred_replays, &history, &needs_restart, &events);
+                Ok(())
+            });
+        } else if !history.is_empty() {
             let backfill = Backfill {
                 client: history_client,
                 bytes_per_second: self.settings.join.history_bytes_per_second.get(),

@@ -6,6 +6,7 @@
 
 mod archived_copies;
 mod copies;
+mod deferred_replay;
 mod snapshot_file;
 
 use std::path::Path;
@@ -16,6 +17,8 @@ use crossbeam_channel::Receiver;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::Committee;
 
+pub use deferred_replay::{DeferrableParts, DeferredReplay};
+use deferred_replay::{remove_placeholders, replay_or_defer};
 pub use snapshot_file::install_join_snapshot;
 use snapshot_file::load_join_snapshots;
 pub(crate) use snapshot_file::{encode_snapshot_file, list_snapshot_paths};
@@ -32,22 +35,26 @@ const HISTORY_SHARE_DIVISOR: u64 = 4;
 /// The history leaves this many times the log's reserve of disk space.
 const HISTORY_RESERVE_COUNT: u64 = 4;
 
-/// Returns the store that the node appends to, and a writer for each part of its history.
+/// Returns the store that the node appends to, a writer for each part of its history, and the replay of
+/// each part that a placeholder replaces.
 pub(crate) fn open_stores(
     data_directory: &Path,
     lock: Arc<file::DirectoryLock>,
     genesis: Committee,
     options: StorageOptions,
     on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
-) -> Result<(Store, Vec<HistoryWriter>), StorageError> {
+) -> Result<(Store, Vec<HistoryWriter>, Vec<DeferredReplay>), StorageError> {
+    remove_placeholders(data_directory)?;
     let snapshots = load_join_snapshots(data_directory, &genesis)?;
-    let mut stores = replay_parts(data_directory, &genesis, &snapshots, &options)?;
+    let (mut stores, deferred): (Vec<_>, Vec<_>) =
+        replay_parts(data_directory, &lock, &genesis, &snapshots, &options)?.into_iter().unzip();
     let last_store = stores.pop().expect("a log has a first part");
     if let Some(&(last_part, _)) = snapshots.last()
+        && matches!(deferred.last(), Some(None))
         && stores.iter().any(|it| has_overtaken(&it.recovery, &last_store.recovery.recovered))
     {
         tracing::warn!(?last_part, "the history is newer than the log's last part: removing that");
-        drop((stores, last_store));
+        drop((stores, last_store, deferred));
         remove_joined_part(data_directory, last_part)?;
         return open_stores(data_directory, lock, genesis, options, on_durable);
     }
@@ -60,23 +67,27 @@ pub(crate) fn open_stores(
         history = Some(History { ledger: store.ledger.clone(), snapshot });
         writers.push(HistoryWriter { store, target, durable_counts, record_count: 0 });
     }
-    Ok((last_store.start_threads(lock, history, on_durable)?, writers))
+    let store = last_store.start_threads(lock, history, on_durable)?;
+    Ok((store, writers, deferred.into_iter().flatten().collect()))
 }
 
 /// Replays the first part and that of each of `snapshots`, in parallel.
 fn replay_parts(
     data_directory: &Path,
+    lock: &Arc<file::DirectoryLock>,
     genesis: &Committee,
     snapshots: &[(LogPart, JoinSnapshot)],
     options: &StorageOptions,
-) -> Result<Vec<ReplayedStore>, StorageError> {
+) -> Result<Vec<(ReplayedStore, Option<DeferredReplay>)>, StorageError> {
     let empty_state = CommittedState::new(genesis.clone());
     let joined = snapshots.iter().map(|(part, snapshot)| (*part, snapshot.state()));
     let parts = [(LogPart::First, &empty_state)].into_iter().chain(joined);
     thread::scope(|scope| {
         let start_replay = |(index, (part, state))| {
             let options = divide_options(options, part, index, snapshots.len());
-            let replay = move || ReplayedStore::replay_log(data_directory, part, state, options);
+            let is_last = index == snapshots.len();
+            let replay =
+                move || replay_or_defer(data_directory, lock, (part, is_last), state, options);
             thread::Builder::new().spawn_scoped(scope, replay).map_err(StorageError::ThreadSpawn)
         };
         let threads: Vec<_> = parts.enumerate().map(start_replay).collect();

@@ -40,7 +40,7 @@ pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
-pub use join::{HistoryWriter, install_join_snapshot};
+pub use join::{DeferrableParts, DeferredReplay, HistoryWriter, install_join_snapshot};
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
     LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, StorageStatus, VerificationError,
@@ -72,6 +72,8 @@ pub struct Storage {
     pub evidence: EvidenceStore,
     /// One for each snapshot from which the node has joined, oldest first.
     pub history: Vec<HistoryWriter>,
+    /// Of the parts that appear empty, oldest first. If there is any, nothing may be appended to `history`.
+    pub deferred_replays: Vec<DeferredReplay>,
 }
 
 /// Holds the lock of one data directory between calls of [`open_retaining_lock`].
@@ -116,9 +118,19 @@ pub fn open_retaining_lock(
     file::create_directory(directory)?;
     let lock = retained_lock.acquire_lock(directory)?;
     layout::flatten_nested_directory(directory)?;
-    let (store, history) = join::open_stores(directory, lock, genesis, options, on_durable)?;
+    let (store, history, deferred_replays) =
+        join::open_stores(directory, lock, genesis, options, on_durable)?;
     let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
     let evidence =
         EvidenceStore::open(directory, recovered.state.epochs(), ledger.evidence_files.clone())?;
-    Ok(Storage { recovered, has_lost_records, log, ledger_writer, ledger, evidence, history })
+    Ok(Storage {
+        recovered,
+        has_lost_records,
+        log,
+        ledger_writer,
+        ledger,
+        evidence,
+        history,
+        deferred_replays,
+    })
 }

@@ -2,9 +2,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::SystemPageIo;
-use crate::{ArchiveOptions, PageIo, ReplayProgress, StorageError};
+use crate::{ArchiveOptions, DeferrableParts, PageIo, ReplayProgress, StorageError};
 
-const MIN_SEGMENT_BYTES: u32 = 4096;
+pub(crate) const MIN_SEGMENT_BYTES: u32 = 4096;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 const MIN_DEFAULT_SEGMENT_BYTES: u64 = 256 << 10;
 const MIN_LOCAL_SEGMENT_COUNT: u64 = 16;
@@ -34,6 +34,8 @@ pub struct StorageOptions {
     /// the log nor what shows the loss. Any other log keeps its torn tail and its recorded end, because the
     /// caller may still refuse it, and takes no appends. It is off because a node fetches lost records from peers.
     pub refuses_lost_records: bool,
+    /// By default none, because the caller must handle [`crate::Storage::deferred_replays`].
+    pub deferrable_parts: DeferrableParts,
 }
 
 impl Default for StorageOptions {
@@ -49,6 +51,7 @@ impl Default for StorageOptions {
             archive: None,
             replay_progress: Arc::default(),
             refuses_lost_records: false,
+            deferrable_parts: DeferrableParts::None,
         }
     }
 }

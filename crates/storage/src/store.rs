@@ -33,16 +33,21 @@ pub(crate) struct ReplayedStore {
 }
 
 impl ReplayedStore {
-    /// The blocks of `part` continue `initial_state`.
+    /// The blocks of `part` continue `initial_state`. With `limits_retries`, an outage of the archive
+    /// fails the replay after one timeout.
     pub fn replay_log(
         data_directory: &Path,
         part: LogPart,
         initial_state: &CommittedState,
         options: StorageOptions,
+        limits_retries: bool,
     ) -> Result<Self, StorageError> {
         let ledger_id = initial_state.epochs().ledger_id();
         let (segments, mut archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
+        if let Some(archive) = segments.tiers.archive.as_ref().filter(|_| limits_retries) {
+            archive.limit_retries_to_timeout();
+        }
         // Without archiving, a start may still have to end the log before a damaged object.
         let mut manifest_writer = match (&archive_writer, &segments.tiers.archive) {
             (None, Some(archive)) => Manifest::read(data_directory, part)?

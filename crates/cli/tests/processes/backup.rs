@@ -17,7 +17,7 @@ const FIXTURE_DIRECTORY: &str = "tests/fixtures/version-2-joined";
 const FIXTURE_ENTRY_COUNT: u64 = 415;
 
 /// Runs the manual's own commands.
-fn create_backup(data_directory: &Path, backup_directory: &Path) {
+pub fn create_backup(data_directory: &Path, backup_directory: &Path) {
     let mut blocks = include_str!("../../../../docs/backup.md").split("```");
     let script = blocks.find_map(|block| block.strip_prefix("sh").filter(|it| it.contains("find")));
     let mut shell = Command::new("sh");

@@ -42,6 +42,8 @@ pub struct Adoption {
     /// The earlier joins whose history is incomplete. With any, only a stall causes another join, so
     /// that a node which cannot keep up with the appends does not join again at every start.
     pub gap_count: u32,
+    /// Set while the replica is idle: the node then joins from any snapshot of at least this size.
+    pub min_snapshot_size: Option<u64>,
     pub membership: Membership,
     pub status: SharedStatus,
     pub events: EventSender,
@@ -71,7 +73,10 @@ impl Adoption {
                 0 => self.min_lag_entries,
                 _ => u64::MAX,
             };
-            let min_size = committed_size.saturating_add(min_lag_entries);
+            let min_size = match self.min_snapshot_size {
+                Some(size) => size.max(status.committed_size + 1),
+                None => committed_size.saturating_add(min_lag_entries),
+            };
             for (peer, request) in self.joiner.poll_requests(now, min_size) {
                 self.client.send_request(peer, JoinRequest::Snapshot(request));
             }

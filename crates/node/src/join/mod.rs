@@ -3,6 +3,7 @@
 
 mod adoption;
 mod backfill;
+mod deferred_replay;
 mod service;
 
 use nuvale_consensus::{Joiner, Timestamp, may_join};
@@ -12,6 +13,7 @@ use nuvale_types::EpochChain;
 
 pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
+pub use self::deferred_replay::{IdleReplica, run_deferred_replays};
 pub use self::service::{JoinClient, JoinService, ReceivedReply};
 use crate::recovery_files::read_planned_snapshot_id;
 use crate::resources::NodeOptions;

@@ -277,6 +277,11 @@ impl Archive {
         *self.read_retry_duration.lock() = Duration::MAX;
     }
 
+    /// For a start that can defer its replay.
+    pub fn limit_retries_to_timeout(&self) {
+        *self.read_retry_duration.lock() = self.bucket.timeout;
+    }
+
     /// Call it after the replay: from then on, a client can ask another node instead of waiting.
     pub fn disable_read_retries(&self) {
         *self.read_retry_duration.lock() = Duration::ZERO;

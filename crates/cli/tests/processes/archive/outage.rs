@@ -135,3 +135,45 @@ async fn a_restored_node_that_has_joined_before_joins_again_without_the_archive(
     cluster.invoke_offline_audit(NODE).run().await.expect_exit_code(0);
     invoke_archive_audit(&cluster, &url).run().await.expect_exit_code(0);
 }
+
+#[tokio::test]
+async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_history() {
+    let mut cluster = TestCluster::create(4).await;
+    let ((path, url), node_ids) = (get_archive_directory(&cluster), cluster.list_nodes());
+    write_settings(&cluster, &url, "");
+    let mut receipts = start_archiving(&mut cluster).await.finish().await;
+    cluster.kill_nodes(&node_ids).unwrap();
+    let (data_directory, backup_directory) =
+        (cluster.get_state_path(NODE, StatePart::Data), cluster.resolve_path("backup"));
+    crate::backup::create_backup(&data_directory, &backup_directory);
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    fs::write(data_directory.join("restored"), "").unwrap();
+    let settings_file = cluster.get_directory().get_settings_file(NODE);
+    let settings = fs::read_to_string(&settings_file).unwrap() + "timeout_ms = 500\n";
+    fs::write(settings_file, settings).unwrap();
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    receipts.extend(invoke_append(&cluster, 1, "--timeout 60s").read_json().await);
+    assert_eq!(cluster.read_metric(NODE, "nuvale_history_complete").await, 0.0);
+    restart_nodes(&mut cluster, &[NODE]).await;
+
+    // Only the restored node's own objects return, so no peer can serve the history.
+    let unmounted_path = path.with_extension("unmounted");
+    for entry in fs::read_dir(&unmounted_path).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with(&format!("node-{NODE}-")) {
+            fs::create_dir_all(&path).unwrap();
+            fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
+        }
+    }
+    cluster.wait_for_log(NODE, "the history is complete").await;
+    assert!(!data_directory.join("placeholder").exists());
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    let audit = cluster.invoke_offline_audit(NODE).read_json().await;
+    assert!(
+        audit[0]["entry_count"].as_u64().unwrap()
+            > receipts.last().unwrap()["position"].as_u64().unwrap()
+    );
+}

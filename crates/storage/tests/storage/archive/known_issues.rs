@@ -35,23 +35,6 @@ fn no_file_moves_to_a_mistyped_first_url() {
 }
 
 #[test]
-fn a_restored_node_starts_while_its_archive_is_unreachable() {
-    expect_failure(|| {
-        let tiers = Tiers::with_history();
-        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
-        // The outage ends after this many errors, so that a waiting start ends.
-        let remaining_errors = Arc::new(Mutex::new(0..12));
-        let hook_errors = remaining_errors.clone();
-        tiers.store.set_hook(move |_, _| match hook_errors.lock().next() {
-            Some(_) => Response::Error("connection refused"),
-            None => Response::Normal,
-        });
-        let _node = tiers.open(tiers.build_options());
-        !remaining_errors.lock().is_empty()
-    });
-}
-
-#[test]
 fn an_object_that_a_rebuild_finds_lost_is_restored() {
     expect_failure(|| {
         let tiers = Tiers::with_history();
