@@ -38,7 +38,7 @@ pub struct Expectations {
     pending_leaves: BTreeMap<(Position, Digest), Arc<Expectation>>,
     pending_checkpoints: BTreeMap<(u64, Digest), Arc<Expectation>>,
     pending_blocks: BTreeMap<(Epoch, Height, Digest), Arc<Expectation>>,
-    /// Unlike a receipt, the end of an epoch binds only a copy that reaches its size.
+    /// Unlike a receipt, the end of an epoch binds only a copy that reaches its size or ends that epoch.
     pending_epoch_ends: BTreeMap<(u64, Digest), Arc<Expectation>>,
 }
 
@@ -73,7 +73,8 @@ impl Expectations {
         exceeded.map_or(Ok(()), |(what, _, limit)| Err(AuditError::TooManyReceipts { what, limit }))
     }
 
-    /// Expects that a copy which reaches the end of one of `epochs` has the same root there.
+    /// Expects that a copy which reaches the end of one of `epochs` has the same root there, and that no
+    /// copy ends that epoch earlier.
     pub fn insert_epoch_ends(&mut self, epochs: &EpochChain) {
         for proof in epochs.proofs() {
             let certificate = epochs.verify_certificate(Certificate::clone(&proof.certificate));
@@ -108,7 +109,9 @@ impl Expectations {
             let next = epochs.get_committee(certificate.header.epoch.next());
             next.is_ok_and(|next| next.genesis_block().checkpoint == certificate.checkpoint())
         };
-        let mut epoch_ends = self.pending_epoch_ends.range(..=(start.size, MAX_DIGEST));
+        let mut epoch_ends = self.pending_epoch_ends.iter().filter(|((size, _), it)| {
+            *size <= start.size || it.certificate.header.epoch < epochs.current().epoch()
+        });
         let mut ended =
             self.pending_blocks.iter().take_while(|(key, _)| key.0 < epochs.current().epoch());
         let mut earlier = self.pending_checkpoints.keys().take_while(|key| key.0 <= start.size);
@@ -144,11 +147,14 @@ impl Expectations {
         }
         // No valid certificate of an epoch covers a leaf after its configuration record.
         if block.execution.seal.is_some() {
-            let mut of_epoch =
-                self.pending_blocks.iter().take_while(|(key, _)| key.0 <= header.epoch);
-            if let Some((_, beyond)) =
-                of_epoch.find(|(_, it)| it.certificate.checkpoint().size > size)
-            {
+            let mut of_epoch = (self.pending_blocks.values())
+                .take_while(|it| it.certificate.header.epoch <= header.epoch)
+                .chain(
+                    self.pending_epoch_ends
+                        .values()
+                        .filter(|it| it.certificate.header.epoch == header.epoch),
+                );
+            if let Some(beyond) = of_epoch.find(|it| it.certificate.checkpoint().size > size) {
                 return Err(Contradiction { expectation: beyond.clone(), position: size - 1 });
             }
         }

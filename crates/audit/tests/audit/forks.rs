@@ -118,3 +118,15 @@ fn the_known_end_of_an_epoch_binds_only_a_copy_that_reaches_it() {
     }
     expect_finding(audit_chain(&prefix.add_blocks("other", 5)), Fork, FORK_POSITION);
 }
+
+#[test]
+fn an_epoch_that_ends_before_its_known_end_is_a_fork() {
+    let prefix = Chain::with_blocks(build_genesis(), FORK_HEIGHT);
+    let (short, long) = (prefix.clone().end_epoch(), prefix.add_blocks("other", 5).end_epoch());
+    let directory = short.add_blocks("entry", 1).write_directory();
+    for earlier in [None, directory.run_audit().outcome.ok()] {
+        let mut audit = Audit { earlier, ..directory.prepare_audit() };
+        audit.expectations.insert_epoch_ends(long.builder.state.epochs());
+        expect_finding(run_audit(audit), Fork, FORK_POSITION);
+    }
+}
