@@ -28,3 +28,14 @@ makes it depend on both quorums, and does not bind nodes of earlier releases.
 
 **Tests.** `survivors_that_a_pending_change_removes_recover_the_ledger` and `a_plan_completes_no_change_whose_voters_have_too_few_survivors`, in
 `crates/cli/tests/processes/reconfiguration/plans.rs`.
+
+## Two gaps in that fix
+
+**Found by** an independent model tester of the fix.
+
+**Later epochs.** The confirmation asked only for receipts of the new epoch. The lost nodes could commit a second change, which has no receipt, and acknowledge entries
+after it. The members then truthfully said no, and the plans forked the ledger. The question now covers all later epochs, and everyone's saved epoch proofs.
+`a_plan_completes_no_change_whose_voters_have_too_few_survivors` checks its text.
+
+**No survivor remains.** The first plan was refused if the change removed every survivor, or the only holder of some history, although no node starts in its epoch.
+Only the second plan is checked for those now. The test is `a_plan_completes_a_pending_change_that_removes_every_survivor`.

@@ -33,7 +33,7 @@ pub struct PlanArguments {
     /// Plan although no remaining node holds some positions, whose entries then stay unreadable
     #[arg(long)]
     accept_lost_history: bool,
-    /// State that no member has a receipt of epoch N, which a pending change starts with too few survivors
+    /// State that nobody has a receipt or proof of epoch N or later, if a pending change starts N with too few survivors
     #[arg(long, value_name = "N")]
     confirm_empty_epoch: Option<u64>,
     #[command(flatten)]
@@ -59,7 +59,8 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
     let (reported_committee, certified_size) =
         (chain.epochs().current().clone(), chain.get_certified_size());
-    let next = select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
+    let (next, is_started) =
+        select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
     let (committee, plan) = (chain.epochs().current(), chain.build_plan(next.clone()));
     let survivor_count = survivors.reports.len();
     print_progress(format_args!(
@@ -78,13 +79,15 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         ));
     }
     let next_committee = plan.validate(committee).context("the change is refused")?;
-    survivors.check_chain_holders(&next, &lagging_survivors)?;
+    if is_started {
+        survivors.check_chain_holders(&next, &lagging_survivors)?;
+    }
     let snapshot_id = chain.compute_snapshot_id(&next_committee);
     let size = plan.header.prepared.checkpoint.size;
     let tip = (plan.header.epoch, plan.header.prepared.height);
     let loss = (survivors.describe_lost_history(&next, &lagging_survivors, size))
         .or_else(|| survivors.describe_lost_blocks(&next, &lagging_survivors, tip));
-    if let Some(loss) = loss {
+    if let Some(loss) = loss.filter(|_| is_started) {
         ensure!(
             arguments.accept_lost_history,
             "{loss}; add the report of a node that has them, and keep that node, or export again if an \
@@ -236,26 +239,27 @@ impl<'path> Survivors<'path> {
     }
 }
 
-/// Advances `chain` by one epoch if an installed plan has completed a change with too few survivors.
+/// Advances `chain` by one epoch if an installed plan has completed a change with too few survivors. Also
+/// returns whether nodes start with the configuration. If not, the second plan selects those that remain.
 fn select_configuration(
     chain: &mut RebuiltChain,
     arguments: &PlanArguments,
     survivors: &Survivors<'_>,
     known_epochs: &EpochChain,
-) -> anyhow::Result<Configuration> {
+) -> anyhow::Result<(Configuration, bool)> {
     let reported = chain.epochs().current().clone();
     if let Some(record) = chain.find_pending_record().cloned() {
         let pending = &record.change.configuration;
         let successor = chain.build_plan(pending.clone()).validate(&reported)?;
         let Err(shortage) = survivors.check_survivor_count(&successor) else {
             print_pending_notice("start and stop the survivors, and recover again");
-            return Ok(pending.clone());
+            return Ok((pending.clone(), true));
         };
         let proof = known_epochs.proofs().get(reported.epoch().0 as usize);
         check_empty_epoch(successor.epoch(), proof, arguments.confirm_empty_epoch, &shortage)?;
         let Some(proof) = proof else {
             print_pending_notice("start no node, and plan again from the same reports");
-            return Ok(pending.clone());
+            return Ok((pending.clone(), false));
         };
         ensure!(
             chain.apply_recovery_proof(proof),
@@ -270,7 +274,7 @@ fn select_configuration(
         check_retired_keys(earlier, &next, &survivors.kinds)?;
         check_promoted_counters(earlier, &next, &survivors.kinds)?;
     }
-    Ok(next)
+    Ok((next, true))
 }
 
 fn print_pending_notice(next_steps: &str) {
@@ -280,7 +284,7 @@ fn print_pending_notice(next_steps: &str) {
     ));
 }
 
-/// C6: no report shows whether the lost nodes have acknowledged entries in `epoch`, but its receipts do.
+/// C6: no report shows whether the lost nodes have acknowledged entries in `epoch` or later, but receipts do.
 /// `proof` is the known proof that starts `epoch`.
 fn check_empty_epoch(
     epoch: Epoch,
@@ -296,8 +300,9 @@ fn check_empty_epoch(
     ensure!(
         confirmed_epoch == Some(epoch.0),
         "a pending change may have started epoch {epoch}, and among the voters of that change, \
-         {shortage}; add the reports of all of them that exist. Otherwise ask every member whether it \
-         has a receipt of epoch {epoch}, and if none has, pass --confirm-empty-epoch {epoch}"
+         {shortage}; add the reports of all of them that exist. Otherwise ask every member, auditor and \
+         operator whether it has a receipt of epoch {epoch} or later, or a cluster.epochs.json that \
+         reaches that epoch, and if none has, pass --confirm-empty-epoch {epoch}"
     );
     Ok(())
 }

@@ -75,7 +75,8 @@ async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     let PendingRemoval { mut cluster, plan_command: plan, .. } = prepare_pending_removal().await;
     cluster.invoke_as_operator(&plan).expect_error(1, "that change, there are 1 survivors").await;
     let other_epoch = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 2"));
-    other_epoch.expect_error(1, "pass --confirm-empty-epoch 1").await;
+    let outcome = other_epoch.expect_error(1, "pass --confirm-empty-epoch 1").await;
+    assert!(outcome.stderr.contains("a receipt of epoch 1 or later"), "{}", outcome.stderr);
 
     // The change commits after the export, and `submit` saves its proof.
     cluster.start_all_nodes().unwrap();
@@ -113,6 +114,16 @@ async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
     cluster.verify_from_genesis(&receipts).await;
     let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
     cluster.run_as_operator(audit).await;
+}
+
+#[tokio::test]
+async fn a_plan_completes_a_pending_change_that_removes_every_survivor() {
+    let PendingRemoval { cluster, removed_ids, .. } = prepare_pending_removal().await;
+    let reports = removed_ids.iter().map(|node_id| format!(" {node_id}.report"));
+    let plan = "recovery plan --output plan.json --confirm-empty-epoch 1".to_owned()
+        + &reports.collect::<String>();
+    let output = cluster.invoke_as_operator(&plan).run().await.expect_exit_code(0);
+    assert!(output.stdout.contains("epoch 0 to 1"), "{}", output.stdout);
 }
 
 #[tokio::test]
