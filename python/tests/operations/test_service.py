@@ -114,6 +114,22 @@ def test_installation_syncs_the_keys(stopped_cluster, tmp_path, monkeypatch):
     assert {"host.key", "enclave.key", "counter"} <= set((tmp_path / "synced").read_text().split())
 
 
+def test_installation_includes_the_files_of_a_recovery_plan(stopped_cluster, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give files to other users")
+    expected = {
+        "cluster.recovery-0.snapshot.json": (0, 0o644),
+        "cluster.recovery-0.blocks": (NODE_USER_ID, 0o600),
+    }
+    for name in expected:
+        (stopped_cluster.directory / name).write_text(name)
+    install_node(stopped_cluster, tmp_path / "root")
+    for name, owner_and_mode in expected.items():
+        path = tmp_path / "root/etc/nuvale" / name
+        assert path.read_text() == name
+        assert (path.stat().st_uid, path.stat().st_mode & 0o777) == owner_and_mode
+
+
 def test_installation_never_rolls_a_counter_back(stopped_cluster, root):
     assert not (stopped_cluster.directory / "nodes/0/enclave/counter").exists()
     install_node(stopped_cluster, root, expected_code=2)

@@ -1,6 +1,8 @@
 //! `nuvale keygen`: creates one party's secret keys on its own machine.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -181,19 +183,36 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         "the newest known configuration does not list the next keys of node {node_id}; submit the \
          change, then run `nuvale configuration fetch`"
     );
+    let counter_directory = std::path::absolute(location.get_counter_directory()?)?;
+    let existing_directory = counter_directory.ancestors().find(|path| path.exists());
     let replace_keys = || {
+        existing_directory.map_or(Ok(()), |it| inherit_owner(&counter_directory, it))?;
         if next_host_file.try_exists()? {
             fs::rename(&next_host_file, &host_file)?;
         }
         fs::rename(&next_enclave_file, &enclave_file)?;
         File::open(location.get_directory().get_node_directory(node_id))?.sync_all()
     };
-    nuvale_enclave::reset_counter(
-        &location.get_counter_directory()?,
-        next_key.public_key(),
-        replace_keys,
-    )
-    .with_context(|| format!("cannot replace the keys of node {node_id}, which must be stopped"))?;
+    nuvale_enclave::reset_counter(&counter_directory, next_key.public_key(), replace_keys)
+        .with_context(|| {
+            format!("cannot replace the keys of node {node_id}, which must be stopped")
+        })?;
     print_progress(format_args!("node {node_id} has its new keys and a fresh counter"));
+    Ok(())
+}
+
+/// Gives the counter and the directories that root has created below `existing_directory` to its owner,
+/// who is the enclave's user.
+fn inherit_owner(counter_directory: &Path, existing_directory: &Path) -> io::Result<()> {
+    let owner = fs::metadata(existing_directory)?;
+    let files: Vec<_> =
+        fs::read_dir(counter_directory)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+    let directories = counter_directory.ancestors().take_while(|path| *path != existing_directory);
+    for path in files.iter().map(PathBuf::as_path).chain(directories) {
+        if owner.uid() != 0 && fs::symlink_metadata(path)?.uid() == 0 {
+            lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+            File::open(path)?.sync_all()?;
+        }
+    }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The counter during a rotation of keys and a promotion.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
@@ -35,6 +36,21 @@ async fn an_interrupted_activation_can_be_repeated_and_resets_no_counter_in_use(
     let before = fs::read(&counter_file).unwrap();
     cluster.run_as_operator(ACTIVATE_COMMAND).await;
     assert!(fs::read(&counter_file).unwrap() == before);
+}
+
+#[tokio::test]
+async fn a_counter_that_root_creates_belongs_to_the_owner_of_the_state_directory() {
+    const ENCLAVE_USER_ID: u32 = 60_002;
+    let mut cluster = TestCluster::start(4).await;
+    let state_directory = cluster.resolve_path("state");
+    fs::create_dir(&state_directory).unwrap();
+    // Only root may do this. Any other user owns what it creates.
+    chown(&state_directory, Some(ENCLAVE_USER_ID), None).ok();
+    cluster.rotate_keys(NodeId(0)).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    cluster.run_as_operator(&format!("{ACTIVATE_COMMAND} --state-dir state")).await;
+    let read_owner = |name| fs::metadata(state_directory.join(name)).unwrap().uid();
+    assert_eq!(["0", "0/enclave", "0/enclave/counter"].map(read_owner), [read_owner("."); 3]);
 }
 
 #[tokio::test]
