@@ -1,6 +1,6 @@
 //! Challenges a node's history, and waits while that node reads its whole copy (J5).
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_api::proto::{ChallengeHistoryRequest, ChallengeHistoryResponse};
 use nuvale_types::encoding::{decode, encode};
@@ -12,6 +12,7 @@ use crate::{ChallengeAnswer, Client, Error, NodeError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Operators only. Has the node hash entries among the first `size`, which `nonce` selects (J5).
@@ -28,7 +29,7 @@ impl Client {
     }
 
     /// Operators only. Succeeds once the node has read all of its log and its archive, and has repaired
-    /// any damage. The timeout applies to each period without progress.
+    /// any damage. The timeout applies to each period without progress, and the progress is logged.
     pub async fn verify_copy(&self, node_id: NodeId) -> Result<(), Error> {
         let nonce = Digest(generate_random_bytes());
         self.challenge_verified_copy(node_id, nonce, 0, false).await.map(drop)
@@ -46,6 +47,7 @@ impl Client {
         let request =
             &ChallengeHistoryRequest { nonce: encode(&nonce).into(), size, verifies_copy: true };
         let (mut previous_bytes, mut poll_interval) = (None, MIN_POLL_INTERVAL);
+        let mut next_log_time = Instant::now();
         loop {
             let poll_node = |node: Node| async move {
                 let (answer, response) = node.send_challenge(request).await?;
@@ -61,6 +63,10 @@ impl Client {
             match self.retry_on_node(node_id, poll_node).await? {
                 (answer, None) => return Ok(answer),
                 (_, verified_bytes) => previous_bytes = verified_bytes,
+            }
+            if Instant::now() >= next_log_time {
+                next_log_time = Instant::now() + PROGRESS_LOG_INTERVAL;
+                tracing::info!(%node_id, verified_bytes = previous_bytes, "waiting until the node has read its whole copy; the timeout applies to each period without progress");
             }
             tokio::time::sleep(poll_interval).await;
             poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);

@@ -287,6 +287,8 @@ async fn altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal() {
     assert!(paths.into_iter().all(is_intact));
 
     let paths = [0, 1, 2, 4].map(alter_copy);
-    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 60s change.json");
+    let stderr = submit.run().await.expect_exit_code(0).stderr;
+    assert!(stderr.contains("waiting until the node has read its whole copy"), "{stderr}");
     assert!(paths.into_iter().filter(|path| is_intact(path.clone())).count() >= 2);
 }
