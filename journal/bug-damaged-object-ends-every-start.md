@@ -18,7 +18,6 @@ The marker alone would not show that, because a proxy can fail only long respons
 
 **Open.** The object itself is not restored. Its bytes depend on the offsets, discarded blocks and padding of the old log, which only the lost
 index describes, and other bytes under its name would break the backups that refer to its successors. The node's new branch has all of its entries.
-A restored node also waits for an unreachable archive. Ending the log at segment 0 would start it, but would discard a whole history for a short outage.
 
 **Test.** `a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object`,
 `a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors`, `a_rebuild_without_archiving_ends_the_log_before_a_damaged_object`.

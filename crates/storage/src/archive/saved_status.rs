@@ -1,13 +1,15 @@
 //! Keeps the archive's ID and the start of its outage across restarts, so that a restart during an outage
 //! does not raise the number of complete copies.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use crossbeam_channel::TryRecvError;
 use nuvale_types::Digest;
 
-use super::ArchiveWriter;
+use super::{Archive, ArchiveWriter, Manifest};
 use crate::layout::LogPart;
 use crate::{StorageError, file};
 
@@ -25,6 +27,38 @@ fn read_unix_time_s() -> u64 {
 }
 
 impl ArchiveWriter {
+    /// For a node that only reads `archive`. The result is used only for [`Self::update_outage_status`].
+    pub fn open_for_status(
+        data_directory: &Path,
+        archive: &Arc<Archive>,
+    ) -> Result<Option<Self>, StorageError> {
+        let (_, part) = LogPart::split_copy_name(&archive.copy_name);
+        let Some(manifest) = Manifest::read(data_directory, part)? else { return Ok(None) };
+        let mut writer = Self::from_archive(data_directory, manifest, archive.clone());
+        writer.load_saved_status().map(|()| Some(writer))
+    }
+
+    /// Checks that the archive responds with this log's prefix, and saves the result.
+    pub fn update_outage_status(&mut self) -> Result<(), StorageError> {
+        if self.manifest().files.get_segment_end() == 0 {
+            return Ok(());
+        }
+        let (start, result) =
+            (Instant::now(), self.run_request(self.archive.check_prefix_exists()));
+        if self.stop.try_recv() != Err(TryRecvError::Empty) {
+            return Ok(());
+        }
+        if let Err(error) = &result {
+            tracing::error!(%error, "cannot read the archive");
+        }
+        let mut status = self.archive.status.lock();
+        status.is_failing = result.is_err();
+        status.unreachable_since =
+            result.is_err().then(|| status.unreachable_since.unwrap_or(start));
+        drop(status);
+        self.save_status()
+    }
+
     pub fn load_saved_status(&mut self) -> Result<(), StorageError> {
         if self.manifest().files.get_segment_end() == 0 {
             return Ok(());

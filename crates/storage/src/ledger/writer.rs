@@ -61,7 +61,9 @@ impl LedgerWriter {
             _scrubbers: start_scrubbers(&ledger, options)?,
             _archive_identifier: (ledger.tiers().archive.clone())
                 .filter(|_| archive_writer.is_none())
-                .map(start_archive_identifier)
+                .map(|archive| {
+                    start_archive_identifier(archive, &ledger.space().directory, options)
+                })
                 .transpose()?,
             archiver: archive_writer
                 .map(|writer| Archiver::start(ledger.clone(), writer, options))

@@ -9,6 +9,7 @@ mod unlinked;
 mod verify;
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -78,12 +79,25 @@ impl Drop for Archiver {
 /// Takes the place of the archiver on a node that only reads its archive.
 pub(super) fn start_archive_identifier(
     archive: Arc<Archive>,
+    data_directory: &Path,
+    options: &StorageOptions,
 ) -> Result<Worker<Infallible>, StorageError> {
+    // An export needs no status, and its stop must not wait for a request.
+    let mut status_writer = match options.refuses_lost_records {
+        true => None,
+        false => ArchiveWriter::open_for_status(data_directory, &archive)?,
+    };
     Worker::spawn("archive-id", crossbeam_channel::bounded(0), move |stop| {
+        status_writer.iter_mut().for_each(|writer| writer.stop = stop.clone());
         let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
         while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
             if let Err(error) = archive.refresh_archive_id() {
                 tracing::warn!(%error, "cannot identify the archive");
+            }
+            if let Some(Err(error)) =
+                status_writer.as_mut().map(ArchiveWriter::update_outage_status)
+            {
+                tracing::warn!(%error, "cannot save the archive's status");
             }
             if let Err(Interruption::Failed(error)) = unlist_intact_files(&archive, &stop) {
                 tracing::warn!(%error, "cannot check the damaged objects again");

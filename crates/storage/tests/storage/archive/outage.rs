@@ -96,3 +96,19 @@ fn a_restart_keeps_the_id_of_the_archive_and_the_start_of_its_outage() {
     let node = tiers.open(tiers.build_options());
     wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
 }
+
+#[test]
+fn a_node_without_archiving_reports_an_outage_also_after_a_restart() {
+    let tiers = Tiers::with_history();
+    let (path, options) =
+        (tiers.get_archive_path(), StorageOptions { archive: None, ..tiers.build_options() });
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    let node = tiers.open(options.clone());
+    wait_until("the outage is noticed", || get_status(&node).is_failing);
+    drop(node);
+    assert!(get_status(&tiers.open(options.clone())).unreachable_since.is_some());
+
+    fs::rename(path.with_extension("unmounted"), path).unwrap();
+    let node = tiers.open(options);
+    wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
+}
