@@ -18,8 +18,13 @@ Files without markers verify as before. `audit --receipts` ignores the markers, 
 **What failed or was rejected:** A header or trailer line breaks every caller that parses each line as a receipt. A new field makes receipts invalid for
 earlier releases, which refuse unknown fields. An end marker alone cannot tell a truncated list from a file of an earlier release.
 
-**Cost:** One system call and at least one TCP segment per receipt. A list's first line alone has the bytes of a truncated list, so a selection or a reordering
-that has this line fails `verify` until its leading white space is removed. No format avoids that while every line is a receipt.
+**Cost:** One system call and at least one TCP segment per receipt. A selection with a list's first two receipts has the bytes of a truncated list, so it
+fails `verify` until its leading white space is removed. No format avoids that while every line is a receipt.
+
+**A regression:** An independent model tester of this fix found that the first receipt of each bulk response failed alone, as did files in which a later response or
+a source without markers completed a list. A receipt must prove its entry to anyone, and a list that a proxy truncates after exactly one receipt has the same bytes,
+so that one truncation passes again. The verifier now follows every open list to the end of the file. The advice to continue after the last line was wrong for `/entries`,
+whose leaves need their page's checkpoint.
 
 **Tests:** `an_unread_response_times_out_and_ends_within_a_document`, and in `python/tests/gateway/test_http.py` `test_no_prefix_of_a_list_verifies` and
 `test_a_truncated_list_verifies_only_with_its_rest`.

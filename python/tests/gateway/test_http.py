@@ -136,7 +136,9 @@ def test_no_prefix_of_a_list_verifies(gateway: Gateway, stream_id: int, route: s
     text = response.body if route == "append" else gateway.send_request("GET", paths[route]).body
     line_ends = [index for index, byte in enumerate(text) if byte == ord("\n")]
     for length in [end + offset for end in line_ends[:-1] for offset in (0, 1)]:
-        assert gateway.send_request("POST", "/verify", text[:length]).status == 422
+        is_single_receipt = route != "entries" and length <= line_ends[0] + 1
+        expected_status = 200 if is_single_receipt else 422
+        assert gateway.send_request("POST", "/verify", text[:length]).status == expected_status
     assert gateway.send_request("POST", "/verify", text).status == 200
 
 
@@ -145,13 +147,20 @@ def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_i
         return gateway.send_request("GET", f"/streams/{stream_id}/entries?{query}").body
 
     complete = gateway.put_entries(stream_id, 0, b"a\nb\nc\nd\n").body
-    truncated = b"".join(complete.splitlines(keepends=True)[:2])
+    lines = complete.splitlines(keepends=True)
+    truncated = b"".join(lines[:2])
+    unmarked = complete.lstrip().replace(b" \t }", b"}")
     for text, expected_status in [
         (truncated + fetch_list("from_sequence=2"), 200),
         (truncated + complete, 200),
         (truncated + fetch_list("from_sequence=3"), 422),
         (truncated + fetch_list("count=1"), 422),
         (complete + truncated, 422),
+        (unmarked + truncated, 422),
+        (truncated + truncated + lines[2], 422),
+        (truncated + fetch_list("from_sequence=3") + complete, 200),
+        (truncated + unmarked, 200),
+        (lines[0] + lines[2], 200),
         # The format of earlier releases.
         (truncated.lstrip(), 200),
     ]:

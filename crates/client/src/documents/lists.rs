@@ -23,66 +23,96 @@ type ListKey = Option<(MemberId, StreamId)>;
 #[derive(Clone, Copy)]
 struct OpenList {
     line_number: u64,
-    /// The sequence number or position that follows those seen so far.
-    next_index: u64,
-    /// The same since the last start marker. A list that ends below `next_index` completes no earlier one.
-    current_index: u64,
+    /// False while no receipt has continued the first, which is then a selected receipt and no list.
+    is_confirmed: bool,
+}
+
+/// The lists with one [`ListKey`] that have started and not ended. An index is a sequence number or a position.
+#[derive(Clone, Default)]
+struct ListGroup {
+    /// By the index that continues the list.
+    lists: BTreeMap<u64, OpenList>,
+    /// The index that continues the previous line.
+    next_index: Option<u64>,
+    /// Whether the previous line is of a source that writes no markers.
+    is_unmarked: bool,
+}
+
+impl ListGroup {
+    fn record_index(&mut self, index: u64, started: Option<OpenList>) {
+        let mut list = self.lists.remove(&index).map(|it| OpenList { is_confirmed: true, ..it });
+        if let Some(started) = started {
+            let previous_index =
+                self.next_index.filter(|it| self.lists.get(it).is_some_and(|it| !it.is_confirmed));
+            previous_index.and_then(|it| self.lists.remove(&it));
+            list = list.or(Some(started));
+        } else if self.is_unmarked && self.next_index == Some(index) {
+            // That source has repeated the end of `list`, and supplies the rest.
+            list = None;
+        } else if list.is_none() {
+            // Concurrent appends to one stream can leave gaps in a list.
+            list = self.next_index.filter(|it| *it < index).and_then(|it| self.lists.remove(&it));
+        }
+        let next_index = index.saturating_add(1);
+        (self.next_index, self.is_unmarked) = (Some(next_index), list.is_none());
+        if let Some(list) = list {
+            self.lists.entry(next_index).or_insert(list).is_confirmed |= list.is_confirmed;
+        }
+    }
 }
 
 /// The lists of one file that have started and not ended.
 #[derive(Clone, Default)]
-pub(super) struct OpenLists(BTreeMap<ListKey, OpenList>);
+pub(super) struct OpenLists(BTreeMap<ListKey, ListGroup>);
 
 impl OpenLists {
-    /// Returns the verdict on an earlier list, if `line` starts one that neither repeats nor continues it.
-    pub fn record_line(
-        &mut self,
-        line: &Line,
-        checked: &anyhow::Result<Checked>,
-    ) -> Option<Verdict> {
+    pub fn record_line(&mut self, line: &Line, checked: &anyhow::Result<Checked>) {
         let (key, index) = match checked {
             Ok(Checked::Leaf { position, .. }) => (None, Some(position.0)),
             Ok(Checked::Certified { claim: TreeClaim::Range { .. }, .. }) => (None, None),
             Ok(Checked::Certified {
                 claim: TreeClaim::Inclusion { entry: Some(it), .. }, ..
             }) => (Some((it.member_id, it.stream_id)), Some(it.sequence)),
-            Ok(_) => return None,
+            Ok(_) => return,
             // The file is invalid already, and this line may have ended a list.
-            Err(_) => {
-                self.0.clear();
-                return None;
-            }
+            Err(_) => return self.0.clear(),
         };
         let content = line.content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line.content);
-        let mut interrupted = None;
-        if content.starts_with(LIST_START_MARKER) {
-            let started = OpenList { line_number: line.number, next_index: 0, current_index: 0 };
-            let open = self.0.entry(key).or_insert(started);
-            if open.line_number != line.number && index > Some(open.next_index) {
-                interrupted = Some(std::mem::replace(open, started));
-            }
-            open.current_index = 0;
+        let started = (content.starts_with(LIST_START_MARKER))
+            .then_some(OpenList { line_number: line.number, is_confirmed: key.is_none() });
+        let group = self.0.entry(key).or_default();
+        match index {
+            Some(index) => group.record_index(index, started),
+            None if started.is_some() => group.next_index = None,
+            None => {}
         }
-        let open = self.0.get_mut(&key)?;
-        open.current_index = index.map_or(open.current_index, |index| index.saturating_add(1));
-        open.next_index = open.next_index.max(open.current_index);
-        if trim_line(content).ends_with(LIST_END_MARKER) && open.current_index == open.next_index {
+        if trim_line(content).ends_with(LIST_END_MARKER) {
+            group.next_index.and_then(|next_index| group.lists.remove(&next_index));
+        }
+        if group.lists.is_empty() {
             self.0.remove(&key);
         }
-        interrupted.map(build_verdict)
     }
 
     /// Call it at the end of the file.
     pub fn take_verdicts(&mut self) -> impl Iterator<Item = Verdict> + use<> {
-        std::mem::take(&mut self.0).into_values().map(build_verdict)
+        std::mem::take(&mut self.0).into_iter().flat_map(|(key, group)| {
+            let lists = group.lists.into_iter().filter(|(_, list)| list.is_confirmed);
+            lists.map(move |(next_index, list)| build_verdict(key, next_index, list.line_number))
+        })
     }
 }
 
 /// Counts no document, because the list's lines have verdicts of their own.
-fn build_verdict(OpenList { line_number, next_index, .. }: OpenList) -> Verdict {
+fn build_verdict(key: ListKey, next_index: u64, line_number: u64) -> Verdict {
+    // A response without a line has no marker, so the request must repeat a receipt.
+    let remedy = match key {
+        Some(_) => format!("request it from sequence {} on", next_index - 1),
+        None => "remove any leaves after its last `checkpoint` line, and request the rest".into(),
+    };
     let error = anyhow!(
-        "the list that starts on this line is incomplete: request the rest from {next_index} on. If \
-         you selected or reordered its lines yourself, remove the white space that starts this line"
+        "the list that starts on this line is incomplete: {remedy}. If you selected or reordered its \
+         lines yourself, remove the white space that starts this line"
     );
     Verdict { line_number, document_count: 0, result: Err(error), fact: None }
 }

@@ -128,11 +128,10 @@ impl FileVerifier {
     /// Verifies a result of [`read_document_group`], and adds the epochs that it proves to `epochs`.
     pub fn verify_group(&mut self, epochs: &mut EpochChain, group: &[Line]) -> Vec<Verdict> {
         let results = check_documents(epochs, group);
-        let record_line = |(line, result)| self.open_lists.as_mut()?.record_line(line, result);
-        let incomplete_lists = Vec::from_iter(group.iter().zip(&results).filter_map(record_line));
-        let mut verdicts = self.record_results(group.iter().map(|line| line.number).zip(results));
-        verdicts.extend(incomplete_lists);
-        verdicts
+        if let Some(lists) = &mut self.open_lists {
+            group.iter().zip(&results).for_each(|(line, result)| lists.record_line(line, result));
+        }
+        self.record_results(group.iter().map(|line| line.number).zip(results))
     }
 
     /// Call it at the end of the file. Returns the verdict on leaves that no checkpoint follows.
