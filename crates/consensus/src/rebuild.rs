@@ -22,6 +22,7 @@ use nuvale_execution::{
 use nuvale_types::{
     Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
     ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, NodeId, RecoveryPlan,
+    VerifiedCertificate,
 };
 
 pub use self::error::RebuildError;
@@ -84,6 +85,26 @@ impl RebuiltChain {
     /// effect on the chain.
     pub fn add_standby_node(&mut self, node_id: NodeId, state: &CommittedState) {
         self.committed_heights.insert(node_id, state.get_epoch_and_height());
+    }
+
+    /// Whether a plan from this chain voids the block that `certificate` commits, which shows that
+    /// too many survivors are faulty. False for an epoch after this chain's, which the plan does not
+    /// end, and for a block below the reported headers, which only a fork can have replaced.
+    pub fn is_certificate_voided(&self, certificate: &VerifiedCertificate) -> bool {
+        let (epoch, block) = (certificate.header.epoch, certificate.committed_block());
+        if epoch > self.state.committee().epoch() || certificate.header.is_recovery() {
+            return false;
+        }
+        let top = self.epochs().find_last_proposed_block(epoch).unwrap_or(self.get_tip());
+        // C2: the blocks after a configuration record add no leaf, so an epoch may end at any of them.
+        let is_sealed =
+            epoch < self.state.committee().epoch() || self.find_pending_record().is_some();
+        if is_sealed && block.checkpoint == top.checkpoint {
+            return false;
+        }
+        block.height > top.height
+            || (self.reported.iter_ancestors(top))
+                .any(|(height, digest)| height == block.height && digest != block.digest)
     }
 
     /// The epochs up to the one that the recovery ends.

@@ -61,6 +61,7 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         (chain.epochs().current().clone(), chain.get_certified_size());
     let (next, is_started) =
         select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
+    survivors.check_certificates(&chain)?;
     let (committee, plan) = (chain.epochs().current(), chain.build_plan(next.clone()));
     let survivor_count = survivors.reports.len();
     print_progress(format_args!(
@@ -142,6 +143,26 @@ impl<'path> Survivors<'path> {
             RebuildError::TooFewSurvivors { actual: 0, required }
         );
         Ok(survivors)
+    }
+
+    /// C6: a certificate proves a commit, whether or not its report counts as a survivor's.
+    fn check_certificates(&self, chain: &RebuiltChain) -> anyhow::Result<()> {
+        let voter_states = self.reports.iter().map(|(node_id, report)| (node_id, &report.state));
+        for (node_id, state) in voter_states.chain(&self.standby_states) {
+            if let Some(voided) = state.certificate().filter(|it| chain.is_certificate_voided(it)) {
+                bail!(
+                    "the report {:?} certifies {} entries at height {} of epoch {}, and the rebuilt \
+                     chain lacks that block, so too many survivors have incomplete logs; do not leave \
+                     that report out: start node {node_id} and the survivors so that they catch up, \
+                     stop them, and export all reports again",
+                    self.paths[node_id],
+                    voided.checkpoint().size,
+                    voided.committed_block().height,
+                    voided.header.epoch,
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Counts the reports of the voters of `next`, the epoch that a pending change starts.

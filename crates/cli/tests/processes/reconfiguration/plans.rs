@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use nuvale_testkit::local_cluster::copy_directory;
 use nuvale_types::NodeId;
 use serde_json::Value;
 
-use super::disaster::{format_export, format_removals};
+use super::disaster::{format_export, format_removals, install_plan};
 use super::retirement::read_record;
 use crate::support::{TIMEOUT, TestCluster, get_numbers, wait_until};
 
@@ -146,6 +147,56 @@ async fn standby_nodes_end_the_epoch_with_the_blocks_of_the_plan() {
     cluster.start_and_wait().await;
     receipts.extend(cluster.append_lines(0, "after the recovery").await);
     assert_eq!(get_numbers(&receipts, "position"), [1, 3]);
+    cluster.verify_from_genesis(&receipts).await;
+    let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
+    cluster.run_as_operator(audit).await;
+}
+
+/// Node 0 returns to an earlier copy of its log and counter, which its export cannot detect.
+#[tokio::test]
+async fn a_plan_keeps_an_entry_that_only_a_standby_node_certifies() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_nodes(&[0, 1].map(NodeId)).await.unwrap();
+    let (node_path, copy_path) = (cluster.resolve_path("nodes/0"), cluster.resolve_path("copy"));
+    copy_directory(&node_path, &copy_path).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    let mut receipts = cluster.append_lines(0, "not on node 1").await;
+    let position = get_numbers(&receipts, "position")[0];
+    let wait_for_entry = async |cluster: &TestCluster, node_count: usize| {
+        wait_until("the running nodes have the entry", async || {
+            let reports = cluster.get_operator_client().get_status().await;
+            let statuses = reports.iter().flat_map(|it| &it.status);
+            statuses.filter(|it| it.committed_size > position).count() == node_count
+        })
+        .await;
+    };
+    wait_for_entry(&cluster, 4).await;
+    cluster.stop_nodes(&[0, 2, 3, 4].map(NodeId)).await.unwrap();
+    fs::remove_dir_all(&node_path).unwrap();
+    fs::rename(&copy_path, &node_path).unwrap();
+
+    let node_ids = [0, 1, 4].map(NodeId);
+    let export_reports = async |cluster: &TestCluster| {
+        for node_id in node_ids {
+            fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
+            cluster.run_as_operator(&format_export(node_id)).await;
+        }
+    };
+    export_reports(&cluster).await;
+    let reports = node_ids.map(|node_id| format!("{node_id}.report"));
+    let edits = cluster.generate_nodes(&[5]).await + " --replace 2=4 --replace 3=5";
+    let plan = format!("recovery plan --output plan.json {edits} {}", reports.join(" "));
+    cluster.invoke_as_operator(&plan).expect_error(1, "the report \"4.report\" certifies").await;
+
+    node_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
+    wait_for_entry(&cluster, 3).await;
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    export_reports(&cluster).await;
+    install_plan(&cluster, &reports, &edits).await;
+    cluster.start_and_wait().await;
+    receipts.extend(cluster.append_lines(0, "after the recovery").await);
     cluster.verify_from_genesis(&receipts).await;
     let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
     cluster.run_as_operator(audit).await;
