@@ -18,8 +18,8 @@ already shows a lost vote. The empty file `log.trailer` says that the rule holds
 | An end record in each write | A torn write destroys it too |
 | The preallocator syncs the new length | Without direct I/O, its sync could consume the error of the appender's write |
 
-**What no fix reaches.** A segment whose last writes are zeroed, or that is replaced with an earlier copy, has exactly the bytes that an earlier crash leaves. Only a second durable write per vote, to
-another file, tells them apart. The counter is that write, and `--ignore-counter` is for a node that has lost it. The rule also does not cover a crash of release 0.4.0 or earlier.
+**What remains.** A segment whose last writes are zeroed, or that is replaced with an earlier copy, has exactly the bytes that an earlier crash leaves. [`log.end` shows that](bug-zeroed-tail-hid-hours-of-records.md) for all but
+the last second. For that second, only a second durable write per vote, to another file, tells them apart. The counter is that write, and `--ignore-counter` is for a node that has lost it. The rule also does not cover a crash of release 0.4.0 or earlier.
 
 **Cost.** One `fdatasync` in the log's thread per preallocation, which covers at least 256 KiB or about 0.15 s of appends, and two per segment. On a file system without `fallocate`, one for each write that enters a new page.
 Not measured.

@@ -1,14 +1,22 @@
-//! Records how far the log was durable at the last start, clean stop or 1,024th segment. Without that, a
-//! log that has lost its last records looks like a shorter, intact one.
+//! Records how far the log was durable: at each start, clean stop and 1,024th segment, and once a second
+//! while it grows. Without that, a log that has lost its last records looks like a shorter, intact one.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use crossbeam_channel::RecvTimeoutError;
 
-use super::{LogId, LogOffset, SegmentDirectory};
+use super::{Log, LogId, LogOffset, SegmentDirectory};
 use crate::tiers::Tiers;
+use crate::worker::Worker;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "log.end";
 const END_MAGIC: [u8; 8] = *b"NUVALEND";
+/// Bounds the appends whose loss after a crash only the counter shows.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordedEnd {
@@ -33,4 +41,25 @@ pub(crate) fn write_end_file(
     }
     let bytes = file::encode_envelope(END_MAGIC, &end);
     file::write_atomically(&segments.tiers.get_path(FILE_NAME), &bytes)
+}
+
+/// Updates the file in its own thread, so that no vote waits for it. An idle log causes no write.
+pub(super) fn start_end_recorder(log: Arc<Log>) -> Result<Worker<Infallible>, StorageError> {
+    let (mut recorded_end, mut has_failed) = (log.get_durable_end(), false);
+    Worker::spawn("log-end", crossbeam_channel::bounded(0), move |shutdown| {
+        while shutdown.recv_timeout(UPDATE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let end = log.get_durable_end();
+            if end == recorded_end {
+                continue;
+            }
+            // After a failure the file has an earlier end, which is still true.
+            let result = log.record_durable_end();
+            match &result {
+                Ok(()) => recorded_end = end,
+                Err(error) if !has_failed => tracing::warn!(%error, "cannot update {FILE_NAME}"),
+                Err(_) => {}
+            }
+            has_failed = result.is_err();
+        }
+    })
 }

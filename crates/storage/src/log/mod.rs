@@ -49,6 +49,8 @@ pub(crate) struct Log {
     appender: Mutex<Appender>,
     durable_end: Mutex<LogOffset>,
     durable_end_changed: Condvar,
+    /// Orders the writes of `log.end`, which share a temporary file.
+    end_file_lock: Mutex<()>,
     is_read_only: bool,
     _directory_lock: Arc<DirectoryLock>,
 }
@@ -76,6 +78,7 @@ impl Log {
             open_segments,
             durable_end: Mutex::new(end),
             durable_end_changed: Condvar::new(),
+            end_file_lock: Mutex::new(()),
             is_read_only,
             _directory_lock: directory_lock,
         })
@@ -175,6 +178,11 @@ impl Log {
         }
         self.appender.lock().relink_segment()?;
         // Without the file, the next start knows as much as after a crash.
-        ignore_full_disk(write_end_file(&self.segments, self.get_durable_end()))
+        ignore_full_disk(self.record_durable_end())
+    }
+
+    fn record_durable_end(&self) -> Result<(), StorageError> {
+        let _guard = self.end_file_lock.lock();
+        write_end_file(&self.segments, self.get_durable_end())
     }
 }

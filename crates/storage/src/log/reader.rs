@@ -83,7 +83,7 @@ impl LogReader {
         Ok(0..end.max(self.segments.tiers.get_archived_files().get_segment_end()))
     }
 
-    /// How far the log was durable at its node's last start or clean stop, if the copy has that file.
+    /// How far the log was durable when its node last wrote `log.end`, if the copy has that file.
     pub fn find_recorded_end(&self) -> Result<Option<LogOffset>, StorageError> {
         if !self.segments.tiers.has_data_directory() {
             return Ok(None);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use nuvale_execution::LogRecord;
 
+use super::end_file::start_end_recorder;
 use super::preallocator::Preallocator;
 use super::segment::PROBED_SEGMENT_COUNT;
-use super::{Extent, Log, LogOffset, RecordContent, write_end_file};
+use super::{Extent, Log, LogOffset, RecordContent};
 use crate::space::ignore_full_disk;
 use crate::worker::Worker;
 use crate::{StorageError, StorageOptions};
@@ -30,12 +31,14 @@ impl LogWriter {
         mut on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
     ) -> Result<Self, StorageError> {
         let preallocator = Preallocator::start(log.open_segments.clone(), options)?;
+        let end_recorder = start_end_recorder(log.clone())?;
         let thread_log = log.clone();
         let worker = Worker::spawn("log-write", crossbeam_channel::unbounded(), move |appends| {
             let result = write_appends(&thread_log, &appends, preallocator, &mut on_durable);
             if let Err(error) = result {
                 on_durable(Err(error));
             }
+            drop(end_recorder);
         })?;
         Ok(Self { end: log.get_durable_end(), log, segment_bytes: options.segment_bytes, worker })
     }
@@ -119,7 +122,7 @@ fn write_appends(
         log.set_durable_end(end);
         on_durable(Ok(record_count));
         if end.segment / PROBED_SEGMENT_COUNT > previous_end.segment / PROBED_SEGMENT_COUNT {
-            ignore_full_disk(write_end_file(&log.segments, end))?;
+            ignore_full_disk(log.record_durable_end())?;
         }
         preallocator.handle_write(end, written_bytes);
     }

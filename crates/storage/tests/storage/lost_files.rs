@@ -199,6 +199,42 @@ fn truncation_after_a_crash_is_visible_at_every_record() {
     assert!(node.storage.ledger.get_log_end().segment > 0);
 }
 
+/// Each copy is that of a crash, because the node still runs. No snapshot covers the lost records.
+#[test]
+fn zeroed_or_older_last_segment_is_visible_after_a_crash() {
+    let (history, running) = (History::with_blocks(6), tempdir().unwrap());
+    let options = StorageOptions {
+        segment_bytes: 1 << 20,
+        snapshot_interval_bytes: u64::MAX,
+        ..build_options()
+    };
+    let export_options = StorageOptions { refuses_lost_records: true, ..options.clone() };
+    let open_for_export = |path: &Path| {
+        nuvale_storage::open(path, build_genesis(), export_options.clone(), drop).map(drop)
+    };
+    let mut node = TestNode::open(running.path(), options);
+    for commits in history.commits.chunks(3) {
+        let older_bytes = fs::read(get_segment_path(running.path(), 0)).unwrap();
+        let start = node.storage.ledger.get_log_end();
+        node.commit(commits);
+        let end = node.storage.ledger.get_log_end();
+        wait_until("log.end has the durable end", || {
+            let reader = nuvale_storage::LogReader::open(running.path()).unwrap();
+            reader.find_recorded_end().unwrap() == Some(end)
+        });
+        open_for_export(copy_directory(running.path()).path()).unwrap();
+
+        let mut zeroed_bytes = fs::read(get_segment_path(running.path(), 0)).unwrap();
+        zeroed_bytes[start.byte as usize..].fill(0);
+        for bytes in [zeroed_bytes, older_bytes] {
+            let crashed = copy_directory(running.path());
+            fs::write(get_segment_path(crashed.path(), 0), bytes).unwrap();
+            let result = open_for_export(crashed.path());
+            assert!(matches!(result, Err(StorageError::LostRecords(_))), "{result:?}");
+        }
+    }
+}
+
 #[test]
 fn log_of_an_earlier_release_needs_no_trailer() {
     let (history, directory) = (History::with_blocks(3), tempdir().unwrap());
