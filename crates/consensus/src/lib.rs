@@ -45,7 +45,9 @@ pub use join::{
 };
 pub use message::{Acknowledgement, Envelope, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
-pub use rebuild::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
+pub use rebuild::{
+    CarriedBlocks, MisdatedBlock, RebuildError, RebuiltChain, get_min_survivor_count,
+};
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};
 pub use settings::{HeightWindows, Settings, SettingsOverrides, VoteRouting};

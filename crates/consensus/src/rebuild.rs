@@ -8,6 +8,7 @@
 //! A survivor controls every field of its report. Only its epoch proofs, its certificate and the
 //! Merkle frontier that the certificate covers are verified when the report is decoded.
 
+mod block_times;
 mod certified;
 mod error;
 mod reported_blocks;
@@ -25,8 +26,10 @@ use nuvale_types::{
     VerifiedCertificate,
 };
 
+pub use self::block_times::MisdatedBlock;
 pub use self::error::RebuildError;
 use self::reported_blocks::ReportedBlocks;
+use self::uncertified::HoldersByDigest;
 
 /// Each survivor's report. Its `uncommitted_blocks` may also list the last committed blocks.
 type Survivors = BTreeMap<NodeId, Recovered>;
@@ -38,6 +41,7 @@ pub struct RebuiltChain {
     state: CommittedState,
     /// The rest of the chain, highest first.
     uncertified: Vec<Arc<ExecutedBlock>>,
+    holders: HoldersByDigest,
     reported: ReportedBlocks,
     committed_heights: BTreeMap<NodeId, (Epoch, Height)>,
 }
@@ -68,7 +72,7 @@ impl RebuiltChain {
     pub fn new(survivors: &Survivors) -> Result<Self, RebuildError> {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
-        let uncertified = uncertified::select_chain(&state, survivors, &reported)?;
+        let (uncertified, holders) = uncertified::select_chain(&state, survivors, &reported)?;
         // A true snapshot is of a committed block, which some survivor holds as one of its voters.
         certified::check_snapshots(survivors, |snapshot| {
             snapshot.get_epoch_and_height() <= state.get_epoch_and_height()
@@ -78,7 +82,7 @@ impl RebuiltChain {
             (node_id, (state.committee().epoch(), state.tip().height))
         };
         let committed_heights = survivors.iter().map(get_height).collect();
-        Ok(Self { state, uncertified, reported, committed_heights })
+        Ok(Self { state, uncertified, holders, reported, committed_heights })
     }
 
     /// Makes [`Self::list_carried_blocks`] serve a standby node like a survivor. Its `state` has no

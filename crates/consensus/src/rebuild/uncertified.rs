@@ -36,16 +36,20 @@ struct BlockTree<'report> {
     blocks: BTreeMap<Digest, HeldBlock>,
 }
 
+/// The survivors that report each block or a descendant.
+pub(super) type HoldersByDigest = BTreeMap<Digest, BTreeSet<NodeId>>;
+
 /// Returns the selected blocks, highest first.
 pub(super) fn select_chain(
     state: &CommittedState,
     survivors: &Survivors,
     reported: &ReportedBlocks,
-) -> Result<Vec<Arc<ExecutedBlock>>, RebuildError> {
+) -> Result<(Vec<Arc<ExecutedBlock>>, HoldersByDigest), RebuildError> {
     let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
     let tip = tree.select_tip(survivors)?;
-    Ok(tree.iter_chain(tip).map(|block| block.executed.clone()).collect())
+    let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
+    Ok((chain, tree.blocks.into_iter().map(|(digest, block)| (digest, block.holders)).collect()))
 }
 
 impl BlockTree<'_> {

@@ -1,5 +1,6 @@
 //! C5 and C6: which chain a disaster recovery keeps, and who accepts its proof.
 
+mod block_times;
 mod certificates;
 mod exhaustive;
 mod false_reports;

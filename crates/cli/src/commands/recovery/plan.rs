@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
@@ -33,6 +34,9 @@ pub struct PlanArguments {
     /// Plan although no remaining node holds some positions, whose entries then stay unreadable
     #[arg(long)]
     accept_lost_history: bool,
+    /// Keep uncertified blocks that are dated ahead or before their parents, if the nodes' clocks were wrong
+    #[arg(long)]
+    accept_misdated_blocks: bool,
     /// State that nobody has a receipt or proof of epoch N or later, if a pending change starts N with too few survivors
     #[arg(long, value_name = "N")]
     confirm_empty_epoch: Option<u64>,
@@ -59,6 +63,9 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
     let (reported_committee, certified_size) =
         (chain.epochs().current().clone(), chain.get_certified_size());
+    if !arguments.accept_misdated_blocks {
+        survivors.check_block_times(&chain)?;
+    }
     let (next, is_started) =
         select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
     survivors.check_certificates(&chain)?;
@@ -163,6 +170,23 @@ impl<'path> Survivors<'path> {
             }
         }
         Ok(())
+    }
+
+    /// Advises leaving out the reports of a misdated block only if all of them may be false.
+    fn check_block_times(&self, chain: &RebuiltChain) -> anyhow::Result<()> {
+        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let Err(misdated) = chain.check_block_times(time_ms) else { return Ok(()) };
+        let paths = Vec::from_iter(misdated.holder_ids.iter().map(|node_id| self.paths[node_id]));
+        let other_count = self.reports.len() - paths.len();
+        let remedy = match other_count >= get_min_survivor_count(chain.epochs().current()) {
+            true => "leave out those reports, and treat their nodes as compromised",
+            false => "too many survivors are faulty: add other reports, and leave out those",
+        };
+        bail!(
+            "{misdated}; the reports {paths:?} hold it. Check this machine's clock first. If more than \
+             max_faulty nodes had wrong clocks, the block may have committed, so pass \
+             --accept-misdated-blocks. Otherwise {remedy}"
+        )
     }
 
     /// Counts the reports of the voters of `next`, the epoch that a pending change starts.
