@@ -11,7 +11,7 @@ two gateways omitted the member's append 10 s after the first had acknowledged i
 highest of a quorum after the [read barrier](bug-stale-first-sequence.md). Gateways therefore need neither shared files nor
 `min_size`.
 
-No fix reaches a pinned client. It sees only its node's bytes, and those are equal in two runs that need different answers. An old
+A pinned client could demand a new block for each read, at the cost of seconds and a correct clock. Without that, it sees only its node's bytes, and those are equal in two runs that need different answers. An old
 prefix is what an honest node sends while the ledger is idle. A bare hash of the member's own entry is what an honest node sends
 for another member's, because the hash is salted and names no owner. The client can tell them apart only for appends that it
 remembers, and it cannot know those of another machine. [The rest](bug-pinned-node-hides-own-entry.md) is fixed.

@@ -42,6 +42,27 @@ impl Client {
         }
     }
 
+    /// The newest known entry of each stream, for [`Client::record_own_entry`] after a restart. The highest
+    /// checkpoint after the call includes them. Empty unless the client is pinned.
+    pub fn list_own_entries(&self) -> Vec<(StreamKey, EntryLocation)> {
+        let Some(member_id) = self.find_pinned_member() else { return Vec::new() };
+        let streams = self.0.known_entries.lock();
+        let entries = streams.iter().filter_map(|(&stream_id, known)| {
+            Some((StreamKey { member_id, stream_id }, known.newest?))
+        });
+        entries.collect()
+    }
+
+    /// A length that `stream` has at the highest checkpoint after the call.
+    pub(crate) fn get_known_length(&self, stream: StreamKey) -> u64 {
+        if self.find_pinned_member() != Some(stream.member_id) {
+            return 0;
+        }
+        let streams = self.0.known_entries.lock();
+        let newest = streams.get(&stream.stream_id).and_then(|known| known.newest);
+        newest.map_or(0, |newest| newest.sequence.saturating_add(1))
+    }
+
     fn find_pinned_member(&self) -> Option<MemberId> {
         match self.0.options.pinned_node.and_then(|_| self.find_role()) {
             Some(ClientRole::Member(member_id)) => Some(member_id),

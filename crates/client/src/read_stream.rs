@@ -126,10 +126,17 @@ impl Node {
         mut self,
         member_id: MemberId,
     ) -> Result<BTreeSet<StreamId>, NodeError> {
+        let own_entries = self.client.list_own_entries();
         let freshness = Some(self.build_freshness(&self.client.get_trusted_checkpoint(), 0));
         let request = proto::ListStreamsRequest { freshness, member_id: member_id.0 };
         let stream_ids = self.send_list_streams(request).await?.stream_ids;
-        Ok(stream_ids.into_iter().map(StreamId).collect())
+        let stream_ids = BTreeSet::from_iter(stream_ids.into_iter().map(StreamId));
+        for (StreamKey { member_id: owner_id, stream_id }, _) in own_entries {
+            if owner_id == member_id && !stream_ids.contains(&stream_id) {
+                return Err(NodeError::from_violation(format!("it omits stream {stream_id}")));
+            }
+        }
+        Ok(stream_ids)
     }
 
     /// Every entry of the result is proved. That there are no later ones is not.
@@ -154,7 +161,16 @@ impl Node {
             StreamQuery::Range { from_sequence, max_count } => (Some(from_sequence), max_count),
             StreamQuery::LastEntry => (None, 1),
         };
+        // In this order, the node must have every known entry.
+        let known_length = self.client.get_known_length(stream);
         let known = self.client.get_trusted_checkpoint();
+        let check_length = |length: u64| match length < known_length {
+            true => Err(NodeError::from_violation(format!(
+                "it ends stream {} at length {length}, expected at least {known_length}",
+                stream.stream_id
+            ))),
+            false => Ok(()),
+        };
         let request = proto::ReadStreamRequest {
             freshness: Some(self.build_freshness(&known, min_size)),
             member_id: stream.member_id.0,
@@ -168,6 +184,7 @@ impl Node {
         };
         let response = self.send_read_stream(request).await?;
         if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
+            check_length(head.next_sequence)?;
             let last_leaf_hash = decode(&head.last_leaf_hash)?;
             return Ok((
                 vec![],
@@ -198,6 +215,11 @@ impl Node {
                 .all(|[previous, next]| previous.get_next_head().next_sequence == next.sequence);
         if !is_requested_range {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
+        }
+        match (from_sequence, entries.last()) {
+            (None, last) => check_length(last.map_or(0, |it| it.get_next_head().next_sequence))?,
+            (Some(from_sequence), None) if max_count > 0 => check_length(from_sequence)?,
+            _ => {}
         }
         if let Some(last) = entries.last() {
             self.client.record_own_entry(stream, last.get_location());

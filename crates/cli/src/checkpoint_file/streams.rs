@@ -1,4 +1,4 @@
-//! The newest entry that a command has appended to each stream, which a pinned node must not hide (P3).
+//! The newest entry that a command or a pinned gateway has appended to each stream, which a pinned node must not hide (P3).
 //!
 //! Each is an empty file named `entry-MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock.
 
@@ -37,15 +37,37 @@ impl CheckpointFile {
 
     /// A saved checkpoint must include the entry.
     pub fn save_own_entry(&self, stream: StreamKey, location: EntryLocation) -> anyhow::Result<()> {
+        self.write_own_entry(stream, location, None)?;
+        self.sync_own_entries()
+    }
+
+    pub fn sync_own_entries(&self) -> anyhow::Result<()> {
+        let directory = self.get_stream_directory();
+        match File::open(&directory).and_then(|file| file.sync_all()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot sync {directory:?}")),
+        }
+    }
+
+    /// Does not wait for the disk. `previous` is an earlier entry of `stream` that may have a file.
+    pub fn write_own_entry(
+        &self,
+        stream: StreamKey,
+        location: EntryLocation,
+        previous: Option<EntryLocation>,
+    ) -> anyhow::Result<()> {
         let (directory, path) =
             (self.get_stream_directory(), self.get_entry_file(stream, location));
+        if previous.is_some_and(|it| fs::rename(self.get_entry_file(stream, it), &path).is_ok()) {
+            return Ok(());
+        }
         let create_file = || -> io::Result<()> {
             if !directory.try_exists()? {
                 create_directory(&directory)?;
             }
             match File::create_new(&path) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-                _ => File::open(&directory)?.sync_all(),
+                _ => Ok(()),
             }
         };
         create_file().with_context(|| format!("cannot create {path:?}"))?;

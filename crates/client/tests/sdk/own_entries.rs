@@ -91,3 +91,25 @@ async fn a_pinned_node_cannot_hide_the_newest_entry_of_another_process() {
     let result = read_own_positions(&client, 0, LEDGER_SIZE).await;
     assert!(is_verification_failure(&result), "known issue: the read omits an entry: {result:?}");
 }
+
+#[tokio::test]
+async fn a_pinned_node_cannot_omit_an_acknowledged_entry_from_reads_by_stream() {
+    let mock = MockCluster::start().await;
+    let client = build_pinned_client(&mock, Duration::from_secs(2));
+    let writer = client.open_stream_on_pinned_node(STREAM.stream_id, StreamOptions::default());
+    writer.await.unwrap().append("entry".into()).await.unwrap();
+    assert!(client.get_receipt(STREAM.stream_id, 1).await.unwrap().is_none());
+
+    mock.set_behavior(0, Behavior::HideStreams);
+    let mut reader = client.list_receipts(STREAM, 0, Default::default());
+    let (receipt, page) =
+        tokio::join!(client.get_receipt(STREAM.stream_id, 0), reader.next_page(9));
+    // It lists only other streams.
+    mock.set_behavior(0, Behavior::Corrupt);
+    let stream_ids = client.list_streams(STREAM.member_id).await;
+    let errors = [receipt.err(), page.err(), stream_ids.err()];
+    let is_refused = errors
+        .each_ref()
+        .map(|it| it.clone().is_some_and(|error| is_verification_failure(&Err(error))));
+    assert_eq!(is_refused, [true; 3], "{errors:?}");
+}

@@ -1,16 +1,18 @@
 //! Saves the highest checkpoint, so that reads include every acknowledged append also after a restart
 //! of the gateway (P3). A response waits for a write, but not for the disk.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use nuvale_client::Client;
+use nuvale_client::{Client, EntryLocation};
 use nuvale_gateway::SaveCheckpoint;
+use nuvale_types::StreamKey;
 use parking_lot::Mutex;
 
-use crate::checkpoint_file::RecentFile;
+use crate::checkpoint_file::{CheckpointFile, RecentFile};
 use crate::session::Session;
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +20,9 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 pub struct CheckpointSaver {
     client: Client,
     file: Mutex<RecentFile>,
+    checkpoint_file: CheckpointFile,
+    /// Of a pinned gateway: the newest entry of each stream that it has written.
+    written_entries: Mutex<BTreeMap<StreamKey, EntryLocation>>,
     /// Why the last sync failed.
     sync_error: Arc<Mutex<Option<String>>>,
 }
@@ -31,24 +36,44 @@ impl CheckpointSaver {
         session.checkpoint_file.advance(&highest, &unlinked, &client.cluster().get_epochs())?;
         let file = Mutex::new(session.checkpoint_file.open_recent_file()?);
         let sync_error = Arc::new(Mutex::new(None));
-        Ok((Self { client, file, sync_error: sync_error.clone() }, async move {
-            loop {
-                tokio::time::sleep(SYNC_INTERVAL).await;
-                let loaded = session.record_concurrent_checkpoint();
-                let error = session.save_checkpoint().await.and(loaded).err();
-                let message = error.map(|error| format!("{error:#}"));
-                *sync_error.lock() = message.inspect(|message| tracing::error!("{message}"));
-            }
-        }))
+        let (checkpoint_file, written_entries) =
+            (session.checkpoint_file.clone(), Mutex::default());
+        Ok((
+            Self { client, file, checkpoint_file, written_entries, sync_error: sync_error.clone() },
+            async move {
+                loop {
+                    tokio::time::sleep(SYNC_INTERVAL).await;
+                    let loaded = session.record_concurrent_checkpoint();
+                    let mut saved = session.save_checkpoint().await;
+                    if !session.client.list_own_entries().is_empty() {
+                        saved = saved.and_then(|()| session.checkpoint_file.sync_own_entries());
+                    }
+                    let error = saved.and(loaded).err();
+                    let message = error.map(|error| format!("{error:#}"));
+                    *sync_error.lock() = message.inspect(|message| tracing::error!("{message}"));
+                }
+            },
+        ))
     }
 }
 
 impl SaveCheckpoint for CheckpointSaver {
     fn save_checkpoint(&self) -> anyhow::Result<()> {
+        // In this order, the certificate includes the entries.
+        let own_entries = self.client.list_own_entries();
         let Some(certificate) = self.client.get_trusted_checkpoint().certificate else {
             return Ok(());
         };
-        self.file.lock().save_certificate(&certificate, &self.client.cluster().get_epochs())
+        self.file.lock().save_certificate(&certificate, &self.client.cluster().get_epochs())?;
+        for (stream, location) in own_entries {
+            let mut written_entries = self.written_entries.lock();
+            let previous = written_entries.get(&stream).copied();
+            if previous < Some(location) {
+                self.checkpoint_file.write_own_entry(stream, location, previous)?;
+                written_entries.insert(stream, location);
+            }
+        }
+        Ok(())
     }
 
     fn check_durability(&self) -> anyhow::Result<()> {
