@@ -153,6 +153,12 @@ impl ConnectionPool {
         is_complete
     }
 
+    /// A gRPC connection can outlive the node's read channel.
+    pub fn may_be_connected(&self, node_id: NodeId) -> bool {
+        let has_channel = self.read_channels.lock().contains_key(&node_id);
+        has_channel || self.connections.lock().contains_key(&node_id)
+    }
+
     pub fn list_read_channel_nodes(&self) -> Vec<NodeId> {
         self.read_channels.lock().keys().copied().collect()
     }

@@ -97,7 +97,7 @@ impl Client {
         node_id: NodeId,
         attempt: impl Fn(Node) -> Attempt,
     ) -> Result<T, Error> {
-        let was_connected = self.0.connections.list_read_channel_nodes().contains(&node_id);
+        let was_connected = self.0.connections.may_be_connected(node_id);
         let ask_on_new_connection = async {
             tokio::time::sleep(RECONNECT_DELAY.min(self.0.options.timeout / 2)).await;
             if self.is_receiving_from(node_id) {
