@@ -174,6 +174,8 @@ pub async fn run_node(
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
     let joins = wiring.start_join(joiner, min_snapshot_size, history, deferred_replays);
+    let fail_after_panic = |name| Err(anyhow::anyhow!("the {name} thread panicked"));
+    wiring.outcomes.push(nuvale_storage::wait_for_worker_panic().map(fail_after_panic).boxed());
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
     wiring.start_api(listeners.clients, listeners.limits, intake)?;
     let mut shutdown = tokio::spawn(shutdown.map(move |()| events.send_input(Input::Shutdown)));

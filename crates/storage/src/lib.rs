@@ -55,7 +55,7 @@ pub use replay_progress::ReplayProgress;
 pub use space::{DiskSpace, DiskUsage};
 pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;
-pub use worker::lower_thread_priority;
+pub use worker::{lower_thread_priority, wait_for_worker_panic};
 
 /// The version of every file in a data directory.
 pub const STORAGE_VERSION: u32 = 1;

@@ -1,11 +1,21 @@
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
+use tokio::sync::SetOnce;
 
 use crate::StorageError;
 
 /// As for the threads that serve reads, so that appends get the processors first.
 const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
+
+static PANICKED_WORKER_NAME: SetOnce<&str> = SetOnce::const_new();
+
+/// Returns the name of the first storage thread of this process that has panicked. Nothing restarts
+/// that thread, so the process must end.
+pub async fn wait_for_worker_panic() -> &'static str {
+    PANICKED_WORKER_NAME.wait().await
+}
 
 /// Relative to the main thread. A failure only leaves the priority as it is.
 pub fn lower_thread_priority() {
@@ -25,11 +35,16 @@ pub(crate) struct Worker<T> {
 
 impl<T: Send + 'static> Worker<T> {
     pub fn spawn(
-        name: &str,
+        name: &'static str,
         (sender, receiver): (Sender<T>, Receiver<T>),
         run: impl FnOnce(Receiver<T>) + Send + 'static,
     ) -> Result<Self, StorageError> {
-        let thread = thread::Builder::new().name(name.into()).spawn(move || run(receiver));
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(|| run(receiver))) {
+                PANICKED_WORKER_NAME.set(name).ok();
+                resume_unwind(payload);
+            }
+        });
         let thread = thread.map_err(StorageError::ThreadSpawn)?;
         Ok(Self { sender, _thread: JoinOnDrop(Some(thread)) })
     }
@@ -41,5 +56,20 @@ impl Drop for JoinOnDrop {
     fn drop(&mut self) {
         let has_panicked = self.0.take().is_some_and(|thread| thread.join().is_err());
         assert!(!has_panicked || thread::panicking(), "a storage thread panicked");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_is_reported_before_its_worker_is_dropped() {
+        let worker = Worker::<()>::spawn("faulty", crossbeam_channel::bounded(0), |_| panic!());
+        let name = tokio::time::timeout(Duration::from_secs(60), wait_for_worker_panic()).await;
+        assert_eq!(name.unwrap(), "faulty");
+        catch_unwind(AssertUnwindSafe(|| drop(worker))).unwrap_err();
     }
 }
