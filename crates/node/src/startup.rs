@@ -71,7 +71,7 @@ const MAX_VOTER_WRITE_AGE_MS: u32 = 5000;
 /// What the process should do after [`run_node`].
 pub enum NodeExit {
     Stop,
-    /// The node has adopted a snapshot (J3), missed epochs (C10) or rebuilt an index, which take effect
+    /// The node has adopted a snapshot (J3, J6), missed epochs (C10) or rebuilt an index, which take effect
     /// at its next start.
     Restart,
 }
@@ -388,6 +388,10 @@ impl Wiring {
         } else if !history.is_empty() {
             let backfill = Backfill {
                 client: history_client,
+                ledger: self.ledger.clone(),
+                data_directory: self.options.data_directory.clone(),
+                events: self.events.clone(),
+                needs_restart: self.needs_restart.clone(),
                 bytes_per_second: self.settings.join.history_bytes_per_second.get(),
                 fetched_bytes: self.metrics.history_fetched_bytes.clone(),
             };

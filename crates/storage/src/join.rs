@@ -15,13 +15,13 @@ use std::thread;
 
 use crossbeam_channel::Receiver;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, SnapshotId};
-use nuvale_types::Committee;
+use nuvale_types::{Committee, Epoch, Height};
 
 pub use deferred_replay::{DeferrableParts, DeferredReplay};
 use deferred_replay::{remove_placeholders, replay_or_defer};
 pub use snapshot_file::install_join_snapshot;
-use snapshot_file::load_join_snapshots;
 pub(crate) use snapshot_file::{encode_snapshot_file, list_snapshot_paths};
+use snapshot_file::{load_join_snapshots, write_join_snapshot};
 
 use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::layout::LogPart;
@@ -59,13 +59,23 @@ pub(crate) fn open_stores(
         return open_stores(data_directory, lock, genesis, options, on_durable);
     }
     let (mut history, mut writers) = (None, Vec::new());
-    for (replayed, (_, snapshot)) in stores.into_iter().zip(snapshots) {
+    let mut part = LogPart::First;
+    for (replayed, (next_part, snapshot)) in stores.into_iter().zip(snapshots) {
         let (sender, durable_counts) = crossbeam_channel::unbounded();
         let send_count = move |count| drop(sender.send(count));
         let store = replayed.start_threads(lock.clone(), history, send_count)?;
         let target = snapshot.state().compute_snapshot_id();
         history = Some(History { ledger: store.ledger.clone(), snapshot });
-        writers.push(HistoryWriter { store, target, durable_counts, record_count: 0 });
+        let record_count = 0;
+        writers.push(HistoryWriter {
+            store,
+            part,
+            next_part,
+            target,
+            durable_counts,
+            record_count,
+        });
+        part = next_part;
     }
     let store = last_store.start_threads(lock, history, on_durable)?;
     Ok((store, writers, deferred.into_iter().flatten().collect()))
@@ -145,6 +155,9 @@ fn remove_joined_part(data_directory: &Path, part: LogPart) -> Result<(), Storag
 /// Extends one part of the history. Dropping it stops that part's scrubber and archiver.
 pub struct HistoryWriter {
     store: Store,
+    part: LogPart,
+    /// The part that continues `target`.
+    next_part: LogPart,
     target: SnapshotId,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
@@ -164,6 +177,28 @@ impl HistoryWriter {
     /// Whether the part ended below its target when the directory was opened.
     pub fn has_gap(&self) -> bool {
         self.recovered().state.get_epoch_and_height() < (self.target.epoch, self.target.height)
+    }
+
+    /// Whether the target is from [`HistoryWriter::insert_part`], so that no quorum has attested it.
+    pub fn is_target_inserted(&self) -> bool {
+        matches!(self.next_part, LogPart::Inserted { .. })
+    }
+
+    /// Of the part's last committed block.
+    pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
+        self.store.ledger_writer.get_epoch_and_height()
+    }
+
+    /// J6: makes the next [`crate::open`] add a part that continues `snapshot`, which must lie between
+    /// this part's last block and its target.
+    pub fn insert_part(
+        &self,
+        data_directory: &Path,
+        snapshot: &JoinSnapshot,
+    ) -> Result<(), StorageError> {
+        let (epoch, height) = snapshot.state().get_epoch_and_height();
+        let part = LogPart::Inserted { join_number: self.part.get_join_number(), epoch, height };
+        write_join_snapshot(data_directory, part, snapshot)
     }
 
     /// Seals the last segment of the complete history, so that an archive gets every block.

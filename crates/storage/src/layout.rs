@@ -1,9 +1,12 @@
 //! Where the files of a log's parts are. All primary data is in `log/`, whose segment names sort
 //! in the order of their blocks, so that a copy of that one directory omits nothing.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+use nuvale_types::{Epoch, Height};
 
 use crate::error::IoContext;
 use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
@@ -12,12 +15,31 @@ use crate::{StorageError, file};
 const JOINED_NAME: &str = "joined";
 
 /// Each part has its own segment numbers, index and archive manifest. Parts sort like their blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LogPart {
     /// Starts at genesis. It is the whole log unless the node has joined from a snapshot.
     First,
     /// The blocks after the snapshot of the join with this number, from 1.
     Joined(u32),
+    /// J6: the history after lost blocks, from a snapshot of the block at `epoch` and `height`. It
+    /// follows the part with `join_number`, which is 0 for the first.
+    Inserted { join_number: u32, epoch: Epoch, height: Height },
+}
+
+impl Ord for LogPart {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_key = |part: &Self| match *part {
+            Self::Inserted { join_number, epoch, height } => (join_number, Some((epoch, height))),
+            _ => (part.get_join_number(), None),
+        };
+        get_key(self).cmp(&get_key(other))
+    }
+}
+
+impl PartialOrd for LogPart {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl LogPart {
@@ -40,17 +62,39 @@ impl LogPart {
         Ok(parts)
     }
 
+    pub fn get_join_number(self) -> u32 {
+        match self {
+            Self::First => 0,
+            Self::Joined(join_number) | Self::Inserted { join_number, .. } => join_number,
+        }
+    }
+
     pub fn get_successor(self) -> Self {
-        Self::Joined(if let Self::Joined(number) = self { number + 1 } else { 1 })
+        Self::Joined(self.get_join_number() + 1)
     }
 
     /// The names of the first join have no number.
     fn format_number(self) -> String {
-        if let Self::Joined(number @ 2..) = self { format!("{number:06}") } else { String::new() }
+        match self {
+            Self::Joined(number @ 2..) => format!("{number:06}"),
+            Self::Inserted { join_number, epoch, height } => {
+                format!("{join_number:06}e{}h{}", epoch.0, height.0)
+            }
+            _ => String::new(),
+        }
     }
 
     fn parse_number(text: &str) -> Option<Self> {
-        let part = Self::Joined(if text.is_empty() { 1 } else { text.parse().ok()? });
+        let part = match text.split(['e', 'h']).collect::<Vec<_>>()[..] {
+            [""] => Self::Joined(1),
+            [number] => Self::Joined(number.parse().ok()?),
+            [number, epoch, height] => Self::Inserted {
+                join_number: number.parse().ok()?,
+                epoch: Epoch(epoch.parse().ok()?),
+                height: Height(height.parse().ok()?),
+            },
+            _ => return None,
+        };
         (part.format_number() == text).then_some(part)
     }
 

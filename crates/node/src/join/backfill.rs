@@ -1,64 +1,187 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use nuvale_consensus::{HistoryFetcher, JoinReply};
-use nuvale_storage::HistoryWriter;
+use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply};
+use nuvale_storage::{HistoryWriter, Ledger};
+use nuvale_types::{Epoch, NodeId};
 use prometheus_client::metrics::counter::Counter;
 
+use super::lost_blocks::SnapshotSearch;
 use super::service::{JoinClient, ReceivedReply};
+use crate::events::EventSender;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// A part that gains no commit for this long no longer delays the later parts.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// J6: the interval between searches starts at `STALL_TIMEOUT`, and doubles up to this.
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+/// J6: bounds the restarts that a faulty peer can cause.
+const MAX_INSERTED_PARTS: usize = 8;
 
 pub struct Backfill {
     pub client: JoinClient,
+    pub ledger: Arc<Ledger>,
+    pub data_directory: PathBuf,
+    pub events: EventSender,
+    pub needs_restart: Arc<AtomicBool>,
     pub bytes_per_second: u64,
     pub fetched_bytes: Counter,
+}
+
+/// The transfer of one part of the history.
+struct PartFetch<'writer> {
+    writer: &'writer mut HistoryWriter,
+    fetcher: HistoryFetcher,
+    progressed_at: Instant,
+}
+
+impl PartFetch<'_> {
+    fn is_stalled(&self) -> bool {
+        self.progressed_at.elapsed() >= STALL_TIMEOUT
+    }
 }
 
 impl Backfill {
     /// Returns only with an error, because `writers` keep the history's scrubbers and archivers running.
     pub fn run(self, mut writers: Vec<HistoryWriter>) -> anyhow::Result<()> {
         nuvale_storage::lower_thread_priority();
-        writers.iter_mut().try_for_each(|writer| self.fetch_history(writer))?;
-        let size = writers.last().map(|writer| writer.target().size);
-        tracing::info!(size, "the history is complete, and confirms the snapshot");
+        self.fetch_history(&mut writers)?;
+        if let Some(status) = self.ledger.find_history_status().filter(|it| it.is_complete) {
+            let size = status.snapshot_size;
+            tracing::info!(size, "the history is complete, and confirms the snapshot");
+        }
         drop(self);
         loop {
             thread::park();
         }
     }
 
-    fn fetch_history(&self, writer: &mut HistoryWriter) -> anyhow::Result<()> {
-        let (client, mut fetcher) =
-            (&self.client, HistoryFetcher::new(writer.recovered(), writer.target()));
-        if !fetcher.is_complete() {
-            tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
+    /// Fetches the parts oldest first. A stalled one continues beside the next.
+    fn fetch_history(&self, writers: &mut [HistoryWriter]) -> anyhow::Result<()> {
+        let inserted_count = writers.iter().filter(|it| it.is_target_inserted()).count();
+        let (mut waiting, mut fetches) = (writers.iter_mut(), Vec::new());
+        let (mut search_interval, mut next_search_time) = (STALL_TIMEOUT, Instant::now());
+        loop {
+            if fetches.iter().all(PartFetch::is_stalled) {
+                if let Some(writer) = waiting.next() {
+                    fetches.extend(start_fetch(writer)?);
+                    continue;
+                }
+                if fetches.is_empty() {
+                    return Ok(());
+                }
+                if inserted_count < MAX_INSERTED_PARTS && Instant::now() >= next_search_time {
+                    if self.insert_part(&fetches, search_interval)? {
+                        self.needs_restart.store(true, Ordering::SeqCst);
+                        self.events.send_input(Input::Shutdown);
+                        return Ok(());
+                    }
+                    next_search_time = Instant::now() + search_interval;
+                    search_interval = MAX_SEARCH_INTERVAL.min(2 * search_interval);
+                }
+            }
+            self.send_requests(&mut fetches);
+            if let Some(ReceivedReply { sender, reply, .. }) = self.client.wait_for_reply()
+                && let JoinReply::History { epoch, page } = reply
+            {
+                // A fetcher ignores a page that it has not requested.
+                let pages = std::iter::repeat_n(page, fetches.len());
+                for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
+                    if self.store_page(&mut fetch, sender, epoch, page)? {
+                        fetches.push(fetch);
+                    }
+                }
+            }
         }
-        while !fetcher.is_complete() {
-            while !writer.has_space() {
+    }
+
+    fn send_requests(&self, fetches: &mut [PartFetch<'_>]) {
+        let client = &self.client;
+        let active_count = fetches.iter().filter(|it| !it.is_stalled()).count().max(1);
+        let bytes_per_second = Some(self.bytes_per_second.div_ceil(active_count as u64));
+        for fetch in fetches {
+            while !fetch.writer.has_space() {
                 tracing::warn!(
                     "the disk has no space for more history: grow it, or name an archive"
                 );
                 thread::sleep(SPACE_POLL_INTERVAL);
+                fetch.progressed_at = Instant::now();
             }
             let (now, peers) = (client.clock.read_time(), client.peers.list_connected());
-            for (peer, request) in fetcher.poll_requests(now, &peers, Some(self.bytes_per_second)) {
+            for (peer, request) in fetch.fetcher.poll_requests(now, &peers, bytes_per_second) {
                 client.send_request(peer, request);
             }
-            if let Some(ReceivedReply { sender, reply, .. }) = client.wait_for_reply()
-                && let JoinReply::History { epoch, page } = reply
-            {
-                let commits = fetcher.handle_page(client.clock.read_time(), sender, epoch, page)?;
-                writer.append_commits(&commits)?;
-                for executed in commits.iter().flat_map(|commit| &commit.blocks) {
-                    let block = &executed.full_block;
-                    let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
-                    self.fetched_bytes.inc_by(bytes as u64);
-                }
-            }
         }
-        Ok(writer.seal()?)
     }
+
+    /// Returns whether `fetch` continues.
+    fn store_page(
+        &self,
+        fetch: &mut PartFetch<'_>,
+        sender: NodeId,
+        epoch: Epoch,
+        page: BlockPage,
+    ) -> anyhow::Result<bool> {
+        let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
+        // J6: one faulty peer may have sent that snapshot, and must not stop this node.
+        if result.is_err() && fetch.writer.is_target_inserted() {
+            tracing::error!(
+                "the history does not give the snapshot that a peer has sent after lost blocks, so \
+                 this copy stays incomplete: empty the data directory"
+            );
+            return Ok(false);
+        }
+        let commits = result?;
+        fetch.writer.append_commits(&commits)?;
+        for executed in commits.iter().flat_map(|commit| &commit.blocks) {
+            let block = &executed.full_block;
+            let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
+            self.fetched_bytes.inc_by(bytes as u64);
+            fetch.progressed_at = Instant::now();
+        }
+        if fetch.fetcher.is_complete() {
+            fetch.writer.seal()?;
+        }
+        Ok(!fetch.fetcher.is_complete())
+    }
+
+    /// J6: returns whether it has added a part after one of the `stalled` ones.
+    fn insert_part(&self, stalled: &[PartFetch<'_>], timeout: Duration) -> anyhow::Result<bool> {
+        let (epochs, bytes_per_second) = (self.ledger.get_epochs(), self.bytes_per_second);
+        let search =
+            SnapshotSearch { client: &self.client, epochs: &epochs, bytes_per_second, timeout };
+        for PartFetch { writer, .. } in stalled {
+            let last_block = writer.get_epoch_and_height();
+            let Some(snapshot) = search.find_snapshot(last_block, writer.target()) else {
+                continue;
+            };
+            match writer.insert_part(&self.data_directory, &snapshot) {
+                Err(error) if error.is_out_of_space() => return Ok(false),
+                result => result?,
+            }
+            let size = snapshot.state().frontier().size();
+            tracing::info!(
+                size,
+                "restarting to fetch the history after blocks that no peer serves"
+            );
+            return Ok(true);
+        }
+        Ok(false)
+    }
+}
+
+/// Returns `None` if the part is complete.
+fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_>>> {
+    let fetcher = HistoryFetcher::new(writer.recovered(), writer.target());
+    if fetcher.is_complete() {
+        writer.seal()?;
+        return Ok(None);
+    }
+    tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
+    Ok(Some(PartFetch { writer, fetcher, progressed_at: Instant::now() }))
 }

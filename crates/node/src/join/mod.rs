@@ -1,9 +1,10 @@
 //! Joining from a snapshot (J1 to J4): `service` answers peers, the `join` thread runs `adoption`, and
-//! the `history` thread runs `backfill`.
+//! the `history` thread runs `backfill` and `lost_blocks`.
 
 mod adoption;
 mod backfill;
 mod deferred_replay;
+mod lost_blocks;
 mod service;
 
 use nuvale_consensus::{Joiner, Timestamp, may_join};

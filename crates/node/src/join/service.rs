@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use nuvale_consensus::{JoinReply, JoinRequest, SnapshotProvider, SnapshotRecorder};
+use nuvale_consensus::{
+    JoinReply, JoinRequest, SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest,
+};
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
 use nuvale_storage::Ledger;
@@ -14,6 +16,7 @@ use nuvale_types::{NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::lost_blocks::{STORED_SNAPSHOTS_DIGEST, read_snapshot_page};
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
@@ -143,8 +146,14 @@ impl JoinHandler for Arc<JoinService> {
                 let service = self.clone();
                 tokio::task::spawn_blocking(move || {
                     let (mut provider, now) = (service.provider.lock(), service.clock.read_time());
-                    let reply =
-                        provider.handle_request(now, peer, request, || service.recorder.lock());
+                    let reply = match request {
+                        SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, request } => {
+                            read_snapshot_page(&service.stored_blocks.ledger, request)
+                        }
+                        _ => {
+                            provider.handle_request(now, peer, request, || service.recorder.lock())
+                        }
+                    };
                     drop((provider, permit));
                     send_reply(&service.peers, peer, &JoinReply::Snapshot(reply));
                 });
@@ -155,8 +164,11 @@ impl JoinHandler for Arc<JoinService> {
     fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
+            JoinReply::Snapshot(SnapshotReply::Page {
+                digest: STORED_SNAPSHOTS_DIGEST, ..
+            })
+            | JoinReply::History { .. } => &self.history_replies,
             JoinReply::Snapshot(_) => &self.snapshot_replies,
-            JoinReply::History { .. } => &self.history_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
             // This fails once the node has nothing more to fetch.

@@ -32,7 +32,7 @@ pub(crate) fn encode_snapshot_file(snapshot: &JoinSnapshot) -> Vec<u8> {
     file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode())
 }
 
-fn write_join_snapshot(
+pub(super) fn write_join_snapshot(
     data_directory: &Path,
     part: LogPart,
     snapshot: &JoinSnapshot,

@@ -35,6 +35,12 @@ impl Ledger {
         self.history.as_ref().map(History::get_status)
     }
 
+    /// The snapshots that the previous part of the log does not reach, newest first.
+    pub fn iter_snapshots_after_gaps(&self) -> impl Iterator<Item = &JoinSnapshot> {
+        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
+        histories.filter(|history| history.has_gap()).map(|history| &history.snapshot)
+    }
+
     /// This store, and then each earlier one.
     pub(super) fn iter_stores(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |store| Some(&store.history.as_ref()?.ledger))
@@ -89,10 +95,12 @@ impl History {
         let earlier = self.ledger.find_history_status();
         let missing_entry_count =
             self.count_gap_entries() + earlier.map_or(0, |it| it.missing_entry_count);
-        let end = self.ledger.index.read().get_epoch_and_height();
-        let is_complete =
-            end >= self.state().get_epoch_and_height() && earlier.is_none_or(|it| it.is_complete);
+        let is_complete = !self.has_gap() && earlier.is_none_or(|it| it.is_complete);
         HistoryStatus { snapshot_size: self.get_size(), missing_entry_count, is_complete }
+    }
+
+    fn has_gap(&self) -> bool {
+        self.ledger.index.read().get_epoch_and_height() < self.state().get_epoch_and_height()
     }
 
     /// Between the previous part and the snapshot.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, bounded};
 use nuvale_execution::{Commit, CommittedState};
+use nuvale_types::{Epoch, Height};
 use parking_lot::Mutex;
 
 use super::Ledger;
@@ -104,6 +105,10 @@ impl LedgerWriter {
         self.replay_cost += estimate_replay_cost(commit);
         self.request_flush(is_flush_due);
         Ok(())
+    }
+
+    pub(crate) fn get_epoch_and_height(&self) -> (Epoch, Height) {
+        self.state.get_epoch_and_height()
     }
 
     /// Writes a snapshot whose replay starts at `log_end`, for a log that gets no more blocks.

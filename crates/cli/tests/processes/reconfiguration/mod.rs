@@ -7,6 +7,7 @@ mod epoch_file;
 mod false_reports;
 mod identities;
 mod join;
+pub mod lost_history;
 mod lost_state;
 mod nodes;
 mod operators;

@@ -1,0 +1,32 @@
+# The history after lost blocks was never copied
+
+**Found by** an independent model tester of the operators' tools.
+
+**Symptom.** After `recovery plan --accept-lost-history`, the intact entries between the lost blocks and the recovery stayed on the survivors that had them. No new node
+fetched them, so they were lost with those disks.
+
+**Cause.** A part of the history is fetched by executing its blocks in order, which needs the state before each. A new node had a state only at genesis and at its own
+snapshot. The parts were also fetched strictly in turn, so one stalled part blocked all later ones.
+
+**Fix.** J6. A survivor with a gap has the snapshot from which it joined, and that is a state after the gap. A stalled node fetches it, confirms it by executing the blocks up to its own
+snapshot, and adds a part to its log. A stalled part no longer delays later parts. The request is a page of the snapshot with digest zero, so earlier releases refuse it
+and keep the connection.
+
+**Rejected.**
+- Attestation by `f + 1` nodes, because one survivor may be the only holder.
+- Storing the blocks during the verification, because a faulty peer's snapshot would then have to be removed from the disk and the archive.
+- Naming the snapshot in the plan, because a node that joins in a later epoch does not use the plan.
+
+**Cost.** Those blocks are transferred twice, and each node restarts once. New nodes may do that at the same time, which pauses appends as a restart does.
+Earlier releases ignore the added part. Two stalled parts can buffer a transfer each.
+
+**What remains.**
+1. *A gap that ends at no join snapshot*, as when a block is damaged on every survivor, or their archives are destroyed. The holder would have to derive the state at its first
+   readable block from its tables: the frontier from the tree, and the heads from the submissions. J6 could then transfer that unchanged.
+2. *Blocks between two gaps.* No trusted snapshot confirms their stream heads.
+3. *Readiness, audits and selections by time.* All three need to know that the gap is final, and not merely unfetched. The plan would list the lost ranges of blocks, with the checkpoints
+   and times at both ends, under the operators' signatures, and the recovery proof would carry the list. A copy is then complete if it lacks only those ranges, the time index treats each as one
+   run and refuses only a range of times that overlaps it, and an audit resumes from the snapshot after it and reports the loss. That changes the recovery proof, which
+   every verifier decodes, so it needs a format version. It was not attempted.
+
+**Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, and for 3 the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.
