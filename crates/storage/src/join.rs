@@ -27,7 +27,7 @@ use crate::file_id::{INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::layout::LogPart;
 use crate::ledger::History;
 use crate::recovery::Recovery;
-use crate::store::{ReplayedStore, Store};
+use crate::store::{ReplayedStore, Store, StoreRole};
 use crate::{StorageError, StorageOptions, file};
 
 /// The history gets one part in this many of the archive's `max_local_bytes`.
@@ -59,11 +59,15 @@ pub(crate) fn open_stores(
         return open_stores(data_directory, lock, genesis, options, on_durable);
     }
     let (mut history, mut writers) = (None, Vec::new());
-    let mut part = LogPart::First;
+    let (mut part, history_count) = (LogPart::First, stores.len());
     for (replayed, (next_part, snapshot)) in stores.into_iter().zip(snapshots) {
         let (sender, durable_counts) = crossbeam_channel::unbounded();
         let send_count = move |count| drop(sender.send(count));
-        let store = replayed.start_threads(lock.clone(), history, send_count)?;
+        let role = match writers.len() + 1 == history_count {
+            true => StoreRole::LastHistory,
+            false => StoreRole::EarlierHistory,
+        };
+        let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
         let target = snapshot.state().compute_snapshot_id();
         history = Some(History { ledger: store.ledger.clone(), snapshot });
         let record_count = 0;
@@ -77,7 +81,7 @@ pub(crate) fn open_stores(
         });
         part = next_part;
     }
-    let store = last_store.start_threads(lock, history, on_durable)?;
+    let store = last_store.start_threads(lock, history, StoreRole::Current, on_durable)?;
     Ok((store, writers, deferred.into_iter().flatten().collect()))
 }
 
@@ -152,7 +156,8 @@ fn remove_joined_part(data_directory: &Path, part: LogPart) -> Result<(), Storag
     list_snapshot_paths(data_directory, part).iter().try_for_each(|path| file::remove_file(path))
 }
 
-/// Extends one part of the history. Dropping it stops that part's scrubber and archiver.
+/// Extends one part of the history. Dropping it stops that part's archiver, and dropping the last one
+/// stops the history's scrubber and repairer.
 pub struct HistoryWriter {
     store: Store,
     part: LogPart,
@@ -201,12 +206,14 @@ impl HistoryWriter {
         write_join_snapshot(data_directory, part, snapshot)
     }
 
-    /// Seals the last segment of the complete history, so that an archive gets every block.
+    /// Seals the last segment of the complete history, so that an archive gets every block, and ends the
+    /// threads that write the part.
     pub fn seal(&mut self) -> Result<(), StorageError> {
         let end = self.store.log.seal_segment();
         while self.store.ledger.get_log_end() < end {
             self.receive_durable_count()?;
         }
+        self.store.log.stop_threads();
         self.store.ledger_writer.release_segments(end);
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::{StorageError, file};
 const JOINED_NAME: &str = "joined";
 
 /// Each part has its own segment numbers, index and archive manifest. Parts sort like their blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum LogPart {
     /// Starts at genesis. It is the whole log unless the node has joined from a snapshot.
     First,

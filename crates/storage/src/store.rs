@@ -23,6 +23,16 @@ pub(crate) struct Store {
     pub ledger: Arc<Ledger>,
 }
 
+/// Decides which background threads a store has, so that their number does not grow with the joins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StoreRole {
+    /// Gets the node's appends, and has the time index of all parts.
+    Current,
+    /// Scrubs and repairs the whole history.
+    LastHistory,
+    EarlierHistory,
+}
+
 /// A store whose threads have not started.
 pub(crate) struct ReplayedStore {
     pub recovery: Recovery,
@@ -69,6 +79,7 @@ impl ReplayedStore {
         self,
         lock: Arc<DirectoryLock>,
         history: Option<History>,
+        role: StoreRole,
         on_durable: impl FnMut(Result<u64, StorageError>) + Send + 'static,
     ) -> Result<Store, StorageError> {
         let Self { mut recovery, segments, archive_writer, space, options } = self;
@@ -103,6 +114,7 @@ impl ReplayedStore {
                 state,
                 recovery.replay_cost,
                 archive_writer,
+                role,
                 &options,
             )?,
             ledger,

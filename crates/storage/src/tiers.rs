@@ -25,7 +25,7 @@ pub(crate) enum Tier<'tiers> {
 pub(crate) struct Tiers {
     /// Absent for a reader of an archive alone.
     data_directory: Option<PathBuf>,
-    part: LogPart,
+    pub part: LogPart,
     pub disk: Arc<Disk>,
     pub archive: Option<Arc<Archive>>,
     /// Whether another process may archive and evict files meanwhile.

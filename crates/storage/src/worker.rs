@@ -48,6 +48,11 @@ impl<T: Send + 'static> Worker<T> {
         let thread = thread.map_err(StorageError::ThreadSpawn)?;
         Ok(Self { sender, _thread: JoinOnDrop(Some(thread)) })
     }
+
+    /// Lets the thread end after its queued input, without waiting for it. Later sends fail.
+    pub fn close_channel(&mut self) {
+        self.sender = crossbeam_channel::bounded(0).0;
+    }
 }
 
 struct JoinOnDrop(Option<JoinHandle<()>>);

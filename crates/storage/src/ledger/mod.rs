@@ -58,6 +58,7 @@ pub use writer::LedgerWriter;
 use crate::evidence::EvidenceFiles;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles, TableId};
+use crate::layout::LogPart;
 use crate::log::{Log, LogOffset};
 use crate::snapshot::SnapshotBounds;
 use crate::tiers::Tiers;
@@ -67,6 +68,8 @@ use crate::{DiskSpace, StorageError};
 const CACHED_PAGE_COUNT: usize = 8_192;
 /// 5 MB of headers.
 const CACHED_HEADER_COUNT: usize = 16_384;
+
+type PageCache = Cache<(LogPart, TableId, u64), Arc<[u8]>>;
 
 /// The committed ledger. Reads may block on the disk, and never return damaged data.
 pub struct Ledger {
@@ -79,10 +82,10 @@ pub struct Ledger {
     /// Of the snapshot from which a restart would replay.
     snapshot_bounds: Mutex<SnapshotBounds>,
     durable_size: Mutex<DurableSize>,
-    /// Pages that were read and checked. A page never changes.
-    page_cache: Cache<(TableId, u64), Arc<[u8]>>,
+    /// Pages that were read and checked. A page never changes. All parts of the log share both caches.
+    page_cache: Arc<PageCache>,
     /// By epoch and height.
-    header_cache: Cache<(Epoch, u64), Header>,
+    header_cache: Arc<Cache<(Epoch, u64), Header>>,
     time_index: Mutex<TimeIndex>,
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
@@ -109,6 +112,12 @@ impl Ledger {
         max_queued_repairs: usize,
     ) -> Self {
         log.segments.tiers.archive.iter().for_each(|archive| archive.disable_read_retries());
+        let (page_cache, header_cache) = match &history {
+            Some(History { ledger, .. }) => {
+                (ledger.page_cache.clone(), ledger.header_cache.clone())
+            }
+            None => (Cache::new(CACHED_PAGE_COUNT).into(), Cache::new(CACHED_HEADER_COUNT).into()),
+        };
         Self {
             log,
             history,
@@ -116,8 +125,8 @@ impl Ledger {
             index: RwLock::new(index),
             files,
             snapshot_bounds: Mutex::new(snapshot_bounds),
-            page_cache: Cache::new(CACHED_PAGE_COUNT),
-            header_cache: Cache::new(CACHED_HEADER_COUNT),
+            page_cache,
+            header_cache,
             time_index: Mutex::default(),
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),

@@ -83,7 +83,8 @@ impl<'read> LedgerReader<'read> {
         let pages = rows.start / id.get_rows_per_page()..rows.end.div_ceil(id.get_rows_per_page());
         let mut decoded = Vec::with_capacity((rows.end - rows.start) as usize + recent_rows.len());
         for page in pages.clone() {
-            let Some(content) = self.ledger.page_cache.get(&(id, page)) else {
+            let Some(content) = self.ledger.page_cache.get(&(self.ledger.tiers().part, id, page))
+            else {
                 for (page, content) in (page..).zip(self.load_pages(id, page..pages.end)?) {
                     decoded.extend(id.decode_rows(page, &content, &rows));
                 }
@@ -104,7 +105,9 @@ impl<'read> LedgerReader<'read> {
             let content = content.ok_or_else(|| self.ledger.report_damaged_page(id, page))?;
             let content = Arc::<[u8]>::from(&content[..]);
             if is_cached {
-                self.ledger.page_cache.insert((id, page), content.clone());
+                self.ledger
+                    .page_cache
+                    .insert((self.ledger.tiers().part, id, page), content.clone());
             }
             Ok(content)
         };

@@ -20,14 +20,14 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 /// Bounds the work of the search for missing files, whatever the size of the ledger.
 const MAX_INSPECTED_FILES_PER_ROUND: usize = 1024;
 
-pub(super) fn start_repairer(ledger: Arc<Ledger>) -> Result<Worker<Infallible>, StorageError> {
+pub(super) fn start_repairer(stores: Vec<Arc<Ledger>>) -> Result<Worker<Infallible>, StorageError> {
     Worker::spawn("repair-files", crossbeam_channel::bounded(0), move |stop| {
         let stop = StopSignal(stop);
-        let mut repairer = Repairer::default();
+        let mut repairers: Vec<_> = stores.iter().map(|it| (Repairer::default(), it)).collect();
         while stop.sleep(POLL_INTERVAL).is_ok() {
-            repairer.run_round(&ledger, &stop);
+            repairers.iter_mut().for_each(|(repairer, store)| repairer.run_round(store, &stop));
         }
-        if let Err(error) = ledger.store_truncated_segments() {
+        for error in stores.iter().filter_map(|store| store.store_truncated_segments().err()) {
             tracing::error!(%error, "cannot list a truncated segment for the next start");
         }
     })

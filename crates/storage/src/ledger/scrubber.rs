@@ -33,16 +33,20 @@ fn compute_progress(pacer: &Pacer, total_bytes: u64) -> f64 {
     (pacer.total_bytes as f64 / total_bytes as f64).min(1.0)
 }
 
+/// For the archive of `ledger`, and the local files of `local_stores`.
 pub(super) fn start_scrubbers(
-    ledger: &Arc<Ledger>,
+    ledger: &Ledger,
+    local_stores: Vec<Arc<Ledger>>,
     options: &StorageOptions,
 ) -> Result<Vec<Worker<Infallible>>, StorageError> {
     let (rate, pause, mut workers) = (options.scrub_bytes_per_second, options.scrub_pause, vec![]);
-    if rate != Some(0) {
-        let ledger = ledger.clone();
+    if rate != Some(0) && !local_stores.is_empty() {
         workers.push(Worker::spawn("scrub", crossbeam_channel::bounded(0), move |stop| {
-            let scrubber = Scrubber { ledger: &ledger, stop: StopSignal(stop), pause };
-            while scrubber.run_pass(rate).is_ok() {}
+            let stop = StopSignal(stop);
+            while scrub_local_files(&local_stores, rate, &stop)
+                .and_then(|()| stop.sleep(pause))
+                .is_ok()
+            {}
         })?);
     }
     let rate = options.archive.as_ref().and_then(|archive| archive.scrub_bytes_per_second).or(rate);
@@ -112,40 +116,48 @@ fn scrub_archive(
     stop.sleep(pause)
 }
 
-/// Checks the data directory.
+/// Runs one pass over `stores`, from a random one. Fails only with [`Interruption::Stopped`].
+fn scrub_local_files(
+    stores: &[Arc<Ledger>],
+    bytes_per_second: Option<u64>,
+    stop: &StopSignal,
+) -> Result<(), Interruption> {
+    let (mut files, mut total_bytes) = (Vec::new(), 0);
+    for ledger in stores.iter().cycle().skip(rand::random_range(0..stores.len())).take(stores.len())
+    {
+        let scrubber = Scrubber { ledger };
+        scrubber.check_retained_files()?;
+        for file in scrubber.skip_failure(scrubber.list_files())?.unwrap_or_default() {
+            total_bytes += ledger.tiers().find_local_bytes(file).ok().flatten().unwrap_or(0);
+            files.push((ledger, file));
+        }
+    }
+    let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
+    let mut pacer = Pacer::new(rate, Instant::now());
+    // A node reports the sum of its stores' rates, and the lowest of their progress ratios.
+    stores[0].status.lock().scrub_bytes_per_second = rate;
+    for (ledger, file) in files.into_iter().filter(|(it, file)| !it.tiers().is_evicted(*file)) {
+        let result = ledger.check_file(file, &mut |bytes| {
+            let duration = pacer.record_read(bytes.len(), Instant::now());
+            ledger.status.lock().scrubbed_bytes_total += bytes.len() as u64;
+            let progress = compute_progress(&pacer, total_bytes);
+            stores.iter().for_each(|store| store.status.lock().scrub_progress = progress);
+            duration.map_or(Ok(()), |duration| stop.sleep(duration))
+        });
+        Scrubber { ledger }.skip_failure(result)?;
+    }
+    for mut status in stores.iter().map(|store| store.status.lock()) {
+        (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
+    }
+    Ok(())
+}
+
+/// Checks the local files of one store.
 struct Scrubber<'ledger> {
     ledger: &'ledger Ledger,
-    stop: StopSignal,
-    pause: Duration,
 }
 
 impl Scrubber<'_> {
-    /// Fails only with [`Interruption::Stopped`].
-    fn run_pass(&self, bytes_per_second: Option<u64>) -> Result<(), Interruption> {
-        let (ledger, tiers) = (self.ledger, self.ledger.tiers());
-        self.check_retained_files()?;
-        let files = self.skip_failure(self.list_files())?.unwrap_or_default();
-        let total_bytes = files.iter().filter_map(|file| tiers.find_local_bytes(*file).ok()?).sum();
-        let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, LOCAL_PASS_DAYS));
-        let mut pacer = Pacer::new(rate, Instant::now());
-        ledger.status.lock().scrub_bytes_per_second = rate;
-        for file in files.into_iter().filter(|file| !tiers.is_evicted(*file)) {
-            let result = ledger.check_file(file, &mut |bytes| {
-                let duration = pacer.record_read(bytes.len(), Instant::now());
-                let mut status = ledger.status.lock();
-                status.scrubbed_bytes_total += bytes.len() as u64;
-                status.scrub_progress = compute_progress(&pacer, total_bytes);
-                drop(status);
-                duration.map_or(Ok(()), |duration| self.stop.sleep(duration))
-            });
-            self.skip_failure(result)?;
-        }
-        let mut status = ledger.status.lock();
-        (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
-        drop(status);
-        self.stop.sleep(self.pause)
-    }
-
     /// Restores the evidence files and the copies of the join snapshot, whose content is in memory.
     fn check_retained_files(&self) -> Result<(), Interruption> {
         let check_file = |path: &Path, bytes: &[u8]| {

@@ -1,6 +1,7 @@
 //! Adds commits to the ledger, and writes index pages and snapshots in the background.
 
 use std::convert::Infallible;
+use std::iter::successors;
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, bounded};
@@ -17,12 +18,14 @@ use super::time_index::start_time_indexer;
 use crate::archive::ArchiveWriter;
 use crate::log::{Catalog, locate_batches};
 use crate::snapshot::{Snapshot, SnapshotWriter, estimate_replay_cost};
+use crate::store::StoreRole;
 use crate::worker::Worker;
 use crate::{Extent, LogOffset, StorageError, StorageOptions};
 
 /// Makes commits readable. Dropping it stops the ledger's background threads.
 pub struct LedgerWriter {
     ledger: Arc<Ledger>,
+    role: StoreRole,
     state: CommittedState,
     /// Of the commits since the last snapshot.
     replay_cost: u64,
@@ -34,9 +37,9 @@ pub struct LedgerWriter {
     flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
-    _repairer: Worker<Infallible>,
+    _repairer: Option<Worker<Infallible>>,
     _splitter: Option<Worker<Infallible>>,
-    _time_indexer: Worker<Infallible>,
+    _time_indexer: Option<Worker<Infallible>>,
     archiver: Option<Worker<Infallible>>,
     _archive_identifier: Option<Worker<Infallible>>,
 }
@@ -47,6 +50,7 @@ impl LedgerWriter {
         state: CommittedState,
         replay_cost: u64,
         archive_writer: Option<ArchiveWriter>,
+        role: StoreRole,
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
         let (error_sender, flusher_error) = bounded(1);
@@ -58,8 +62,16 @@ impl LedgerWriter {
             }
         })?;
         let replay_segment = ledger.snapshot_bounds.lock().replay_segment;
+        let checked_stores: Vec<_> = match role {
+            StoreRole::Current => vec![ledger.clone()],
+            StoreRole::LastHistory => successors(Some(ledger.clone()), |store| {
+                Some(store.history.as_ref()?.ledger.clone())
+            })
+            .collect(),
+            StoreRole::EarlierHistory => Vec::new(),
+        };
         let mut writer = Self {
-            _scrubbers: start_scrubbers(&ledger, options)?,
+            _scrubbers: start_scrubbers(&ledger, checked_stores.clone(), options)?,
             _archive_identifier: (ledger.tiers().archive.clone())
                 .filter(|_| archive_writer.is_none())
                 .map(|archive| {
@@ -69,9 +81,14 @@ impl LedgerWriter {
             archiver: archive_writer
                 .map(|writer| Archiver::start(ledger.clone(), writer, options))
                 .transpose()?,
-            _repairer: start_repairer(ledger.clone())?,
+            _repairer: (!checked_stores.is_empty())
+                .then(|| start_repairer(checked_stores))
+                .transpose()?,
             _splitter: start_splitter(ledger.clone()).transpose()?,
-            _time_indexer: start_time_indexer(ledger.clone())?,
+            _time_indexer: (role == StoreRole::Current)
+                .then(|| start_time_indexer(ledger.clone()))
+                .transpose()?,
+            role,
             replay_segment,
             ledger,
             state,
@@ -93,11 +110,12 @@ impl LedgerWriter {
         }
         self.state.apply_commit(commit);
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
-        self.retain_batches(commit, &extents);
-        commit
-            .blocks
-            .iter()
-            .for_each(|block| self.ledger.record_header(&block.full_block.block.header));
+        if self.role == StoreRole::Current {
+            self.retain_batches(commit, &extents);
+            for block in &commit.blocks {
+                self.ledger.record_header(&block.full_block.block.header);
+            }
+        }
         let mut index = self.ledger.index.write();
         index.apply_commit(commit, &extents, &self.state);
         let is_flush_due = index.is_flush_due();
@@ -117,6 +135,7 @@ impl LedgerWriter {
         self.ledger.index.write().committed_end = log_end;
         *self.next_snapshot.lock() = Some(self.capture_snapshot());
         self.request_flush(true);
+        self.flusher.close_channel();
     }
 
     fn retain_batches(&self, commit: &Commit, extents: &[Extent]) {

@@ -73,6 +73,11 @@ impl LogWriter {
         self.end
     }
 
+    /// For a log that gets no more appends.
+    pub(crate) fn stop_threads(&mut self) {
+        self.worker.close_channel();
+    }
+
     fn assign_extent(&mut self, content: RecordContent, append: &mut Append) {
         let extent = Extent { offset: self.end, length: content.get_length() as u32 };
         if let RecordContent::Record(record) = &content {
