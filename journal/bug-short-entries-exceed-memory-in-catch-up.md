@@ -15,4 +15,16 @@
 **Test.** `the_buffer_counts_the_leaf_hashes_of_short_entries` in `crates/consensus/src/transfer/blocks.rs`.
 
 **Measured** with the tester's script, on release builds and a heavily loaded machine. The peak of the paused node was 1,190 and 859 MiB in release 0.4.0, and 803 and 797 MiB with the fix. In one more run with the
-fix, while other tests loaded the disk, all seven nodes reached 1,255 to 1,601 MiB. That run is unexplained. The guess is that other queues, which also count encoded bytes, filled behind the slow disk.
+fix, while other tests loaded the disk, all seven nodes reached 1,255 to 1,601 MiB.
+
+## On a slow disk
+
+Reading found two more queues that fill only behind a slow disk, and on every node.
+
+- The log's backlog counted 64 MiB of encoded blocks, which with their leaf hashes are 470 MiB. It now counts the hashes.
+- Index pages that await their write had no limit. An entry of 1 byte is 5 bytes in the log and 38 in the index, so a disk that keeps up with the log can fall behind on the index without bound.
+  A commit now waits while 128 MiB are unwritten, unless the disk is full.
+
+**Cost.** A node whose table writes stall for 3.5 million entries stops committing until they continue.
+
+**Tests.** `the_backlog_counts_the_leaf_hashes_of_short_entries`, and `commits_wait_for_the_writes_of_their_index_pages`, which simulates the slow disk.

@@ -26,6 +26,12 @@ impl FullBlock {
         Self { id: header.compute_id(), block, batches: vec![Arc::new(batch)] }
     }
 
+    /// The memory of the decoded entries' leaf hashes, which is several times that of short entries.
+    pub fn get_leaf_hash_bytes(&self) -> usize {
+        let submissions = self.batches.iter().flat_map(|batch| batch.submissions());
+        submissions.map(|submission| size_of_val(submission.leaf_hashes())).sum()
+    }
+
     pub fn get_batch_bytes(&self) -> usize {
         self.batches.iter().map(|batch| batch.encoded().len()).sum()
     }

@@ -40,6 +40,7 @@ impl Log {
         match &record {
             LogRecord::Block(block) => {
                 bytes += borsh::object_length(block).expect("a block fits in memory");
+                bytes += block.get_leaf_hash_bytes();
             }
             LogRecord::LastVote(proof) => self.logged_votes.insert_proof(proof.clone()),
             LogRecord::Certificate(_) => {}
@@ -84,5 +85,29 @@ impl Log {
 
     pub fn get_logged_votes(&self) -> &LoggedVotes {
         &self.logged_votes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::ChainBuilder;
+    use nuvale_types::fixtures::build_committee;
+    use nuvale_types::{MemberId, StreamId, StreamKey};
+
+    use super::*;
+
+    #[test]
+    fn the_backlog_counts_the_leaf_hashes_of_short_entries() {
+        let stream = StreamKey { member_id: MemberId(0), stream_id: StreamId(0) };
+        let payloads = ["x"; 4096];
+        let commit = ChainBuilder::new(build_committee(4, 1)).commit_entries(stream, &payloads);
+        let record = LogRecord::Block(commit.blocks[0].full_block.clone());
+        let (mut log, mut outbox) =
+            (Log::new(LoggedVotes::default()), Outbox::new(nuvale_types::Epoch(0)));
+        while !log.is_full() {
+            log.append_record(record.clone(), &mut outbox);
+        }
+        let hash_bytes = log.backlog.len() * payloads.len() * size_of::<nuvale_types::Digest>();
+        assert!(hash_bytes <= MAX_BACKLOG_BYTES, "{hash_bytes}");
     }
 }

@@ -271,9 +271,7 @@ impl BlockFetcher {
             true => self.unlinked_bytes + bytes,
             false => 0,
         };
-        // Each decoded entry has a leaf hash, which is several times the length of a short entry.
-        let submissions = full_block.batches.iter().flat_map(|batch| batch.submissions());
-        let hash_bytes: usize = submissions.map(|it| size_of_val(it.leaf_hashes())).sum();
+        let hash_bytes = full_block.get_leaf_hash_bytes();
         self.transfer.memory_factor = self.transfer.memory_factor.max(1 + hash_bytes / bytes);
         self.uncommitted.push((sender, Arc::new(full_block)));
         Ok(())

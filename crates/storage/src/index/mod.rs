@@ -253,7 +253,11 @@ impl Index {
     }
 
     pub fn is_flush_due(&self) -> bool {
-        self.tables.iter().map(Table::get_unwritten_page_count).sum::<u64>() >= FLUSH_PAGE_COUNT
+        self.count_unwritten_pages() >= FLUSH_PAGE_COUNT
+    }
+
+    pub fn count_unwritten_pages(&self) -> u64 {
+        self.tables.iter().map(Table::get_unwritten_page_count).sum()
     }
 
     pub fn get_unwritten_pages(&self) -> Vec<PageRun> {

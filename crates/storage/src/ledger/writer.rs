@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 use std::iter::successors;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crossbeam_channel::{Receiver, bounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, bounded};
 use nuvale_execution::{Commit, CommittedState};
 use nuvale_types::{Epoch, Height};
 use parking_lot::Mutex;
@@ -21,6 +22,10 @@ use crate::snapshot::{Snapshot, SnapshotWriter, estimate_replay_cost};
 use crate::store::StoreRole;
 use crate::worker::Worker;
 use crate::{Extent, LogOffset, StorageError, StorageOptions};
+
+/// 128 MiB, which is the index of 3.5 million entries, however short they are.
+const MAX_UNWRITTEN_PAGE_COUNT: u64 = 32_768;
+const FLUSHER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Makes commits readable. Dropping it stops the ledger's background threads.
 pub struct LedgerWriter {
@@ -104,10 +109,12 @@ impl LedgerWriter {
 
     /// Makes `commit` readable, without I/O. Its blocks must have been appended or recovered, and
     /// need not be durable yet. An error is that of an earlier background write, and is fatal (R5).
+    /// It first waits while the unwritten index pages exceed their limit.
     pub fn apply_commit(&mut self, commit: &Commit) -> Result<(), StorageError> {
         if let Ok(error) = self.flusher_error.try_recv() {
             return Err(error);
         }
+        self.wait_for_flusher()?;
         self.state.apply_commit(commit);
         let extents = self.ledger.log.catalog.lock().apply_commit(commit, &self.state);
         if self.role == StoreRole::Current {
@@ -122,6 +129,21 @@ impl LedgerWriter {
         drop(index);
         self.replay_cost += estimate_replay_cost(commit);
         self.request_flush(is_flush_due);
+        Ok(())
+    }
+
+    /// A full disk ends the wait, because the node must keep serving, and its log bounds the commits.
+    fn wait_for_flusher(&self) -> Result<(), StorageError> {
+        while self.ledger.index.read().count_unwritten_pages() > MAX_UNWRITTEN_PAGE_COUNT
+            && !self.ledger.space().is_exhausted()
+        {
+            self.flusher.sender.try_send(()).ok();
+            match self.flusher_error.recv_timeout(FLUSHER_POLL_INTERVAL) {
+                Ok(error) => return Err(error),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
         Ok(())
     }
 

@@ -15,5 +15,6 @@ mod join;
 mod known_damage;
 mod lost_files;
 mod reads;
+mod slow_disk;
 mod times;
 mod vote_chain;
