@@ -1,0 +1,18 @@
+"""Each join adds a part to the log, and no thread for its local files."""
+
+from join_support import JOIN_SETTINGS, NODE_ID, count_threads, join_and_restart
+from support import wait_until
+
+JOIN_COUNT = 3
+PREFIXES = ("index-", "log-", "repair-", "scrub", "time-index")
+
+
+def test_thread_count_does_not_grow_with_joins(stopped_cluster):
+    cluster = stopped_cluster
+    (cluster.directory / f"nodes/{NODE_ID}/node.toml").write_text(JOIN_SETTINGS)
+    cluster.start_all_nodes()
+    # The whole history has one scrubber and one repairer.
+    expected = count_threads(cluster, PREFIXES) + 2
+    for _ in range(JOIN_COUNT):
+        join_and_restart(cluster)
+        wait_until(lambda: count_threads(cluster, PREFIXES) == expected, f"{expected} threads")
