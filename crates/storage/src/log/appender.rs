@@ -20,6 +20,8 @@ pub(super) struct Appender {
     durable_end: LogOffset,
     /// A length that `segment` has even after a power loss.
     synced_length: u64,
+    /// False until the first write, because a start on a full disk may have left none.
+    has_trailer_marker: bool,
     /// Whether the last pushed record is a seal, which needs no trailer.
     is_sealed: bool,
     /// The bytes from the page boundary at or below `durable_end`.
@@ -33,7 +35,15 @@ impl Appender {
         let (start, length) = (align_down(end.byte.into()), end.byte as usize % PAGE_BYTES);
         let last_page = segment.read_with_policy(start, length, MediaErrorPolicy::Fail)?;
         buffer.append_with(|buffer| buffer.extend_from_slice(&last_page));
-        Ok(Self { segments, segment, durable_end: end, synced_length: 0, is_sealed: false, buffer })
+        Ok(Self {
+            segments,
+            segment,
+            durable_end: end,
+            synced_length: 0,
+            has_trailer_marker: false,
+            is_sealed: false,
+            buffer,
+        })
     }
 
     pub fn is_full(&self) -> bool {
@@ -99,6 +109,10 @@ impl Appender {
         if self.synced_length < min_length {
             self.synced_length =
                 self.segments.extend_durably(&self.segment, self.durable_end, min_length)?;
+        }
+        if !self.has_trailer_marker {
+            self.segments.directory.create_trailer_marker()?;
+            self.has_trailer_marker = true;
         }
         Ok(())
     }

@@ -24,14 +24,29 @@ pub(super) fn compute_length_with_trailer(end: LogOffset) -> u64 {
 impl SegmentDirectory {
     /// Durably replaces the bytes of a segment from `end` on with the trailer.
     pub(super) fn reset_trailer(&self, end: LogOffset) -> Result<(), StorageError> {
-        let marker_path = self.tiers.get_path(MARKER_NAME);
-        file::remove_file(&marker_path)?;
+        let (start, length) = (u64::from(end.byte), compute_length_with_trailer(end));
         let segment = self.open_for_writing(end.segment)?;
-        segment.truncate(end.byte.into())?;
-        segment.truncate(compute_length_with_trailer(end))?;
+        // A truncation within a page needs space on a copy-on-write file system.
+        if !segment.is_durable(start, &vec![0; (length - start) as usize])? {
+            file::remove_file(&self.tiers.get_path(MARKER_NAME))?;
+            segment.truncate(start)?;
+        }
+        if segment.get_length()? != length {
+            segment.truncate(length)?;
+        }
         segment.sync()?;
-        let result = File::create(&marker_path).context("create", &marker_path);
-        ignore_full_disk(result.and_then(|_| file::sync_parent(&marker_path)))
+        // The appender repeats it before its first write.
+        ignore_full_disk(self.create_trailer_marker())
+    }
+
+    /// The last segment must have its trailer.
+    pub(super) fn create_trailer_marker(&self) -> Result<(), StorageError> {
+        let path = self.tiers.get_path(MARKER_NAME);
+        if !file::is_present(&path)? {
+            File::create(&path).context("create", &path)?;
+            file::sync_parent(&path)?;
+        }
+        Ok(())
     }
 
     /// Describes the truncation if the segment whose valid records end at `log_end` lacks its trailer.

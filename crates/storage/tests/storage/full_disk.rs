@@ -140,6 +140,15 @@ fn opening_for_an_export_needs_no_space() {
 }
 
 #[test]
+fn the_first_write_creates_the_marker_that_a_start_on_a_full_disk_could_not() {
+    let (history, directory) = (History::with_blocks(1), tempdir().unwrap());
+    let mut node = TestNode::open(directory.path(), build_options());
+    fs::remove_file(directory.path().join("log.trailer")).unwrap();
+    node.commit(&history.commits);
+    assert!(directory.path().join("log.trailer").exists());
+}
+
+#[test]
 fn a_start_on_a_full_copy_on_write_disk_serves_reads() {
     let (history, directory) = (History::with_blocks(40), tempdir().unwrap());
     history.write_to(directory.path(), 0);
