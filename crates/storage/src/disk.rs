@@ -169,8 +169,7 @@ impl PagedFile {
     /// Linux keeps the pages of a failed write in its cache as clean, so a later read would return
     /// bytes that the disk lacks.
     fn discard_cached_pages(&self) {
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        crate::file::discard_cached_pages(&self.file);
     }
 
     /// A file system that needs more alignment than `PAGE_BYTES` accepts `O_DIRECT` and then fails

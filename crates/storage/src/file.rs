@@ -247,12 +247,15 @@ pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageE
     sync_parent(path)
 }
 
+/// Makes the next read of the clean pages of `file` reach the device. A failure only leaves them cached.
+pub(crate) fn discard_cached_pages(file: &File) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+}
+
 /// Writes `path` again unless the disk has `expected_bytes` there. Returns whether it was damaged.
 pub(crate) fn restore_content(path: &Path, expected_bytes: &[u8]) -> Result<bool, StorageError> {
-    #[cfg(target_os = "linux")]
-    if let Ok(file) = File::open(path) {
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
-    }
+    File::open(path).iter().for_each(discard_cached_pages);
     if find_envelope_file(path)?.is_some_and(|bytes| bytes == expected_bytes) {
         return Ok(false);
     }

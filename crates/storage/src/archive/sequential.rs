@@ -1,12 +1,14 @@
 //! Reads an archived file from front to back, with several requests in progress.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::read::PendingChunks;
-use super::{Archive, ArchiveError, CHUNK_BYTES};
+use super::{Archive, ArchiveError, Branch, CHUNK_BYTES};
+use crate::file::discard_cached_pages;
 use crate::file_id::FileId;
 
 /// One connection to a cloud store transfers about 100 MB/s.
@@ -15,10 +17,25 @@ const BACKGROUND_PENDING_REQUESTS: usize = 4;
 const BACKGROUND_PART_BYTES: usize = 4 << 20;
 
 impl Archive {
-    /// For a thread whose rate is limited.
+    /// For a thread whose rate is limited. It reads a directory's device, and not its page cache.
     pub fn open_file(self: &Arc<Self>, file: FileId) -> SequentialReader {
+        self.discard_cached_objects(file);
         let reader = SequentialReader::new(self.clone(), file, BACKGROUND_PART_BYTES);
         SequentialReader { max_pending_count: BACKGROUND_PENDING_REQUESTS, ..reader }
+    }
+
+    /// Ignores errors, which the following read reports.
+    fn discard_cached_objects(&self, file: FileId) {
+        let Some(directory) = self.bucket.find_directory() else { return };
+        let branch = self.files.read().find_branch(file).unwrap_or(Branch::ROOT);
+        let paths = self.get_object_names(file, branch).map(|name| directory.join(name));
+        let discard_pages =
+            move || paths.iter().flat_map(File::open).for_each(|it| discard_cached_pages(&it));
+        let timeout = self.bucket.timeout;
+        let request = self.bucket.spawn_request(async move {
+            Ok(tokio::time::timeout(timeout, tokio::task::spawn_blocking(discard_pages)).await)
+        });
+        request.wait_for_result().ok();
     }
 }
 

@@ -1,9 +1,11 @@
 //! Checks a whole local file, for the scrubber, the repairer and the archiver.
 
+use std::fs::File;
+
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
 use super::{Ledger, PendingRepair};
 use crate::archive::FileSet;
-use crate::file::PAGE_BYTES;
+use crate::file::{PAGE_BYTES, discard_cached_pages};
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::TableId;
 use crate::{LogItem, LogOffset, LogScanner, StorageError};
@@ -37,6 +39,8 @@ impl Ledger {
     /// Passes the valid bytes of `file` to `accept` in order, and starts the repair of the others.
     /// Returns whether all were valid.
     pub(super) fn check_file(&self, file: FileId, accept: Sink) -> Result<bool, Interruption> {
+        // Without direct I/O, the page cache would hide damage on the device.
+        File::open(self.tiers().get_path(file)).iter().for_each(discard_cached_pages);
         match file {
             FileId::Segment(index) => self.check_segment(index, accept),
             FileId::Table { id, first_page } => self.check_table_file(id, first_page, accept),
