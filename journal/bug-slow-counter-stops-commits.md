@@ -25,7 +25,7 @@ Faulty nodes cannot raise that while the honest ones are a quorum, and it ends a
 
 A view's first certificate also ended the extension without renewing the timer, so a view that had started slowly could time out at its first commit. It renews the timer now.
 
-Disks thus no longer need the extension, so it stops at a view timeout of 16 s. A block that takes over 10 s to arrive gets no vote anyway (B4).
+The same change capped the extension, which was [wrong](bug-capped-view-timeout-stops-commits.md).
 
 | Rejected | Why |
 |---|---|
@@ -34,4 +34,4 @@ Disks thus no longer need the extension, so it stops at a view timeout of 16 s. 
 
 **Cost.** While a quorum's disks are slow, a leader that censors, or fails before its first commit, is replaced after eight of their writes. An append still needs two to three writes, and a leader change three more.
 
-**Tests.** `a_slow_counter_that_the_quorum_needs_ends_no_view`, `two_slow_counters_do_not_keep_a_failed_leader` and `no_view_lasts_over_16_s_however_many_views_have_failed`.
+**Tests.** `a_slow_counter_that_the_quorum_needs_ends_no_view` and `two_slow_counters_do_not_keep_a_failed_leader`.

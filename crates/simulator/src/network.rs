@@ -101,6 +101,11 @@ pub(crate) struct Network {
 }
 
 impl Simulation {
+    /// Replaces the scenario's `network_delay` for later packets.
+    pub fn set_network_delay(&mut self, delay: Duration) {
+        self.environment.scenario.network_delay = delay;
+    }
+
     /// Limits what the host receives, for the rest of the run.
     pub fn set_link_rate(&mut self, index: HostIndex, bytes_per_second: f64) {
         self.network.inbound_links.entry(index).or_default().bytes_per_second = bytes_per_second;

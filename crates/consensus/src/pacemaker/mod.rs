@@ -43,8 +43,6 @@ const ROUNDS_WITHOUT_WRITES: u32 = 2;
 const WRITES_PER_VIEW: u32 = 8;
 /// The log and the counter in one round. With more, rare slow writes would hide a slow leader.
 const WRITES_PER_COMMIT: u32 = 2;
-/// The view timeout then exceeds the age beyond which a block gets no vote (B4).
-const MAX_TIMEOUT_EXTENSION_COUNT: u32 = 3;
 /// This many failed views raise no limit, because two faulty leaders in a row explain them.
 const TOLERATED_VIEW_COUNT: u32 = 2;
 /// Enough doublings to reach `max_view_timeout`.
@@ -135,7 +133,6 @@ impl Pacemaker {
     pub fn enter_view(&mut self, view: View, now: Timestamp) {
         if !std::mem::take(&mut self.is_view_end_expected) {
             if self.get_backoff_level() > 0
-                && self.timeout_extension_count < MAX_TIMEOUT_EXTENSION_COUNT
                 && self.get_view_timeout(now) >= self.config.settings.max_view_timeout
             {
                 self.timeout_extension_count += 1;
@@ -348,7 +345,8 @@ impl Pacemaker {
         if !participation.has_view_started && self.is_leader_silent(chain) {
             timeout = self.get_base_view_timeout(now);
         } else if !chain.has_certificate_in(view) {
-            // The quorum's slowest link may need longer than `max_view_timeout` for a view.
+            // No constant bounds the time that the quorum's slowest disk or link needs for a view.
+            // A connected voter that does not vote hides a slow disk from `quorum_write_delay`.
             timeout += self.timeout_extension_count * self.config.settings.max_view_timeout;
         }
         // After an outage no round delay is current.

@@ -6,7 +6,7 @@ use nuvale_consensus::{HeightWindows, Message};
 use nuvale_execution::LogRecord;
 use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::fixtures::sign_submission;
-use nuvale_types::{Batch, BatchHeader, MemberId, NodeId, StreamHead, StreamId, StreamKey};
+use nuvale_types::{Batch, BatchHeader, Digest, MemberId, NodeId, StreamHead, StreamId, StreamKey};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -47,6 +47,16 @@ fn assert_new_commit(simulation: &mut Simulation, origin: HostIndex) -> Result<(
     let has_committed =
         simulation.run_until(Duration::from_millis(50), COMMIT_TIMEOUT, has_grown)?;
     assert!(has_committed, "{:?}", simulation.get_status(origin));
+    Ok(())
+}
+
+/// Allows for the views that fail until the view timeout's extension (V1) suffices.
+fn assert_first_commit(simulation: &mut Simulation, origin: HostIndex) -> Result<(), Violation> {
+    simulation.submit_entries(0, origin, 1);
+    let has_committed = |it: &Simulation| it.get_status(origin).committed_size == 1;
+    let is_live =
+        simulation.run_until(Duration::from_secs(1), 9 * COMMIT_TIMEOUT, has_committed)?;
+    assert!(is_live, "{:?}", simulation.get_status(origin));
     Ok(())
 }
 
@@ -190,23 +200,54 @@ fn two_slow_counters_do_not_keep_a_failed_leader() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Two connected hosts announce no slow write, so the fastest connected quorum appears to have none.
 #[test]
-fn no_view_lasts_over_16_s_however_many_views_have_failed() -> Result<(), Violation> {
+fn a_slow_counter_commits_although_connected_nodes_do_not_vote() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
-    simulation.set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Report(_))));
-    simulation.submit_entries(0, hosts[1], 1);
-    simulation.run_for(Duration::from_millis(1))?;
-    simulation.stop_host(hosts[0]);
+    simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(9));
+    simulation.set_packet_filter(move |sender, _, _| ![hosts[0], hosts[6]].contains(&sender));
+    assert_first_commit(&mut simulation, hosts[3])
+}
+
+/// Release 0.4.0 announces no slow write.
+#[test]
+fn a_slow_counter_commits_without_announcements() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(9));
+    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.set_packet_filter(|_, _, packet| {
+        !matches!(packet.find_message(), Some(Message::BatchReceived(it)) if it.digest == Digest::ZERO)
+    });
+    assert_first_commit(&mut simulation, hosts[3])
+}
+
+#[test]
+fn a_leader_change_completes_over_links_with_a_delay_of_seconds() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    simulation.set_network_delay(Duration::from_secs(6));
+    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
+    assert_first_commit(&mut simulation, hosts[3])
+}
+
+#[test]
+fn the_timeout_extension_ends_once_views_commit() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    let is_no_report = |_, _, it: &Packet| !matches!(it.find_message(), Some(Message::Report(_)));
+    let restart_leader = |simulation: &mut Simulation| {
+        simulation.set_packet_filter(is_no_report);
+        let leader = usize::from(simulation.get_status(hosts[1]).leader_id.0);
+        simulation.restart_host(leader);
+    };
+    restart_leader(&mut simulation);
     simulation.run_for(Duration::from_secs(100))?;
-    for _ in 0..2 {
-        let view = simulation.get_status(hosts[1]).view;
-        let has_ended = |it: &Simulation| it.get_status(hosts[1]).view > view;
-        assert!(simulation.run_until(
-            Duration::from_secs(1),
-            Duration::from_secs(17),
-            has_ended
-        )?);
-    }
+    simulation.set_packet_filter(|_, _, _| true);
+    assert_new_commit(&mut simulation, hosts[1])?;
+    simulation.run_for(Duration::from_secs(30))?;
+
+    let view = simulation.get_status(hosts[1]).view;
+    restart_leader(&mut simulation);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(simulation.get_status(hosts[1]).view.0 >= view.0 + 3);
     Ok(())
 }
 
