@@ -20,6 +20,11 @@ def mount_image(cluster, name, *format_command):
     return image, mount_disk(cluster, name, "-o", "loop", image)
 
 
+def count_found_damage(cluster):
+    names = ("nuvale_storage_damage_found_total", "nuvale_archive_errors_total")
+    return sum(value for series, value in cluster.get_metrics(0).items() if series[0] in names)
+
+
 @pytest.mark.parametrize("name", ["data", "archive"])
 def test_verification_finds_damage_below_the_page_cache(stopped_cluster, name):
     cluster = stopped_cluster
@@ -32,9 +37,9 @@ def test_verification_finds_damage_below_the_page_cache(stopped_cluster, name):
     cluster.start_all_nodes()
     writer = cluster.create_client(pinned_node=0).open_stream()
     writer.append(PAYLOAD)
-    for _ in range(30):
-        writer.append(bytes(10_000))
-    # The first segment is complete once the second exists.
+    # A segment is archived once 192 blocks follow it.
+    for _ in range(400):
+        writer.append(bytes(1000))
     wait_until(lambda: any(path.rglob("0000000001.segment")), "there are two segments")
     verify = [BINARY, "status", "--verify", "--cluster", cluster.cluster_file, "--timeout", "60s"]
     verify += ["--key", cluster.directory / "operators/0.key"]
@@ -44,7 +49,9 @@ def test_verification_finds_damage_below_the_page_cache(stopped_cluster, name):
         offset = content.find(PAYLOAD)
         assert offset >= 0
         content[offset] ^= 1
-    assert subprocess.run(verify).returncode != 0 or "repaired" in cluster.read_log(0)
+    assert count_found_damage(cluster) == 0
+    subprocess.run(verify)
+    assert count_found_damage(cluster) > 0
 
 
 def test_a_node_serves_reads_after_each_restart_on_a_full_btrfs(stopped_cluster):
