@@ -4,16 +4,20 @@
 //! parents below the next intact row, and their extents from the intact records. For a damaged block,
 //! a peer's copy gives the parent and the length, and the table of submissions gives the offset.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::encoding::encode;
 use nuvale_types::{Digest, Height};
 
 use super::Ledger;
-use super::pacer::{BACKGROUND_READ_BYTES, Interruption, StopSignal};
+use super::archiver::verify_archived_file;
+use super::pacer::{BACKGROUND_READ_BYTES, Interruption, Pacer, StopSignal};
+use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
+use crate::file::remove_file;
+use crate::file_id::FileId;
 use crate::index::{BlockRow, PageRun, SubmissionRow, TableId};
 use crate::log::{RECORD_HEADER_BYTES, RecordContent, locate_batches};
 use crate::{Damage, Extent, LogItem, LogOffset, LogScanner, StorageError};
@@ -116,6 +120,9 @@ impl Ledger {
         };
         let Some((last_digest, end)) = self.find_chain_end(rows.end)? else { return Ok(()) };
         let scanned = self.scan_range(start..end, stop)?;
+        if self.evict_damaged_segments(&scanned, stop)? {
+            return Ok(());
+        }
         let Some(chain) = self.collect_chain(rows.clone(), last_digest, &scanned) else {
             return Ok(());
         };
@@ -138,6 +145,30 @@ impl Ledger {
             pages: contents.map(Into::into).collect(),
         };
         Ok(self.rewrite_pages(&run, &mut pages.map(|page| (id, page)).collect())?)
+    }
+
+    /// Removes the damaged local segments whose objects are intact, because the offsets that a rebuild
+    /// chooses may differ from an object's. Returns whether there was one.
+    fn evict_damaged_segments(
+        &self,
+        scanned: &ScannedRange,
+        stop: &StopSignal,
+    ) -> Result<bool, Interruption> {
+        let files: BTreeSet<_> =
+            scanned.damage.iter().map(|damage| FileId::Segment(damage.start.segment)).collect();
+        let mut pacer = Pacer::new(MAX_DEFAULT_BYTES_PER_SECOND, Instant::now());
+        let mut has_evicted = false;
+        for file in files {
+            let Some(archive) = self.tiers().find_archive(file) else { continue };
+            let limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
+            if verify_archived_file(archive, file, stop, limit_rate)?.is_none() {
+                archive.check_marker()?;
+                tracing::warn!(%file, "using the archived copy in place of a damaged local file");
+                remove_file(&self.tiers().get_path(file))?;
+                has_evicted = true;
+            }
+        }
+        Ok(has_evicted)
     }
 
     /// The digest of the block before `next_row`, and an offset at or after its end.

@@ -5,6 +5,7 @@ mod copies;
 mod discovery;
 mod identity;
 mod known_issues;
+mod local_damage;
 mod missing_positions;
 mod outage;
 mod transfers;

@@ -110,7 +110,7 @@ fn damaged_certificate_fails_the_read_and_is_repaired() {
 }
 
 /// Overwrites blocks whose submissions are on the first two pages of their table, and damages the first page of `table_name`.
-fn damage_adjacent_blocks(directory: &Path, table_name: &str) {
+pub fn damage_adjacent_blocks(directory: &Path, table_name: &str) {
     for block in &find_records(directory, RecordKind::Block)[2..36] {
         let offset = block.extent.offset;
         let bytes = vec![0xff; block.extent.length as usize + 16];
