@@ -21,7 +21,7 @@ use nuvale_execution::{
     Commit, CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
 };
 use nuvale_types::{
-    Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
+    Batch, BlockId, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
     ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, NodeId, RecoveryPlan,
     VerifiedCertificate,
 };
@@ -33,6 +33,16 @@ use self::uncertified::HoldersByDigest;
 
 /// Each survivor's report. Its `uncommitted_blocks` may also list the last committed blocks.
 type Survivors = BTreeMap<NodeId, Recovered>;
+
+/// Shows which of two conflicting blocks cannot have committed, where the logs do not.
+#[derive(Debug, Default)]
+pub struct CommitEvidence {
+    /// Each counter's last vote in the epoch of its log. A survivor without an entry may have voted
+    /// for every block that it reports.
+    pub last_votes: BTreeMap<NodeId, Option<BlockId>>,
+    /// From receipts, and from the reports of standby nodes.
+    pub certificates: Vec<VerifiedCertificate>,
+}
 
 /// The chain that contains every committed block of the survivors' newest epoch.
 #[derive(Debug)]
@@ -70,9 +80,18 @@ impl RebuiltChain {
     /// # Panics
     /// If `survivors` is empty.
     pub fn new(survivors: &Survivors) -> Result<Self, RebuildError> {
+        Self::from_evidence(survivors, &CommitEvidence::default())
+    }
+
+    /// Like [`Self::new`], except that `evidence` can resolve [`RebuildError::Ambiguous`].
+    pub fn from_evidence(
+        survivors: &Survivors,
+        evidence: &CommitEvidence,
+    ) -> Result<Self, RebuildError> {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
-        let (uncertified, holders) = uncertified::select_chain(&state, survivors, &reported)?;
+        let (uncertified, holders) =
+            uncertified::select_chain(&state, survivors, &reported, evidence)?;
         // A true snapshot is of a committed block, which some survivor holds as one of its voters.
         certified::check_snapshots(survivors, |snapshot| {
             snapshot.get_epoch_and_height() <= state.get_epoch_and_height()

@@ -9,7 +9,8 @@ use nuvale_types::{Digest, Header, NodeId, VerifyError};
 use super::certified::find_current_certificate;
 use super::reported_blocks::ReportedCopy;
 use super::{
-    RebuildError, ReportedBlocks, Survivors, get_lowest_threshold, get_min_survivor_count,
+    CommitEvidence, RebuildError, ReportedBlocks, Survivors, get_lowest_threshold,
+    get_min_survivor_count,
 };
 
 struct HeldBlock {
@@ -44,10 +45,11 @@ pub(super) fn select_chain(
     state: &CommittedState,
     survivors: &Survivors,
     reported: &ReportedBlocks,
+    evidence: &CommitEvidence,
 ) -> Result<(Vec<Arc<ExecutedBlock>>, HoldersByDigest), RebuildError> {
     let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
-    let tip = tree.select_tip(survivors)?;
+    let tip = tree.select_tip(survivors, evidence)?;
     let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
     Ok((chain, tree.blocks.into_iter().map(|(digest, block)| (digest, block.holders)).collect()))
 }
@@ -104,7 +106,11 @@ impl BlockTree<'_> {
         validate_block(&ancestry, copy.clone())
     }
 
-    fn select_tip(&self, survivors: &Survivors) -> Result<Digest, RebuildError> {
+    fn select_tip(
+        &self,
+        survivors: &Survivors,
+        evidence: &CommitEvidence,
+    ) -> Result<Digest, RebuildError> {
         let committee = self.state.committee();
         // The base of a view with a view certificate extends all commits of earlier views (V5).
         let certified = find_current_certificate(self.state).map(|certificate| &certificate.header);
@@ -127,11 +133,45 @@ impl BlockTree<'_> {
             let min_holder_count =
                 committee.get_one_round_threshold() - get_lowest_threshold(committee) + 1;
             candidates.retain(|block| block.holders.len() >= min_holder_count);
+            // A leader that can be named is, so that the plan retires its keys.
+            let error = find_conflict(&candidates).map(|it| self.describe_conflict(it, survivors));
+            if matches!(error, Some(RebuildError::Ambiguous { .. })) {
+                candidates.retain(|block| {
+                    self.count_possible_voters(block, evidence) >= min_holder_count
+                        && !self.conflicts_with_certificate(block, evidence)
+                });
+            }
         }
         match find_conflict(&candidates) {
             Some(conflict) => Err(self.describe_conflict(conflict, survivors)),
             None => Ok(candidates.last().map_or(prepared, |tip| tip.executed.full_block.id.digest)),
         }
+    }
+
+    /// A block counts as its own ancestor.
+    fn has_ancestor(&self, digest: Digest, ancestor: Digest) -> bool {
+        self.iter_chain(digest).any(|block| block.executed.full_block.id.digest == ancestor)
+    }
+
+    /// A node logs both branches of a fork, but its votes in one view form a chain (S2).
+    fn count_possible_voters(&self, block: &HeldBlock, evidence: &CommitEvidence) -> usize {
+        let id = block.executed.full_block.id;
+        let may_have_voted = |node_id: &&NodeId| match evidence.last_votes.get(node_id) {
+            None => true,
+            Some(None) => false,
+            Some(Some(vote)) => vote.view > id.view || self.has_ancestor(vote.digest, id.digest),
+        };
+        block.holders.iter().filter(may_have_voted).count()
+    }
+
+    /// Committed blocks lie on one chain.
+    fn conflicts_with_certificate(&self, block: &HeldBlock, evidence: &CommitEvidence) -> bool {
+        let digest = block.executed.full_block.id.digest;
+        evidence.certificates.iter().map(|it| it.committed_block().digest).any(|committed| {
+            self.blocks.contains_key(&committed)
+                && !self.has_ancestor(committed, digest)
+                && !self.has_ancestor(digest, committed)
+        })
     }
 
     fn describe_conflict(

@@ -10,11 +10,11 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_consensus::{RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{CommitEvidence, RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{LogRecord, Recovered};
 use nuvale_types::fixtures::{build_certificate, build_committee};
-use nuvale_types::{Committee, Digest, NodeId, View};
+use nuvale_types::{BlockId, Committee, Digest, Header, Height, NodeId, VerifiedCertificate, View};
 use rayon::prelude::*;
 
 use crate::{assert_true_snapshot, count_outcomes, get_tip, list_multisets};
@@ -23,6 +23,7 @@ use crate::{assert_true_snapshot, count_outcomes, get_tip, list_multisets};
 type BlockSet = u16;
 
 const GENESIS: usize = 0;
+const A: usize = 1;
 const B: usize = 2;
 const C: usize = 3;
 const X: usize = 5;
@@ -36,6 +37,8 @@ struct Tree {
     /// Each block with its ancestors.
     chains: Vec<BlockSet>,
     prepared_indexes: Vec<usize>,
+    /// A one-round certificate for each block.
+    certificates: BTreeMap<usize, VerifiedCertificate>,
 }
 
 /// What one node did.
@@ -63,8 +66,20 @@ impl Tree {
         let d = c.add_entries(&["d"]);
         let view_2 = [&a, &b, &x].map(|base| base.enter_view(View(2)).add_entries(&["later"]));
         let branches: Vec<_> = [genesis, a, b, c, d, x, y, z].into_iter().chain(view_2).collect();
-        let mut tree =
-            Self { committee, branches, chains: Vec::new(), prepared_indexes: Vec::new() };
+        let certify_block = |index: usize| {
+            let header = *branches[index].find_tip_header().unwrap();
+            let certificate =
+                build_certificate(&committee, header, committee.quorums().fast_quorum);
+            (index, certificate.verify(&committee).unwrap())
+        };
+        let certificates = (A..branches.len()).map(certify_block).collect();
+        let mut tree = Self {
+            committee,
+            branches,
+            certificates,
+            chains: Vec::new(),
+            prepared_indexes: Vec::new(),
+        };
         for branch in &tree.branches {
             let indexes = branch.iter_full_blocks().map(|block| tree.find_index(block.id.digest));
             let chain = indexes.fold(1 << GENESIS, |chain, index| chain | 1 << index);
@@ -80,10 +95,11 @@ impl Tree {
         self.branches.iter().position(|branch| branch.get_tip().digest == digest).unwrap()
     }
 
-    /// A node may also have logged a block of the other branch, or the certificate of its vote.
+    /// A node may also have logged a block that it has not voted for, or the certificate of its vote.
     fn list_logs(&self) -> Vec<Log> {
         let plain = (0..self.branches.len()).map(|vote| (vote, vote, false));
-        let others = [(B, X, false), (X, B, false), (B, B, true), (C, C, true), (X, X, true)];
+        let unvoted = [(B, X, false), (X, B, false), (A, X, false)];
+        let others = unvoted.into_iter().chain([(B, B, true), (C, C, true), (X, X, true)]);
         let build_log = |(last_vote, other, is_certified): (usize, usize, bool)| {
             let mut replay = self.branches[last_vote].start_replay();
             let tip = self.branches[other].iter_full_blocks().last();
@@ -155,19 +171,60 @@ impl Tree {
         executions.reduce(|all, committable| all | committable)
     }
 
+    fn find_block_id(&self, index: usize) -> Option<BlockId> {
+        self.branches[index].find_tip_header().map(Header::compute_id)
+    }
+
+    /// Asserts that executions which give `logs` acknowledge conflicting blocks, so that every plan
+    /// drops an acknowledged block in one of them.
+    fn assert_undecidable(&self, logs: &[&Log], description: &str) {
+        let acknowledged = match logs.len() - get_min_survivor_count(&self.committee) {
+            0 => self.find_acknowledged(logs, None),
+            1 => (0..logs.len())
+                .filter_map(|index| {
+                    let honest = [&logs[..index], &logs[index + 1..]].concat();
+                    self.find_acknowledged(&honest, Some(logs[index]))
+                })
+                .reduce(|all, acknowledged| all | acknowledged),
+            count => panic!("{description}: {count} spare reports, and the leader's is not named"),
+        };
+        let acknowledged = acknowledged.expect("the case has an execution");
+        let is_decidable = self.chains.iter().any(|chain| acknowledged & !chain == 0);
+        assert!(!is_decidable, "{description}: the rebuild refuses, although one chain is safe");
+    }
+
     /// Follows the manual: leaves out each report that the rebuild names, and repeats it.
     fn check_case(&self, case: &Case<'_>) -> &'static str {
         // The honest survivors are never the leader, which equivocates.
         let honest_ids =
             (0..).map(NodeId).filter(|id| *id != LEADER && !case.faulty_ids.contains(id));
+        let mut logs: BTreeMap<_, _> = honest_ids.zip(case.honest.iter().copied()).collect();
         let mut survivors: BTreeMap<_, _> =
-            honest_ids.zip(case.honest.iter().map(|log| log.report.clone())).collect();
+            logs.iter().map(|(id, log)| (*id, log.report.clone())).collect();
         survivors.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_report.clone())));
+        logs.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_log)));
         let (mut outcome, description) = ("planned", &case.description);
+        let mut evidence = CommitEvidence::default();
         let chain = loop {
-            match RebuiltChain::new(&survivors) {
+            match RebuiltChain::from_evidence(&survivors, &evidence) {
                 Ok(chain) => break chain,
-                Err(RebuildError::Ambiguous { .. }) => return "ambiguous",
+                // Reports without last votes, as of earlier releases, are checked first.
+                Err(RebuildError::Ambiguous { .. }) if evidence.last_votes.is_empty() => {
+                    let votes =
+                        logs.iter().map(|(id, log)| (*id, self.find_block_id(log.last_vote)));
+                    evidence.last_votes = votes.collect();
+                    outcome = "planned with the last votes";
+                }
+                Err(RebuildError::Ambiguous { height, .. }) => {
+                    // No execution need give a tampered report to an honest node.
+                    let has_faulty = case.faulty_ids.iter().any(|id| survivors.contains_key(id));
+                    if !(case.is_tampered && has_faulty) {
+                        let remaining = Vec::from_iter(survivors.keys().map(|id| logs[id]));
+                        self.assert_undecidable(&remaining, description);
+                    }
+                    self.check_receipts(case, &survivors, evidence, height);
+                    return "ambiguous";
+                }
                 Err(RebuildError::DisputedStreamHeads { .. }) if case.has_false_heads => {
                     return "disputed";
                 }
@@ -179,18 +236,45 @@ impl Tree {
                 }
             }
         };
-        let tip_index = self.find_index(get_tip(&chain).digest);
-        assert_true_snapshot(&chain, &self.branches[tip_index].blocks, description);
-        let kept = self.chains[tip_index];
-        assert_eq!(case.acknowledged & !kept, 0, "{description}: the plan drops these blocks");
+        self.assert_kept(&chain, case.acknowledged, description);
         outcome
+    }
+
+    fn assert_kept(&self, chain: &RebuiltChain, acknowledged: BlockSet, description: &str) {
+        let tip_index = self.find_index(get_tip(chain).digest);
+        assert_true_snapshot(chain, &self.branches[tip_index].blocks, description);
+        let kept = self.chains[tip_index];
+        assert_eq!(acknowledged & !kept, 0, "{description}: the plan drops these blocks");
+    }
+
+    /// A receipt of either branch decides a refusal, and the plan keeps all that the branch may have
+    /// acknowledged.
+    fn check_receipts(
+        &self,
+        case: &Case<'_>,
+        survivors: &BTreeMap<NodeId, Recovered>,
+        mut evidence: CommitEvidence,
+        fork_height: Height,
+    ) {
+        for block in iter_indexes(case.acknowledged)
+            .filter(|it| self.branches[*it].get_tip().height == fork_height)
+        {
+            evidence.certificates = vec![self.certificates[&block].clone()];
+            let chain = RebuiltChain::from_evidence(survivors, &evidence).expect(&case.description);
+            let branch =
+                iter_indexes(case.acknowledged).filter(|it| self.chains[*it] & 1 << block != 0);
+            self.assert_kept(&chain, branch.fold(0, |set, it| set | 1 << it), &case.description);
+        }
     }
 }
 
 struct Case<'log> {
     honest: &'log [&'log Log],
     faulty_ids: &'log [NodeId],
+    /// The log and last vote that the faulty survivors claim, before any tampering.
+    faulty_log: &'log Log,
     faulty_report: &'log Recovered,
+    is_tampered: bool,
     has_false_heads: bool,
     acknowledged: BlockSet,
     description: String,
@@ -230,7 +314,9 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
                 tree.check_case(&Case {
                     honest: &honest,
                     faulty_ids,
+                    faulty_log: faulty,
                     faulty_report,
+                    is_tampered: tampering.is_some(),
                     has_false_heads: matches!(
                         tampering,
                         Some(Tampering::OmitStreamHeads | Tampering::AddStreamHead)
@@ -253,6 +339,12 @@ fn honest_survivors_keep_every_acknowledged_block() {
     for node_count in [4, 7] {
         assert!(check_cases(node_count, &[])["planned"] > 0);
     }
+}
+
+#[test]
+fn the_last_votes_of_three_honest_survivors_of_seven_decide_every_case() {
+    let counts = check_cases(7, &[]);
+    assert!(counts["planned with the last votes"] > 0 && !counts.contains_key("ambiguous"));
 }
 
 #[test]

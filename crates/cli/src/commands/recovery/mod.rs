@@ -5,6 +5,7 @@ mod export;
 mod history;
 mod install;
 mod plan;
+mod receipts;
 mod report;
 
 use self::export::{ExportArguments, export_report};

@@ -6,15 +6,20 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
-use nuvale_consensus::{CarriedBlocks, RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{
+    CarriedBlocks, CommitEvidence, RebuildError, RebuiltChain, get_min_survivor_count,
+};
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
     ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
 };
 use nuvale_storage::MissingHistory;
-use nuvale_types::{Committee, Configuration, Epoch, EpochChain, EpochProof, Height, NodeId};
+use nuvale_types::{
+    Committee, Configuration, Epoch, EpochChain, EpochProof, Height, NodeId, VerifiedCertificate,
+};
 
 use super::history::{find_common_gaps, find_lost_positions, format_ranges};
+use super::receipts::read_highest_certificates;
 use super::report::SurvivorReport;
 use crate::commands::configuration::{Action, Edits, Proposal};
 use crate::exit::ClassifyError;
@@ -31,6 +36,9 @@ pub struct PlanArguments {
     /// The report of every survivor, and of each standby node that the plan promotes
     #[arg(value_name = "REPORT", required = true)]
     reports: Vec<PathBuf>,
+    /// Saved receipts or proofs whose entries the plan must keep; repeatable
+    #[arg(long = "receipts", value_name = "FILE")]
+    receipt_files: Vec<PathBuf>,
     /// Plan although no remaining node holds some positions, whose entries then stay unreadable
     #[arg(long)]
     accept_lost_history: bool,
@@ -54,11 +62,17 @@ struct Survivors<'path> {
     kinds: BTreeMap<NodeId, ReportKind>,
     /// Also has the standby nodes.
     missing_histories: BTreeMap<NodeId, MissingHistory>,
+    evidence: CommitEvidence,
+    /// The certificates of the receipts, each with its file.
+    receipt_certificates: Vec<(&'path Path, VerifiedCertificate)>,
 }
 
 pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let mut known_epochs = arguments.cluster.load_epochs()?;
-    let survivors = Survivors::read(&arguments.reports, &mut known_epochs)?;
+    let mut survivors = Survivors::read(&arguments.reports, &mut known_epochs)?;
+    for path in &arguments.receipt_files {
+        survivors.add_receipts(path, &mut known_epochs)?;
+    }
     let mut chain = survivors.rebuild_chain()?;
     chain.epochs().proofs().iter().try_for_each(|proof| known_epochs.extend(proof.clone()))?;
     let (reported_committee, certified_size) =
@@ -124,7 +138,8 @@ impl<'path> Survivors<'path> {
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered, missing_history } = report;
+            let SurvivorReport { kind, node_id, host_key, recovered, missing_history, last_vote } =
+                report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -136,9 +151,11 @@ impl<'path> Survivors<'path> {
             }
             if committee.get_voter(node_id).is_ok() {
                 survivors.reports.insert(node_id, recovered);
+                survivors.evidence.last_votes.extend(last_vote.map(|vote| (node_id, vote)));
             } else {
                 let mut proofs = recovered.state.epochs().proofs().iter();
                 proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+                survivors.evidence.certificates.extend(recovered.state.certificate().cloned());
                 survivors.standby_states.insert(node_id, recovered.state);
             }
             survivors.kinds.insert(node_id, kind);
@@ -150,6 +167,22 @@ impl<'path> Survivors<'path> {
             RebuildError::TooFewSurvivors { actual: 0, required }
         );
         Ok(survivors)
+    }
+
+    /// Adds the epochs that the reports and the receipts prove to `known_epochs`, because a receipt may
+    /// lack its epoch proofs.
+    fn add_receipts(
+        &mut self,
+        path: &'path Path,
+        known_epochs: &mut EpochChain,
+    ) -> anyhow::Result<()> {
+        let mut proofs = self.reports.values().flat_map(|report| report.state.epochs().proofs());
+        proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
+        for certificate in read_highest_certificates(path, known_epochs)? {
+            self.evidence.certificates.push(certificate.clone());
+            self.receipt_certificates.push((path, certificate));
+        }
+        Ok(())
     }
 
     /// C6: a certificate proves a commit, whether or not its report counts as a survivor's.
@@ -168,6 +201,17 @@ impl<'path> Survivors<'path> {
                     voided.header.epoch,
                 );
             }
+        }
+        for (path, certificate) in &self.receipt_certificates {
+            ensure!(
+                !chain.is_certificate_voided(certificate),
+                "a receipt in {path:?} certifies {} entries at height {} of epoch {}, and the rebuilt \
+                 chain lacks that block, so too many survivors have incomplete logs; add the report of \
+                 a node that has it",
+                certificate.checkpoint().size,
+                certificate.committed_block().height,
+                certificate.header.epoch,
+            );
         }
         Ok(())
     }
@@ -263,20 +307,21 @@ impl<'path> Survivors<'path> {
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
-        let mut chain = RebuiltChain::new(&self.reports).map_err(|error| {
-            let context = match error.find_faulty_survivor() {
-                // A wiped log gives that error too.
-                Some(node_id) if matches!(error, RebuildError::UnconfirmedSnapshot { .. }) => {
-                    format!("leave out the report {:?}", self.paths[&node_id])
-                }
-                Some(node_id) => format!(
-                    "leave out the report {:?}, and treat node {node_id} as compromised",
-                    self.paths[&node_id]
-                ),
-                None => "cannot rebuild the chain".to_owned(),
-            };
-            anyhow::Error::new(error).context(context)
-        })?;
+        let mut chain =
+            RebuiltChain::from_evidence(&self.reports, &self.evidence).map_err(|error| {
+                let context = match error.find_faulty_survivor() {
+                    // A wiped log gives that error too.
+                    Some(node_id) if matches!(error, RebuildError::UnconfirmedSnapshot { .. }) => {
+                        format!("leave out the report {:?}", self.paths[&node_id])
+                    }
+                    Some(node_id) => format!(
+                        "leave out the report {:?}, and treat node {node_id} as compromised",
+                        self.paths[&node_id]
+                    ),
+                    None => "cannot rebuild the chain".to_owned(),
+                };
+                anyhow::Error::new(error).context(context)
+            })?;
         for (node_id, state) in &self.standby_states {
             chain.add_standby_node(*node_id, state);
         }
