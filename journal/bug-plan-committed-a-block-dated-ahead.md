@@ -8,7 +8,7 @@
 moment before the plan, and does not precede its parent.
 
 **Fix.** `plan` refuses an uncertified block that precedes its parent, or is more than 5 s ahead of both the operator's clock and the certified tip, and names the reports that hold it. It advises leaving
-them out only if enough others remain. The bound is not relative to each parent, because a chain of blocks could then add 5 s each. With more than `f` wrong clocks such a block can have committed, so
+them out only if enough others remain. An epoch's first block has no parent's header, and gets the lower bound that B3 gives it. The upper bound is not relative to each parent, because a chain of blocks could then add 5 s each. With more than `f` wrong clocks such a block can have committed, so
 `--accept-misdated-blocks` keeps it, and gives the plan of earlier releases.
 
 | Rejected | Why |

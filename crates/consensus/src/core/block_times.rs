@@ -18,6 +18,14 @@ fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
     timestamp_ms > clock_ms.saturating_add(MAX_ERROR_MS)
 }
 
+/// B3: the earliest time of an epoch's first block, after a certificate with `start_ms`. Nodes may end an
+/// epoch with different certificates. The allowance grows with the clock, so that each of them comes to
+/// accept a first block that another has logged.
+pub(crate) fn compute_min_first_block_time(start_ms: u64, clock_ms: u64) -> u64 {
+    let allowance_ms = clock_ms.saturating_add(MAX_ERROR_MS).checked_sub(start_ms);
+    allowance_ms.map_or(0, |allowance_ms| start_ms.saturating_sub(allowance_ms))
+}
+
 impl Chain {
     /// For an epoch's genesis block, the time of the certificate that ended the previous epoch.
     fn get_block_time(&self, key: BlockKey) -> u64 {
@@ -39,14 +47,11 @@ impl Chain {
     /// B3: the times with which a child of `parent` may be logged.
     pub fn get_allowed_times(&self, parent: BlockKey, clock_ms: u64) -> RangeInclusive<u64> {
         let parent_ms = self.get_binding_time(parent, clock_ms);
-        // Nodes may end an epoch with different certificates. The allowance grows with the clock, so
-        // that each of them comes to accept a first block that another has logged.
-        let allowance_ms = match self.find_valid_block(parent) {
-            Some(_) => 0,
-            None => clock_ms.saturating_add(MAX_ERROR_MS) - parent_ms,
+        let min_ms = match self.find_valid_block(parent) {
+            Some(_) => parent_ms,
+            None => compute_min_first_block_time(parent_ms, clock_ms),
         };
-        parent_ms.saturating_sub(allowance_ms)
-            ..=parent_ms.max(clock_ms.saturating_add(MAX_AHEAD_MS))
+        min_ms..=parent_ms.max(clock_ms.saturating_add(MAX_AHEAD_MS))
     }
 
     /// B4: whether the validated block `key` appends a leaf at a time that this node cannot confirm.

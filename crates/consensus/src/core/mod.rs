@@ -23,6 +23,7 @@ use nuvale_enclave::Counter;
 use nuvale_execution::{Execution, LoggedVotes};
 use nuvale_types::{BlockId, NodeId, View};
 
+pub(crate) use self::block_times::compute_min_first_block_time;
 pub(crate) use self::chain::{Chain, get_key, get_parent_key, get_ref_key, remove_below};
 use self::leader_change::LeaderChange;
 use self::log::Log;

@@ -4,6 +4,7 @@
 use nuvale_types::{Height, NodeId};
 
 use super::RebuiltChain;
+use crate::core::compute_min_first_block_time;
 
 /// The 2 s of B3, plus the error of correct clocks.
 const MAX_LEAD_MS: u64 = 5_000;
@@ -12,7 +13,7 @@ const MAX_LEAD_MS: u64 = 5_000;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the uncertified block at height {height} has timestamp_ms {timestamp_ms}, expected at least \
-     {min_time_ms}, its parent's, and at most {max_time_ms}, by this machine's clock"
+     {min_time_ms}, by its parent, and at most {max_time_ms}, by this machine's clock"
 )]
 pub struct MisdatedBlock {
     pub height: Height,
@@ -28,7 +29,14 @@ impl RebuiltChain {
     /// `operator_time_ms` and the certified tip. The chain itself depends on no clock.
     pub fn check_block_times(&self, operator_time_ms: u64) -> Result<(), MisdatedBlock> {
         let certified_tip = self.reported.find_block(self.state.tip().digest);
-        let mut min_time_ms = certified_tip.map_or(0, |block| block.header.timestamp_ms);
+        let mut min_time_ms = match (certified_tip, self.epochs().proofs().last()) {
+            (Some(block), _) => block.header.timestamp_ms,
+            (None, Some(proof)) => compute_min_first_block_time(
+                proof.certificate.header.timestamp_ms,
+                operator_time_ms,
+            ),
+            (None, None) => 0,
+        };
         let max_time_ms = operator_time_ms.max(min_time_ms).saturating_add(MAX_LEAD_MS);
         for block in self.uncertified.iter().rev().map(|block| &block.full_block) {
             let (height, timestamp_ms) = (block.id.height, block.block.header.timestamp_ms);

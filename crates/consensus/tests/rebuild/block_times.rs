@@ -1,7 +1,9 @@
 //! The times of the blocks that no certificate covers.
 
+use nuvale_execution::LogRecord;
 use nuvale_execution::fixtures::Branch;
-use nuvale_types::{Height, NodeId};
+use nuvale_types::fixtures::*;
+use nuvale_types::{ControlRecord, Height, NodeId};
 
 use crate::{build_branch, rebuild_chain};
 
@@ -32,4 +34,22 @@ fn a_block_that_is_ahead_or_precedes_its_parent_is_misdated() {
 fn blocks_may_continue_a_certified_time_that_is_ahead() {
     assert_eq!(find_misdated_height(9_000_000, &[9_000_100]), None);
     assert_eq!(find_misdated_height(9_000_000, &[9_005_001]), Some(Height(4)));
+}
+
+#[test]
+fn the_first_block_of_an_epoch_precedes_its_start_only_as_far_as_nodes_allow() {
+    let committee = build_committee(7, 1);
+    let record = sign_configuration_record(&committee, build_configuration(7, 2));
+    let record = ControlRecord::Configuration(record.into());
+    let sealed = build_branch(&[]).set_timestamp(900_000).add_control_record(record);
+    let certificate = build_certificate(&committee, *sealed.find_tip_header().unwrap(), 6);
+    let mut replay = sealed.start_replay();
+    replay.push_record(LogRecord::Certificate(certificate.into())).unwrap();
+    let mut next_epoch = build_branch(&[]);
+    next_epoch.state = replay.finish().state;
+    for (time_ms, is_valid) in [(790_000, true), (789_999, false)] {
+        let first = next_epoch.set_timestamp(time_ms).add_entries(&["first"]);
+        let chain = rebuild_chain([&first; 3].map(Branch::replay_log)).unwrap();
+        assert_eq!(chain.check_block_times(OPERATOR_TIME_MS).is_ok(), is_valid, "{time_ms}");
+    }
 }
