@@ -39,3 +39,6 @@ after it. The members then truthfully said no, and the plans forked the ledger. 
 
 **No survivor remains.** The first plan was refused if the change removed every survivor, or the only holder of some history, although no node starts in its epoch.
 Only the second plan is checked for those now. The test is `a_plan_completes_a_pending_change_that_removes_every_survivor`.
+
+**The proof of the commit could be replaced.** `plan` refuses on a machine that has it, but `install` of a first plan from elsewhere overwrote it. It now refuses too.
+The question also covers readers, since an entry can be read without being acknowledged.

@@ -55,6 +55,33 @@ fn a_resumed_audit_compares_a_shorter_archived_copy() {
 }
 
 #[test]
+fn an_archive_that_ends_with_a_fast_justification_resumes_its_own_audit() {
+    let chain = Chain::with_blocks(build_genesis(), 40);
+    let mut records = chain.build_records();
+    records.pop();
+    for (record, parent) in records[1..].iter_mut().zip(&chain.commits) {
+        let justification = nuvale_types::Justification::Votes(parent.certificate.votes.clone());
+        crate::harness::edit_block(record, |full_block| {
+            std::sync::Arc::make_mut(&mut full_block.block).justification = Some(justification);
+        });
+    }
+    let root = tempfile::tempdir().unwrap();
+    DataDirectory::write_as_prefix(
+        &chain.genesis,
+        records,
+        &root.path().join("node-0-0000000000000001"),
+    );
+    let url = format!("file://{}", root.path().display());
+    let copy = DirectorySource::open_archive(&url, chain.genesis.ledger_id()).unwrap().remove(0);
+    let prepare_audit = || Audit::new(build_genesis(), vec![Source::Directory(copy.clone())]);
+    let earlier = run_audit(prepare_audit()).outcome.unwrap();
+    let expected = earlier.totals.checkpoint;
+    let report = run_audit(Audit { earlier: Some(earlier), ..prepare_audit() });
+    assert!(report.outcome.is_ok() && expected.size > 0, "{report:?}");
+    assert_eq!(report.skipped.checkpoint, expected);
+}
+
+#[test]
 fn the_blocks_that_a_joined_part_repeats_are_compared() {
     let prefix = Chain::with_blocks(build_genesis(), 20);
     let audit_parts = |label: &str, block_count| {

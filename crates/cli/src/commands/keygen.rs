@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{check_exists, generate_key, read_key_file, write_key_file};
+use nuvale_node::get_restore_marker_file;
 use nuvale_types::{
     AuditorId, ClientIdentity, Epoch, MemberId, NodeIdentity, OperatorId, PublicKey,
     validate_address,
@@ -183,6 +184,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         "the newest known configuration does not list the next keys of node {node_id}; submit the \
          change, then run `nuvale configuration fetch`"
     );
+    remove_outdated_restore_marker(location, &next_enclave_file)?;
     let counter_directory = std::path::absolute(location.get_counter_directory()?)?;
     let existing_directory = counter_directory.ancestors().find(|path| path.exists());
     let replace_keys = || {
@@ -199,6 +201,29 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         })?;
     print_progress(format_args!("node {node_id} has its new keys and a fresh counter"));
     Ok(())
+}
+
+/// R2: a restore that precedes the creation of the next key has lost no state of that key. An older key
+/// may have signed between the snapshot and the restore, so its marker stays.
+fn remove_outdated_restore_marker(
+    location: &NodeLocation,
+    next_key_file: &Path,
+) -> anyhow::Result<()> {
+    let marker_file = get_restore_marker_file(&location.get_data_directory()?);
+    if !check_exists(&marker_file)? {
+        return Ok(());
+    }
+    let remove_marker = || {
+        if fs::metadata(&marker_file)?.modified()? >= fs::metadata(next_key_file)?.modified()? {
+            print_progress(format_args!(
+                "{marker_file:?} is newer than the next keys, so they start with lost state"
+            ));
+            return Ok(());
+        }
+        fs::remove_file(&marker_file)?;
+        File::open(marker_file.with_file_name("."))?.sync_all()
+    };
+    remove_marker().with_context(|| format!("cannot remove {marker_file:?}"))
 }
 
 /// Gives the counter and the directories that root has created below `existing_directory` to its owner,

@@ -9,6 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+
 use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Manifest};
 use crate::file_id::FileId;
@@ -44,7 +46,16 @@ impl Archive {
 
     /// An object can be missing only from a prefix that exists. Unlike the marker, every version wrote one.
     pub(super) async fn check_prefix_exists(&self) -> Result<(), ArchiveError> {
-        if self.bucket.list_children(&self.copy_name, Duration::ZERO).await?.is_empty() {
+        let (bucket, name) = (&self.bucket, &self.copy_name);
+        let is_empty = match bucket.find_directory() {
+            // A move of the files can leave their empty directories.
+            Some(_) => {
+                let mut objects = bucket.get_store()?.list(Some(&bucket.get_path(name)));
+                bucket.run_request(name, objects.try_next()).await?.is_none()
+            }
+            None => bucket.list_children(name, Duration::ZERO).await?.is_empty(),
+        };
+        if is_empty {
             let detail = "it has no object: is the archive mounted, and still at this URL?";
             return Err(self.bucket.build_error(
                 ArchiveFault::Unavailable,

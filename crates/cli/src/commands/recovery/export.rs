@@ -50,6 +50,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let genesis = read_cluster_file(directory.get_cluster_file()).or_usage_error()?;
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
     let describe_refusal = || format!("node {node_id} cannot count as a survivor");
+    check_not_restored(location).with_context(describe_refusal)?;
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
             .with_context(describe_refusal)?;
@@ -57,10 +58,8 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         check_clean_stop(location).with_context(describe_refusal)?;
         None
     } else {
-        let (mut counter, attachments) =
+        let (counter, attachments) =
             load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
-        counter.has_lost_state |=
-            get_restore_marker_file(&location.get_data_directory()?).try_exists()?;
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
         Some(find_reported_vote(&counter, &recovered))
@@ -100,6 +99,17 @@ fn scan_history(ledger: &Ledger, node_id: NodeId, reads_archive: bool) -> Missin
         ));
     }
     missing
+}
+
+/// R2: a restored log may lack blocks that the node has voted for, whatever its counter says.
+fn check_not_restored(location: &NodeLocation) -> anyhow::Result<()> {
+    let marker_file = get_restore_marker_file(&location.get_data_directory()?);
+    ensure!(
+        !marker_file.try_exists()?,
+        "{marker_file:?} declares that its state was lost or restored, so its log may lack the last \
+         blocks; leave it out"
+    );
+    Ok(())
 }
 
 /// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.

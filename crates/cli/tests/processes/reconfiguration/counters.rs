@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
+use std::time::Duration;
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
@@ -51,6 +52,24 @@ async fn a_counter_that_root_creates_belongs_to_the_owner_of_the_state_directory
     cluster.run_as_operator(&format!("{ACTIVATE_COMMAND} --state-dir state")).await;
     let read_owner = |name| fs::metadata(state_directory.join(name)).unwrap().uid();
     assert_eq!(["0", "0/enclave", "0/enclave/counter"].map(read_owner), [read_owner("."); 3]);
+}
+
+#[tokio::test]
+async fn an_activation_removes_only_a_restore_marker_that_is_older_than_the_next_key() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.rotate_keys(NodeId(0)).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let key_file = cluster.resolve_path("nodes/0/enclave.key.next");
+    let marker_file = cluster.get_state_path(NodeId(0), StatePart::Data).join("restored");
+    let (key, minute) = (fs::read(&key_file).unwrap(), Duration::from_secs(60));
+    for is_newer in [true, false] {
+        fs::write(&key_file, &key).unwrap();
+        let key_time = fs::metadata(&key_file).unwrap().modified().unwrap();
+        let marker_time = if is_newer { key_time + minute } else { key_time - minute };
+        fs::File::create(&marker_file).unwrap().set_modified(marker_time).unwrap();
+        cluster.run_as_operator(ACTIVATE_COMMAND).await;
+        assert_eq!(marker_file.exists(), is_newer);
+    }
 }
 
 #[tokio::test]

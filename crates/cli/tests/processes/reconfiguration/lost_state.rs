@@ -164,7 +164,9 @@ async fn a_restore_marker_applies_to_one_start() {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("restored");
         fs::write(&marker_file, "").unwrap();
-        invoke_export(&cluster, node_id, "").expect_error(1, "lost or restored").await;
+        for options in ["", "--ignore-counter"] {
+            invoke_export(&cluster, node_id, options).expect_error(1, "lost or restored").await;
+        }
         cluster.start_and_wait().await;
         assert!(!marker_file.exists());
     }

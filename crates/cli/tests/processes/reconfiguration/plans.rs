@@ -79,6 +79,10 @@ async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     let outcome = other_epoch.expect_error(1, "pass --confirm-empty-epoch 1").await;
     assert!(outcome.stderr.contains("a receipt of epoch 1 or later"), "{}", outcome.stderr);
 
+    cluster.run_as_operator(&format!("{plan} --confirm-empty-epoch 1")).await;
+    cluster.sign_with_quorum("plan.json").await;
+    fs::rename(cluster.resolve_path("plan.json"), cluster.resolve_path("first.json")).unwrap();
+
     // The change commits after the export, and `submit` saves its proof.
     cluster.start_all_nodes().unwrap();
     cluster
@@ -86,6 +90,8 @@ async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
         .await;
     let confirmed = cluster.invoke_as_operator(&format!("{plan} --confirm-empty-epoch 1"));
     confirmed.expect_error(1, "a change has committed and started epoch 1").await;
+    let install = cluster.invoke_as_operator("recovery install first.json");
+    install.expect_error(1, "a change has committed and ended epoch 0").await;
 }
 
 #[tokio::test]

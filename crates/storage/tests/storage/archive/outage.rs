@@ -112,3 +112,18 @@ fn a_node_without_archiving_reports_an_outage_also_after_a_restart() {
     let node = tiers.open(options);
     wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
 }
+
+#[test]
+fn a_prefix_with_only_empty_directories_is_no_archive() {
+    let tiers = Tiers::with_history();
+    let (path, moved_path) = (tiers.get_archive_path(), tiers.root.path().join("moved"));
+    let log_path = tiers.get_object_path(SEGMENT).parent().unwrap().to_owned();
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir_all(log_path).unwrap();
+    let urls = [format!("file://{}", moved_path.display())];
+    let logs =
+        nuvale_storage::LogReader::open_all_with_archive_urls(&tiers.get_data_path(""), &urls)
+            .unwrap();
+    let first_item = logs[0].scan_segment(0).next().unwrap().unwrap();
+    assert!(matches!(first_item, nuvale_storage::LogItem::Record(_)), "{first_item:?}");
+}
