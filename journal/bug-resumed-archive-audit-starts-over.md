@@ -4,9 +4,12 @@
 
 **Symptom.** For some last segments, each `audit --archive --resume` downloaded the whole archive again. The verdict was correct.
 
-**Cause.** The comparison of headers does not know the committee, so it misses the commit of a fast justification (S4). The archive that had
-produced the checkpoint then seemed to end before it, and was left out.
+**Cause.** A node that catches up logs a two-round certificate before the block whose header it has. With no commit after the checkpoint, the audit took that
+unknown header for a record of another chain, and checked everything.
 
-**Fix.** An archive stays if it has the chain from its last known commit to the checkpoint's block.
+**Fix.** A certificate is on the checkpoint's chain if its header or its `prepared` is, wherever the block was logged.
 
-**Test.** `an_archive_that_ends_with_a_fast_justification_resumes_its_own_audit`.
+**Failed attempt.** The first guess was that the comparison of headers misses commits of fast justifications. A fix for that changed nothing: a justification always has
+exactly a quorum of votes.
+
+**Test.** `an_archive_that_ends_with_the_certificate_of_a_later_block_resumes_its_own_audit`.

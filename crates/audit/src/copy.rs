@@ -207,15 +207,20 @@ impl LedgerCopy {
         // At the start of an epoch, this is the last block of the previous one.
         let last_block = start.certificate().map(|certificate| certificate.committed_block());
         digests.extend(last_block.map(|block| block.digest));
-        let is_on_other_chain = |record: &LogRecord| match record {
-            LogRecord::Block(full_block) => {
-                let is_child = digests.contains(&full_block.block.header.parent);
-                digests.extend(is_child.then_some(full_block.id.digest));
-                !digests.contains(&full_block.id.digest)
+        for record in self.iter_recent_records() {
+            if let LogRecord::Block(full_block) = record
+                && digests.contains(&full_block.block.header.parent)
+            {
+                digests.insert(full_block.id.digest);
             }
+        }
+        let is_on_other_chain = |record: &LogRecord| match record {
+            LogRecord::Block(full_block) => !digests.contains(&full_block.id.digest),
+            // A node that catches up logs a certificate before its block, which extends `prepared`.
             LogRecord::Certificate(certificate) => {
                 Some(certificate.header.height) >= last_block.map(|block| block.height)
                     && !digests.contains(&certificate.header.compute_digest())
+                    && !digests.contains(&certificate.header.prepared.digest)
             }
             LogRecord::LastVote(_) => false,
         };

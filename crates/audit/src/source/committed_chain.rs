@@ -72,28 +72,6 @@ pub(super) fn find_last_commit(log: &LogReader) -> Result<Option<LoggedCommit>, 
     }
 }
 
-/// Whether `log` has the blocks from `last`, a result of [`find_last_commit`], up to `descendant`. That
-/// function misses the commits of fast justifications (S4), which a replay finds.
-pub(super) fn has_descendant(
-    log: &LogReader,
-    last: LoggedCommit,
-    descendant: LoggedCommit,
-) -> Result<bool, StorageError> {
-    let distance = descendant.block.height.0.saturating_sub(last.block.height.0);
-    if descendant.epoch != last.epoch || distance > MAX_TRACKED_HEADERS as u64 {
-        return Ok(false);
-    }
-    let mut start = log.get_segment_range()?.end.saturating_sub(1);
-    while start > 0 && find_first_slot(log, start)?.is_none_or(|slot| slot > last.get_slot()) {
-        start -= 1;
-    }
-    let mut tracker = CommitTracker::default();
-    for item in log.scan_existing_segments(LogOffset::from_segment(start))? {
-        tracker.push_item(item?);
-    }
-    Ok(tracker.find_ancestor(descendant, last.block.height) == Some(last.block.digest))
-}
-
 /// The slot of the first block in the segment `index`.
 pub(super) fn find_first_slot(log: &LogReader, index: u32) -> Result<Option<Slot>, StorageError> {
     let first = log.scan_segment(index).into_headers().next().transpose()?;

@@ -7,8 +7,7 @@ use nuvale_types::encoding::decode;
 use nuvale_types::{Certificate, Digest, LedgerId};
 
 use super::committed_chain::{
-    LoggedCommit, compare_commit, find_first_slot, find_last_commit, has_descendant,
-    ignore_archive_damage,
+    LoggedCommit, compare_commit, find_first_slot, find_last_commit, ignore_archive_damage,
 };
 use super::{Content, Item, Items};
 use crate::audit::Slot;
@@ -132,15 +131,9 @@ impl DirectorySource {
         let Some(certificate) = start.state.certificate().filter(|_| self.is_archive) else {
             return Ok(None);
         };
-        let end =
-            LoggedCommit { epoch: certificate.header.epoch, block: certificate.committed_block() };
-        let log = self.get_last_log();
-        ignore_archive_damage(find_last_commit(log).and_then(|last| match last {
-            Some(last) if last.get_slot() < end.get_slot() && !has_descendant(log, last, end)? => {
-                Ok(Some(last))
-            }
-            _ => Ok(None),
-        }))
+        let slot = (certificate.header.epoch, certificate.committed_block().height);
+        let last = ignore_archive_damage(find_last_commit(self.get_last_log()))?;
+        Ok(last.filter(|commit| commit.get_slot() < slot))
     }
 
     pub(super) fn has_commit(&self, expected: LoggedCommit) -> Result<bool, StorageError> {

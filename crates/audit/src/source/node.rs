@@ -16,6 +16,7 @@ use nuvale_types::{
     VerifiedEvidence,
 };
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::{Content, Item, Items};
@@ -55,11 +56,21 @@ impl NodeSource {
         options: ClientOptions,
         min_size: u64,
     ) -> Result<Self, ClientError> {
+        let (cancel_search, cancellation) = oneshot::channel();
         let search = async {
-            find_conflicting_node(&epochs, auditor_key, &options).await.map_or(Ok(()), Err)
+            tokio::select! {
+                conflict = find_conflicting_node(&epochs, auditor_key, &options) => conflict.map_or(Ok(()), Err),
+                Ok(()) = cancellation => Ok(()),
+            }
         };
         let connection = async {
-            Ok(Self::fetch_target(epochs.clone(), auditor_key, options.clone(), min_size).await)
+            let source =
+                Self::fetch_target(epochs.clone(), auditor_key, options.clone(), min_size).await;
+            // A later epoch extends `epochs`, whose voters may be gone.
+            if source.as_ref().is_ok_and(|it| it.target.header.epoch > epochs.current().epoch()) {
+                cancel_search.send(()).ok();
+            }
+            Ok(source)
         };
         match tokio::try_join!(search, connection) {
             Ok(((), source)) => source,

@@ -55,16 +55,10 @@ fn a_resumed_audit_compares_a_shorter_archived_copy() {
 }
 
 #[test]
-fn an_archive_that_ends_with_a_fast_justification_resumes_its_own_audit() {
-    let chain = Chain::with_blocks(build_genesis(), 40);
+fn an_archive_that_ends_with_the_certificate_of_a_later_block_resumes_its_own_audit() {
+    let chain = Chain::with_blocks(build_genesis(), 20).replace_votes(19, &[0, 1, 2, 3, 4]);
     let mut records = chain.build_records();
-    records.pop();
-    for (record, parent) in records[1..].iter_mut().zip(&chain.commits) {
-        let justification = nuvale_types::Justification::Votes(parent.certificate.votes.clone());
-        crate::harness::edit_block(record, |full_block| {
-            std::sync::Arc::make_mut(&mut full_block.block).justification = Some(justification);
-        });
-    }
+    records.remove(records.len() - 2);
     let root = tempfile::tempdir().unwrap();
     DataDirectory::write_as_prefix(
         &chain.genesis,

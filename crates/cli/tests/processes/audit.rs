@@ -181,7 +181,30 @@ async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_a_finding() {
     roll_back_cluster(&mut cluster, &backups).await;
     let audit =
         "audit --cluster auditor --key auditor.key --resume epoch-start --node 1 --timeout 5s";
-    cluster.invoke_as_operator(audit).expect_error(1, "the first bad position is 0").await;
+    let audit = cluster.invoke_as_operator(audit);
+    let stderr = audit.expect_error(1, "the first bad position is 0").await.stderr;
+    // It is a fork if the restarted nodes have committed an empty block at the height of the change.
+    assert!(stderr.contains("(truncated)") || stderr.contains("(fork)"), "{stderr}");
+}
+
+#[tokio::test]
+async fn an_audit_does_not_wait_for_the_removed_voters_of_its_saved_epoch() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.start_standby_nodes(&[4, 5]).await;
+    cluster.wait_until_ready(crate::support::TIMEOUT).await.unwrap();
+    let auditor_directory = cluster.resolve_path("auditor");
+    fs::create_dir(&auditor_directory).unwrap();
+    for name in ["cluster.epochs.json", "cluster.toml"] {
+        fs::copy(cluster.resolve_path(name), auditor_directory.join(name)).unwrap();
+    }
+    for (removed_id, promoted_id) in [(0, 4), (1, 5)] {
+        cluster.prepare_change(&format!("--replace {removed_id}={promoted_id}")).await;
+        cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+        cluster.append_lines(0, "in the new epoch").await;
+        cluster.kill_nodes(&[NodeId(removed_id)]).unwrap();
+    }
+    // Waiting for this timeout would exceed that of the test.
+    cluster.run_as_operator("audit --cluster auditor --key auditor.key --timeout 3600s").await;
 }
 
 /// Leaves the cluster file and the epochs from before the rollback in `auditor/`.
