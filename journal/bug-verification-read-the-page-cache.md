@@ -11,3 +11,8 @@
 **Cost.** After each check, reads of such a file go to the device once more. A hanging directory delays a check by one more timeout. No client can drop the cache of a file server or a device.
 
 **Test.** `test_verification_finds_damage_below_the_page_cache`.
+
+## Commits that were only in memory
+
+The same tester found that a node with a full disk passed a removal's challenge, because a pass ended at the log's durable end. A pass now first waits until
+everything that has committed is durable, and fails after 8 s. **Test:** `a_copy_is_not_verified_while_its_log_lacks_committed_entries`.

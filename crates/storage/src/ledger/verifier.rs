@@ -112,6 +112,10 @@ fn run_pass(
             Ok(VerificationProgress { verified_bytes: pacer.total_bytes, is_finished: false });
         (state.polled_at.elapsed() < POLL_TIMEOUT).then_some(()).ok_or(Interruption::Stopped)
     };
+    // A commit is readable before it is written, and a full disk may never write it.
+    let committed_end = ledger.index.read().committed_end;
+    let wait_for_log = || ledger.log.wait_until_durable(committed_end);
+    (0..RETRY_COUNT).fold(wait_for_log(), |result, _| result.or_else(|_| wait_for_log()))?;
     for store in ledger.iter_stores() {
         for file in (0..=store.get_checkable_end().segment).map(FileId::Segment) {
             let mut result = store.verify_file(file, stop, &mut record_read);

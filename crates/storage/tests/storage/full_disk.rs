@@ -72,6 +72,15 @@ fn writes_wait_for_space_while_reads_continue() {
 }
 
 #[test]
+fn a_copy_is_not_verified_while_its_log_lacks_committed_entries() {
+    let (_directory, node) = commit_to_full_disk(&History::with_blocks(10), false);
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let poll_pass = || verifier.poll_pass(nuvale_types::Digest::ZERO);
+    wait_until("the pass has ended", || !poll_pass().is_ok_and(|it| !it.is_finished));
+    poll_pass().unwrap_err();
+}
+
+#[test]
 fn a_node_stops_while_it_waits_for_space_and_has_lost_nothing() {
     for fails_writes in [false, true] {
         let (directory, node) = commit_to_full_disk(&History::with_blocks(100), fails_writes);
