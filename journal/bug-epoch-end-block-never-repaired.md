@@ -15,3 +15,7 @@ The repairing node knows the digest, and accepts no other block.
 so wiping the damaged node too is then a remedy.
 
 **Test.** `epoch_end::a_logged_block_above_the_end_of_its_epoch_is_available_for_a_peers_repair`.
+
+**Why the limit stays.** The bytes of such a block exist nowhere, so no repair can restore them. The node could only adopt a peer's earlier end of the epoch. That removes rows from
+the middle of `blocks.table`, whose pages may be archived, and replaces an epoch proof that clients may hold. It was not attempted. The expected failure is
+`a_damaged_block_above_every_peers_end_of_the_epoch_is_repaired`.
