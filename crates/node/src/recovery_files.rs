@@ -5,15 +5,38 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use nuvale_api::epoch_file::{get_planned_snapshot_file, get_recovery_block_file};
-use nuvale_api::files::{check_exists, read_json_file};
+use nuvale_api::epoch_file::{
+    extend_from_file, get_planned_snapshot_file, get_recovery_block_file,
+};
+use nuvale_api::files::{FileError, FileErrorCause, check_exists, read_json_file};
 use nuvale_execution::{FullBlock, SnapshotId};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Epoch, EpochChain, Height, PlannedSnapshot};
+use nuvale_types::{Committee, Epoch, EpochChain, Height, PlannedSnapshot};
 
 /// Holds the epoch proofs from peers that a start needs: those up to a recovery, or a missed change (C10).
 pub fn get_received_epoch_file(data_directory: &Path) -> PathBuf {
     data_directory.join("recovery.epochs.json")
+}
+
+/// Adds the proofs of [`get_received_epoch_file`] to `epochs`. A file that is invalid by itself is renamed,
+/// because peers send the proofs again. One that conflicts with `epochs` is an error.
+pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> anyhow::Result<()> {
+    let path = get_received_epoch_file(data_directory);
+    let Err(error) = extend_from_file(epochs, &path) else { return Ok(()) };
+    let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
+    match extend_from_file(&mut EpochChain::from_committee(genesis), &path) {
+        Ok(()) => Err(error.into()),
+        Err(FileError { cause: FileErrorCause::Io(cause), .. })
+            if cause.kind() != ErrorKind::InvalidData =>
+        {
+            Err(error.into())
+        }
+        Err(error) => {
+            tracing::warn!(%error, "ignoring a damaged file of epoch proofs");
+            let target = path.with_extension("damaged");
+            std::fs::rename(&path, target).with_context(|| format!("cannot rename {path:?}"))
+        }
+    }
 }
 
 /// Reads the blocks that `nuvale recovery install` saved for `logged_epoch` and later epochs.

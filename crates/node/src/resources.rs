@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use nuvale_api::epoch_file::extend_from_file;
 use nuvale_api::files::{ClusterDirectory, check_exists};
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
@@ -25,7 +24,7 @@ use crate::health::{SharedHealth, StartStep};
 use crate::identity::{IdentityCheck, MismatchError};
 use crate::listener::{bind_listener, derive_listen_address};
 use crate::membership::find_outgoing_committee;
-use crate::recovery_files::get_received_epoch_file;
+use crate::recovery_files::load_received_epochs;
 use crate::settings::NodeSettings;
 
 const ENCLAVE_START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -77,8 +76,7 @@ impl Resources {
         health: &SharedHealth,
     ) -> anyhow::Result<Self> {
         options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
-        let received_epoch_file = get_received_epoch_file(&options.data_directory);
-        extend_from_file(&mut options.known_epochs, &received_epoch_file)?;
+        load_received_epochs(&mut options.known_epochs, &options.data_directory)?;
         let has_lost_state = options.check_keys()?.is_some_and(|counter| counter.has_lost_state);
         // A limit that is too low must not wait for the replay.
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;

@@ -10,13 +10,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{ClusterDirectory, check_exists, read_key_file, read_toml_file};
+use nuvale_api::files::{
+    ClusterDirectory, FileError, FileErrorCause, check_exists, read_key_file, read_toml_file,
+};
 use nuvale_node::{
     EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, build_runtime, run_node,
 };
 use nuvale_storage::{ArchiveFault, StorageError};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
+use rustix::io::Errno;
 use rustix::process::{WaitOptions, wait};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -85,7 +88,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     crate::stderr::start_writer_thread()?;
-    let options = load_options(arguments).or_usage_error()?;
+    let options = match load_options(arguments) {
+        // A supervisor does not restart a node after a usage error.
+        Err(error) if is_transient_file_error(&error) => return Err(error),
+        result => result.or_usage_error()?,
+    };
     let runtime = build_runtime(
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(options.settings.get_worker_thread_count())
@@ -131,6 +138,16 @@ fn restart_process() -> anyhow::Result<()> {
 /// restart. Linux then reports a path that does not exist, and keeps the old file in `/proc`.
 fn find_running_executable() -> std::io::Result<PathBuf> {
     std::env::current_exe().map(|path| if path.exists() { path } else { "/proc/self/exe".into() })
+}
+
+fn is_transient_file_error(error: &anyhow::Error) -> bool {
+    let Some(FileError { cause: FileErrorCause::Io(cause), .. }) = error.downcast_ref() else {
+        return false;
+    };
+    matches!(
+        Errno::from_io_error(cause),
+        Some(Errno::IO | Errno::NFILE | Errno::NOMEM | Errno::STALE)
+    )
 }
 
 fn is_usage_error(error: &anyhow::Error) -> bool {

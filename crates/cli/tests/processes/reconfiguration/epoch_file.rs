@@ -114,3 +114,28 @@ async fn the_epoch_file_is_readable_by_all_users_whatever_the_umask() {
     assert!(command.current_dir(cluster.get_directory().path()).status().await.unwrap().success());
     assert_eq!(epoch_file.metadata().unwrap().permissions().mode() & 0o777, 0o644);
 }
+
+#[tokio::test]
+async fn a_node_starts_although_its_received_epoch_proofs_are_damaged() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.change_configuration("--revoke member:3").await;
+    let proofs = fs::read(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    for content in [&proofs[..proofs.len() / 2], &[0xff; 64]] {
+        cluster.kill_nodes(&[NodeId(0)]).unwrap();
+        fs::write(cluster.resolve_path("nodes/0/data/recovery.epochs.json"), content).unwrap();
+        cluster.start_and_wait().await;
+        let renamed = fs::read(cluster.resolve_path("nodes/0/data/recovery.epochs.damaged"));
+        assert_eq!(renamed.unwrap(), content);
+    }
+}
+
+#[tokio::test]
+async fn a_read_error_at_the_start_of_a_node_is_no_usage_error() {
+    let cluster = TestCluster::create(4).await;
+    // Each read of its first page fails with EIO.
+    let settings_file = cluster.get_directory().get_settings_file(NodeId(0));
+    fs::remove_file(&settings_file).ok();
+    std::os::unix::fs::symlink("/proc/self/mem", settings_file).unwrap();
+    let node = cluster.invoke_in_directory("node --node 0");
+    node.expect_error(1, "Input/output error").await;
+}
