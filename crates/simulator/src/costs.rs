@@ -41,6 +41,9 @@ pub struct Costs {
     /// Taking one submission from a client, and building its response with the proof. The append
     /// thread and the committer are charged half each, which is an assumption.
     pub response_ns: f64,
+    /// Charges all of `response_ns` to the committer, which is the worst case of that assumption.
+    #[serde(skip)]
+    pub charges_committer_only: bool,
     /// Serving one read with its proofs, besides the socket and the hashes of its entries.
     pub page_ns: f64,
     /// Generating an entry, queueing it and recording its outcome.
@@ -58,6 +61,11 @@ impl Costs {
             + self.verification_ns * work.verification_count as f64
             + self.verified_signature_ns * work.verified_signature_count as f64
             + self.verified_key_ns * work.verified_key_count as f64
+    }
+
+    /// The part of `response_ns` that the committer is charged.
+    pub fn get_committer_response_ns(&self) -> f64 {
+        if self.charges_committer_only { self.response_ns } else { self.response_ns / 2.0 }
     }
 
     pub fn get_hashing_ns(&self, hash_count: u64, hashed_bytes: u64) -> f64 {

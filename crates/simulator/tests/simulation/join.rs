@@ -7,6 +7,8 @@ use std::time::Duration;
 use nuvale_consensus::{JoinReply, Message, NodeState, PageContent};
 use nuvale_simulator::{Change, Packet, Scenario, Simulation, StatePart, Violation};
 
+/// An empty block may follow the last entry within this time.
+const IDLE_DELAY: Duration = Duration::from_millis(10);
 const NEW_HOST: usize = 7;
 
 fn start_filled_cluster(seed: u64, block_count: usize) -> Result<Simulation, Violation> {
@@ -21,10 +23,9 @@ fn start_filled_cluster(seed: u64, block_count: usize) -> Result<Simulation, Vio
 }
 
 /// Returns how many committed blocks a wiped node receives before it votes.
-fn count_blocks_before_vote(block_count: usize) -> Result<usize, Violation> {
+fn count_blocks_before_vote(block_count: usize, wipe_delay: Duration) -> Result<usize, Violation> {
     let mut simulation = start_filled_cluster(0, block_count)?;
-    // An empty block may still follow the last entry.
-    simulation.run_for(Duration::from_millis(10))?;
+    simulation.run_for(wipe_delay)?;
     let received_count = Rc::new(Cell::new(0));
     let counter = received_count.clone();
     simulation.set_packet_filter(move |_, _, packet| {
@@ -42,7 +43,17 @@ fn count_blocks_before_vote(block_count: usize) -> Result<usize, Violation> {
 
 #[test]
 fn a_wiped_node_of_an_idle_ledger_of_any_length_votes_without_fetching_a_block() {
-    assert_eq!([50, 500].map(count_blocks_before_vote), [Ok(0), Ok(0)]);
+    assert_eq!([50, 500].map(|it| count_blocks_before_vote(it, IDLE_DELAY)), [Ok(0), Ok(0)]);
+}
+
+#[test]
+fn a_node_that_is_wiped_right_after_the_last_entry_fetches_at_most_one_block()
+-> Result<(), Violation> {
+    for block_count in [50, 500] {
+        let fetched_count = count_blocks_before_vote(block_count, Duration::ZERO)?;
+        assert!(fetched_count <= 1, "fetched {fetched_count} of {block_count} blocks");
+    }
+    Ok(())
 }
 
 #[test]

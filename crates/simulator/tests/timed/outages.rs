@@ -5,13 +5,14 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
+use rayon::prelude::*;
 
 const CONNECTION_COUNT: u64 = 700;
 /// Three seconds of the retry budget, and for each client a first connection for reads and two retries.
 const MAX_OPEN_COUNT: u64 = 3 * 7 * 100 + 3 * CONNECTION_COUNT;
 
 /// Applies `action` from second 1 to second 4 of 7, at 5,000 appends and 500 reads a second.
-fn check_outage(action: &str, nodes: &str) -> SimulationReport {
+fn check_outage(action: &str, nodes: &str, seed: u64) -> SimulationReport {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
     let mut workload = Workload::load(&directory.join("many-readers.toml"), 0.5).unwrap();
@@ -21,7 +22,8 @@ fn check_outage(action: &str, nodes: &str) -> SimulationReport {
     workload.phases[1].duration_s = 6.0;
     let step = format!("at_s = 1, action = {action:?}, nodes = {nodes}, duration_s = 3");
     let faults = FaultSchedule::parse(&format!("steps = [{{ {step} }}]")).unwrap();
-    let report = Simulation { faults, ..Simulation::new(profile, workload, 7) }.run().unwrap();
+    let simulation = Simulation { faults, seed, ..Simulation::new(profile, workload, 7) };
+    let report = simulation.run().unwrap();
 
     let (clients, nodes) = (&report.clients, &report.cluster.nodes);
     assert_eq!((clients.total.failed_count, clients.reads.failed_count), (0, 0), "{report}");
@@ -34,15 +36,25 @@ fn check_outage(action: &str, nodes: &str) -> SimulationReport {
 
 #[test]
 fn a_pause_of_all_nodes_causes_no_reconnect_storm() {
-    assert_eq!(check_outage("pause", r#"["all"]"#).cluster.leader_changes, []);
+    assert_eq!(check_outage("pause", r#"["all"]"#, 0).cluster.leader_changes, []);
 }
 
 #[test]
 fn a_partition_without_a_quorum_leaves_the_backlog_in_the_clients() {
-    check_outage("partition", "[0, 1, 2]");
+    check_outage("partition", "[0, 1, 2]", 0);
 }
 
 #[test]
 fn a_power_loss_of_all_nodes_fails_no_append() {
-    check_outage("power-loss", r#"["all"]"#);
+    check_outage("power-loss", r#"["all"]"#, 0);
+}
+
+#[test]
+fn outages_meet_the_limits_with_other_seeds() {
+    let all_nodes = r#"["all"]"#;
+    let outages = [("pause", all_nodes), ("partition", "[0, 1, 2]"), ("power-loss", all_nodes)];
+    let cases = [1, 2, 3].map(|seed| outages.map(|outage| (outage, seed))).concat();
+    cases
+        .into_par_iter()
+        .for_each(|((action, nodes), seed)| drop(check_outage(action, nodes, seed)));
 }

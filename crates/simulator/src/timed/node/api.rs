@@ -155,25 +155,26 @@ impl Api {
         };
         loop {
             tokio::select! {
-                            biased;
-                            () = call.replies.wait_until(None) => {
-                                let mut thread = self.resources.committer.acquire_thread().await;
-                                while let Some(answers) = call.replies.pop_item() {
-                                    may_read |= answers.may_read;
-                                    self.send_answers(connection, answers, &mut thread).await;
-                                }
-                            }
-                            () = wait_for_request(), if may_read => {
-                                let Some((ClientRequest::Submit(submission), mut thread)) =
-                                    connection.read_message(&self.resources.append).await else { return Ok(()) };
-            thread.defer_cost(self.resources.get_costs().response_ns/2.0);
-                                may_read = call.submit(&submission, &mut thread).await;
-                                while may_read && let Some((ClientRequest::Submit(next), bytes)) = connection.pop_message() {
-                                    thread.defer_cost(self.resources.get_costs().socket_read_byte_ns * bytes as f64);
-                                    may_read = call.submit(&next, &mut thread).await;
-                                }
-                            }
-                        }
+                biased;
+                () = call.replies.wait_until(None) => {
+                    let mut thread = self.resources.committer.acquire_thread().await;
+                    while let Some(answers) = call.replies.pop_item() {
+                        may_read |= answers.may_read;
+                        self.send_answers(connection, answers, &mut thread).await;
+                    }
+                }
+                () = wait_for_request(), if may_read => {
+                    let Some((ClientRequest::Submit(submission), mut thread)) =
+                        connection.read_message(&self.resources.append).await else { return Ok(()) };
+                    let costs = self.resources.get_costs();
+                    thread.defer_cost(costs.response_ns - costs.get_committer_response_ns());
+                    may_read = call.submit(&submission, &mut thread).await;
+                    while may_read && let Some((ClientRequest::Submit(next), bytes)) = connection.pop_message() {
+                        thread.defer_cost(self.resources.get_costs().socket_read_byte_ns * bytes as f64);
+                        may_read = call.submit(&next, &mut thread).await;
+                    }
+                }
+            }
             connection.wait_for_space().await;
         }
     }
@@ -191,7 +192,7 @@ impl Api {
         if let Some(certificate) = &answers.certificate {
             let leaf_count = certificate.checkpoint().size - answers.proven_size;
             proof_hash_count = estimate_proof_length(leaf_count, answers.appended.len() as u64);
-            thread.defer_cost(self.resources.get_costs().response_ns / 2.0);
+            thread.defer_cost(self.resources.get_costs().get_committer_response_ns());
         }
         let bytes = get_response_bytes(answers.certificate.as_ref(), proof_hash_count);
         connection
