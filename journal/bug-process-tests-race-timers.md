@@ -25,7 +25,20 @@ The paused sender led to [a fix of the node](bug-idle-timer-closes-paused-connec
 
 **Cost:** a few seconds for each inconclusive attempt.
 
-**What remains.** The repeated fetch after 15 ms is unchanged, so the burst test can still fail on an overloaded machine. It passed 23 later runs.
+**The burst.** The guess about 15 ms was wrong. Two pauses of 300 ms in one run, by SIGSTOP, gave these shares of stored bytes, against 78% to 87% in 25 runs without one:
+
+| Paused process | Share |
+|---|---|
+| The test, which runs the link proxy | 67%, 67% |
+| The node on the slow link | 68%, 74% |
+| Another node | 85%, 89% |
+
+A link that delivers nothing for 100 ms counts as idle, and the node fetches what is queued on it. It cannot tell that from withheld batches, so the
+test's premise of a steady link was false. The test now takes every cluster permit, with unchanged limits, timing and workload. Load from outside the test binary can still fail it.
+
+**The paused sender.** With the node's fix, both tests of `late_vote` passed 40 of 40 runs at a load average of 55 to 70, and are unchanged.
+
+**Later tests.** From reading: the storage tests copy the directory of a running node, whose temporary files can be renamed after the listing.
 
 ## Failed attempts
 

@@ -322,8 +322,9 @@ fn copy_entries(source: &Path, target: &Path) {
         if entry.path().is_dir() {
             fs::create_dir(&target).unwrap();
             copy_entries(&entry.path(), &target);
-        } else {
-            fs::copy(entry.path(), target).unwrap();
+        } else if let Err(error) = fs::copy(entry.path(), target) {
+            // A running node may rename a temporary file after the listing.
+            assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{:?}", entry.path());
         }
     }
 }
