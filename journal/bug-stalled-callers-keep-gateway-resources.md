@@ -15,4 +15,4 @@ Both timeouts also disconnected slow readers, and [were replaced](bug-gateway-di
 **Cost:** A caller that pauses for over 30 s with full buffers gets a truncated response, and must continue after its last
 complete line.
 
-**Test:** `an_unread_response_times_out_and_ends_within_a_document` and `test_an_idle_connection_has_a_keepalive_timer`.
+**Test:** `an_unread_response_stalls_and_ends_within_a_document` and `test_an_idle_connection_has_a_keepalive_timer`.

@@ -26,5 +26,5 @@ a source without markers completed a list. A receipt must prove its entry to any
 so that one truncation passes again. The verifier now follows every open list to the end of the file. The advice to continue after the last line was wrong for `/entries`,
 whose leaves need their page's checkpoint.
 
-**Tests:** `an_unread_response_times_out_and_ends_within_a_document`, and in `python/tests/gateway/test_http.py` `test_no_prefix_of_a_list_verifies` and
+**Tests:** `an_unread_response_stalls_and_ends_within_a_document`, and in `python/tests/gateway/test_http.py` `test_no_prefix_of_a_list_verifies` and
 `test_a_truncated_list_verifies_only_with_its_rest`.

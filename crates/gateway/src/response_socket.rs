@@ -167,7 +167,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_unread_response_times_out_and_ends_within_a_document() {
+    async fn an_unread_response_stalls_and_ends_within_a_document() {
         for length in 0..16 {
             let text = format!("{{[{}]}}\n", "0".repeat(length)).repeat(200_000);
             let received = receive_stalled_response(text.as_bytes()).await;

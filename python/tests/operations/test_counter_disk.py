@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 from full_disk_support import run_or_skip
 from support import run_command, wait_until
@@ -74,6 +75,24 @@ def test_counter_survives_one_unreadable_page(stopped_cluster):
     assert not restart_after_damage(stopped_cluster, "xfs", has_damage=True)
 
 
+def read_write_counts(counter):
+    """Returns the write counts of the newest slot and of the mirror."""
+    with counter.open("rb") as file:
+        *slot_counts, mirror_count = (
+            int.from_bytes(os.pread(file.fileno(), 8, offset + 8), "little")
+            for offset in (SLOTS_START, SLOTS_START + SLOT_BYTES, MIRROR_START)
+        )
+    return max(slot_counts), mirror_count
+
+
+def is_enclave_idle(node_pid):
+    """A thread in a synchronous write has the state D or R."""
+    tasks = Path(f"/proc/{node_pid}/task")
+    [enclave_pid] = "".join(path.read_text() for path in tasks.glob("*/children")).split()
+    paths = Path(f"/proc/{enclave_pid}/task").glob("*/status")
+    return all("State:\tS" in path.read_text() for path in paths)
+
+
 def test_mirror_has_the_newest_released_counter_after_a_power_loss(stopped_cluster):
     cluster = stopped_cluster
     image, counter = cluster.directory / "image", cluster.directory / "nodes/0/enclave/counter"
@@ -87,13 +106,13 @@ def test_mirror_has_the_newest_released_counter_after_a_power_loss(stopped_clust
         writer = cluster.create_client(pinned_node=0).open_stream()
         for _ in range(3):
             writer.append(b"needs the vote of node 0")
+        # The stopped node requests no further write, so the enclave releases its newest counter.
+        node = cluster.processes[0]
+        node.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, node.pid, os.WSTOPPED)
+        released_count, _ = read_write_counts(counter)
+        wait_until(lambda: is_enclave_idle(node.pid), "the enclave has finished its write")
         # Discards the page cache's dirty pages and the unwritten metadata.
         run_command("xfs_io", "-x", "-c", "shutdown", counter.parent)
     mount_disk(cluster, image, counter.parent)
-    content = counter.read_bytes()
-    *slot_counts, mirror_count = (
-        int.from_bytes(content[offset + 8 : offset + 16], "little")
-        for offset in (SLOTS_START, SLOTS_START + SLOT_BYTES, MIRROR_START)
-    )
-    # The newest slot may be of a write in progress, whose signature was not released.
-    assert mirror_count >= min(slot_counts) >= 3
+    assert min(read_write_counts(counter)) >= released_count > 3

@@ -3,11 +3,14 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from full_disk_support import fill_disk, mount_disk
 from support import wait_until
+
+ENCLAVE_START_TIMEOUT_S = 30
 
 
 def test_status_names_the_full_disk_of_a_restarted_node(stopped_cluster):
@@ -40,6 +43,15 @@ def test_node_without_a_counter_outlasts_a_full_disk(stopped_cluster, options):
     cluster.start_nodes(cluster.node_ids)
     expected = "the node waits for space" if "nr_inodes" in options else '"has_lost_state":true'
     wait_until(lambda: expected in (cluster.directory / "0.log").read_text(), expected)
+    cluster.wait_until_ready([1, 2, 3])
+    if "nr_inodes" in options:
+        wait_until(
+            lambda: "disk space" in json.dumps(cluster.run_status()["nodes"][0]),
+            "status names the full disk during the wait",
+        )
+    else:
+        with pytest.raises(subprocess.TimeoutExpired):
+            cluster.processes[0].wait(ENCLAVE_START_TIMEOUT_S + 5)
     (path / "filler").unlink()
     cluster.create_client().open_stream().append(b"entry")
     cluster.wait_until_ready(cluster.node_ids)

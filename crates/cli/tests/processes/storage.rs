@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use nuvale_execution::LogRecord;
@@ -250,9 +250,10 @@ async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_
     cluster.invoke_as_operator(export).expect_error(1, "has lost records").await;
 }
 
-#[tokio::test]
-async fn altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal() {
-    const PAYLOAD: &str = "an entry that no challenge is likely to select";
+const UNREAD_PAYLOAD: &str = "an entry that no challenge is likely to select";
+
+/// Prepares a change that replaces node 3 with node 4. No node scrubs.
+async fn start_with_unread_entry() -> TestCluster {
     let mut cluster = TestCluster::create(4).await;
     for node_id in cluster.list_nodes() {
         let settings_file = cluster.get_directory().get_settings_file(node_id);
@@ -260,35 +261,60 @@ async fn altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal() {
     }
     cluster.start_and_wait().await;
     cluster.start_standby_nodes(&[4]).await;
-    cluster.append_lines(0, PAYLOAD).await;
+    cluster.append_lines(0, UNREAD_PAYLOAD).await;
     cluster.append_lines(0, &"entry\n".repeat(3000)).await;
     cluster.prepare_change("--replace 3=4").await;
-    let alter_copy = |node_id| {
-        let path = cluster.get_state_path(NodeId(node_id), StatePart::Data);
-        let path = path.join("log/0000000000.segment");
-        let find_payload = || memchr::memmem::find(&fs::read(&path).unwrap(), PAYLOAD.as_bytes());
-        let file = File::options().write(true).open(&path).unwrap();
-        file.write_all_at(b"altered", find_payload().unwrap() as u64).unwrap();
-        file.sync_all().unwrap();
-        assert_eq!(find_payload(), None);
-        path
-    };
-    let verify_copies = async || {
-        let status = cluster.invoke_as_operator("status --verify --json --timeout 60s");
-        let nodes = status.read_json().await.remove(0)["nodes"].take();
-        assert!(nodes.as_array().unwrap().iter().all(|node| node["is_copy_verified"] == true));
-    };
-    let is_intact =
-        |path| memchr::memmem::find(&fs::read(path).unwrap(), PAYLOAD.as_bytes()).is_some();
+    assert_copies_are_verified(&cluster).await;
+    cluster
+}
 
-    verify_copies().await;
+async fn assert_copies_are_verified(cluster: &TestCluster) {
+    let status = cluster.invoke_as_operator("status --verify --json --timeout 60s");
+    let nodes = status.read_json().await.remove(0)["nodes"].take();
+    assert!(nodes.as_array().unwrap().iter().all(|node| node["is_copy_verified"] == true));
+}
+
+fn find_unread_payload(path: impl AsRef<Path>) -> Option<usize> {
+    memchr::memmem::find(&fs::read(path).unwrap(), UNREAD_PAYLOAD.as_bytes())
+}
+
+/// Returns the path of the altered segment.
+fn alter_unread_payload(cluster: &TestCluster, node_id: u16) -> PathBuf {
+    let path = cluster.get_state_path(NodeId(node_id), StatePart::Data);
+    let path = path.join("log/0000000000.segment");
+    let file = File::options().write(true).open(&path).unwrap();
+    file.write_all_at(b"altered", find_unread_payload(&path).unwrap() as u64).unwrap();
+    file.sync_all().unwrap();
+    assert_eq!(find_unread_payload(&path), None);
+    path
+}
+
+#[tokio::test]
+async fn altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal() {
+    let cluster = start_with_unread_entry().await;
+    let alter_copy = |node_id| alter_unread_payload(&cluster, node_id);
     let paths = [0, 1, 2].map(alter_copy);
-    verify_copies().await;
-    assert!(paths.into_iter().all(is_intact));
+    assert_copies_are_verified(&cluster).await;
+    assert!(paths.iter().all(|path| find_unread_payload(path).is_some()));
 
     let paths = [0, 1, 2, 4].map(alter_copy);
     let submit = cluster.invoke_as_operator("configuration submit --timeout 60s change.json");
     let stderr = submit.run().await.expect_exit_code(0).stderr;
     assert!(stderr.contains("waiting until the node has read its whole copy"), "{stderr}");
-    assert!(paths.into_iter().filter(|path| is_intact(path.clone())).count() >= 2);
+    assert!(paths.iter().filter_map(find_unread_payload).count() >= 2);
+}
+
+#[tokio::test]
+async fn altered_bytes_that_no_peer_can_repair_fail_the_verification_and_the_removal() {
+    let cluster = start_with_unread_entry().await;
+    (0..5).for_each(|node_id| drop(alter_unread_payload(&cluster, node_id)));
+    let status = cluster.invoke_as_operator("status --verify --json --timeout 5s");
+    let nodes = status.expect_error(1, "erase no disk").await.parse_lines()[0]["nodes"].take();
+    let results =
+        Vec::from_iter(nodes.as_array().unwrap().iter().map(|it| &it["is_copy_verified"]));
+    assert_eq!(results, [false; 5]);
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 5s change.json");
+    submit.expect_error(1, "--min-history-copies").await;
+    let receipt = cluster.append_lines(1, "after the refusal").await.remove(0);
+    assert_eq!(receipt["certificate"]["header"]["epoch"], 1);
 }

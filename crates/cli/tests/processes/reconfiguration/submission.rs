@@ -24,9 +24,14 @@ async fn an_epoch_that_lost_its_quorum_after_the_checks_commits_once_a_voter_ret
     cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
     let submit = cluster.invoke_as_operator("configuration submit --timeout 2s change.json");
     submit.expect_error(3, "keep the removed nodes running").await;
+    let append = |cluster: &TestCluster, timeout| {
+        let arguments = format!("append --first-sequence 0 --timeout {timeout} --lines -");
+        cluster.invoke_as_member(0, &arguments).with_input("entry")
+    };
+    assert_eq!(append(&cluster, "2s").run().await.expect_exit_code(3).stdout, "");
     cluster.start_node(NodeId(4)).unwrap();
     cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
-    let receipts = cluster.append_lines(0, "entry").await;
+    let receipts = append(&cluster, "60s").read_json().await;
     assert_eq!(get_numbers(&receipts, "position"), [2]);
     cluster.verify_from_genesis(&receipts).await;
 }
