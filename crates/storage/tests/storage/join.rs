@@ -42,6 +42,14 @@ fn join(
     join_and_commit(history, commit_count..history.commits.len(), directory, options)
 }
 
+fn build_snapshot(history: &History, commit_count: usize) -> JoinSnapshot {
+    let mut state = CommittedState::new(build_genesis());
+    history.commits[..commit_count].iter().for_each(|commit| state.apply_commit(commit));
+    let chain: Vec<_> =
+        history.iter_blocks().take(commit_count).map(|it| it.block.clone()).collect();
+    JoinSnapshot::new(state, &chain).unwrap()
+}
+
 /// Joins before the commits at `indexes`, and commits those.
 fn join_and_commit(
     history: &History,
@@ -50,13 +58,9 @@ fn join_and_commit(
     options: StorageOptions,
 ) -> TestNode {
     let commit_count = indexes.start;
-    let (before, after) = history.commits[..indexes.end].split_at(commit_count);
-    let mut state = CommittedState::new(build_genesis());
-    before.iter().for_each(|commit| state.apply_commit(commit));
-    let chain: Vec<_> =
-        history.iter_blocks().take(commit_count).map(|it| it.block.clone()).collect();
-    let id = state.compute_snapshot_id();
-    install_join_snapshot(directory, &JoinSnapshot::new(state, &chain).unwrap()).unwrap();
+    let (snapshot, after) = (build_snapshot(history, commit_count), &history.commits[indexes]);
+    let id = snapshot.state().compute_snapshot_id();
+    install_join_snapshot(directory, &snapshot).unwrap();
 
     let mut node = TestNode::open(directory, options);
     let recovered = &node.storage.recovered;
@@ -216,6 +220,30 @@ fn an_archived_copy_has_the_part_of_every_join() {
         copies.iter().map(|(_, parts)| parts.len()).eq([3])
     });
     history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn inserted_parts_are_read_and_archived_in_the_order_of_their_blocks() {
+    let (history, directory, archive) = (build_history(), tempdir().unwrap(), tempdir().unwrap());
+    let (url, options) = build_archive_options(archive.path());
+    drop(join_and_commit(&history, 60..70, directory.path(), options.clone()));
+    drop(join(&history, 100, directory.path(), options.clone()));
+    for (part_index, commit_count) in [(1, 80), (0, 50), (0, 9)] {
+        let node = TestNode::open(directory.path(), options.clone());
+        let snapshot = build_snapshot(&history, commit_count);
+        node.storage.history[part_index].insert_part(directory.path(), &snapshot).unwrap();
+    }
+    let mut node = TestNode::open(directory.path(), options);
+    for (part_index, gap) in [(4, 80..100), (2, 50..60), (1, 9..50), (3, 70..80), (0, 0..9)] {
+        node.storage.history[part_index].append_commits(&history.commits[gap]).unwrap();
+        node.storage.history[part_index].seal().unwrap();
+    }
+    wait_until("the archive has one copy with six parts", || {
+        let copies = LogReader::open_archived_copies(&url).unwrap_or_default();
+        copies.iter().map(|(_, parts)| parts.len()).eq([6])
+    });
+    history.assert_matches(&node.storage.ledger);
+    assert_eq!(LogReader::open_all(directory.path()).unwrap().len(), 6);
 }
 
 #[test]
