@@ -20,7 +20,8 @@ use crate::{Cluster, Error, Fork, NodeError};
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// The only node to use for appends and reads. It is retried until the timeout. A sequence number
-    /// from which a caller may resume still comes from a quorum.
+    /// from which a caller may resume still comes from a quorum, and other nodes confirm the leaf hashes
+    /// of a page if this node cannot prove within 1 s that they hide no known entry of the member.
     pub pinned_node: Option<NodeId>,
     /// The node to use while it is healthy. By default, the member and stream IDs select one.
     pub preferred_node: Option<NodeId>,
@@ -55,7 +56,8 @@ pub(crate) struct ClientState {
     pub public_key: PublicKey,
     pub options: ClientOptions,
     pub connections: ConnectionPool,
-    pub checkpoints: Mutex<Checkpoints>,
+    /// Shared with `unpinned_client`, so P3 holds across the responses of both.
+    pub checkpoints: Arc<Mutex<Checkpoints>>,
     /// Whether a background task is proving the checkpoints consistent.
     pub is_linking: AtomicBool,
     /// Whether too few nodes confirmed the last page of receipts. Block times need as many.
@@ -81,11 +83,20 @@ pub(crate) struct Node {
 
 impl Client {
     /// Connects to a node when a request first needs it.
-    pub fn new(cluster: Cluster, key: SigningKey, mut options: ClientOptions) -> Self {
+    pub fn new(cluster: Cluster, key: SigningKey, options: ClientOptions) -> Self {
+        let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
+        Self::with_checkpoints(cluster, key, options, Arc::new(Checkpoints::new(checkpoint).into()))
+    }
+
+    fn with_checkpoints(
+        cluster: Cluster,
+        key: SigningKey,
+        mut options: ClientOptions,
+        checkpoints: Arc<Mutex<Checkpoints>>,
+    ) -> Self {
         // Starts the clock on the caller's thread. In Python, no `fork` can interrupt that.
         read_time();
         options.timeout = options.timeout.min(MAX_TIMEOUT);
-        let checkpoint = options.known_checkpoint.unwrap_or_else(Checkpoint::empty);
         Self(Arc::new(ClientState {
             router: Router::new(
                 cluster.health().clone(),
@@ -97,7 +108,7 @@ impl Client {
             key,
             options,
             connections: ConnectionPool::default(),
-            checkpoints: Mutex::new(Checkpoints::new(checkpoint)),
+            checkpoints,
             is_linking: AtomicBool::new(false),
             is_confirmation_unavailable: AtomicBool::new(false),
             reachability_probe: Mutex::default(),
@@ -134,15 +145,14 @@ impl Client {
         self.0.options.pinned_node.is_some()
     }
 
-    /// This client, or if it is pinned, one with the same key and checkpoints of its own.
+    /// This client, or if it is pinned, one with the same key and checkpoints that may use every node.
     pub(crate) fn get_unpinned_client(&self) -> &Client {
-        let ClientOptions { pinned_node: preferred_node @ Some(_), timeout, .. } = self.0.options
-        else {
-            return self;
-        };
+        let preferred_node @ Some(_) = self.0.options.pinned_node else { return self };
         self.0.unpinned_client.get_or_init(|| {
-            let options = ClientOptions { preferred_node, timeout, ..ClientOptions::default() };
-            Client::new(self.cluster().clone(), self.0.key.clone(), options)
+            let options =
+                ClientOptions { pinned_node: None, preferred_node, ..self.0.options.clone() };
+            let ClientState { cluster, key, checkpoints, .. } = &*self.0;
+            Client::with_checkpoints(cluster.clone(), key.clone(), options, checkpoints.clone())
         })
     }
 

@@ -5,16 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use nuvale_flow::StreamQuery;
-use nuvale_types::{ClientRole, MemberId, Position, StreamId, StreamKey};
+use nuvale_types::{ClientRole, MemberId, NodeId, Position, StreamId, StreamKey};
 
 use crate::client::Node;
 use crate::read_stream::CertificateChoice;
-use crate::{Client, Leaf, NodeError};
+use crate::{Client, Error, Leaf, NodeError, Page};
 
 const MAX_CONCURRENT_STREAMS: usize = 16;
+/// How long the pinned node's proofs may take before other nodes are asked for the page too.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 /// Where the ledger has an entry of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,13 +72,53 @@ impl Client {
             _ => None,
         }
     }
-}
 
-impl Node {
+    /// Returns `page`, or a prefix of it, unless the pinned node `origin` hides an entry in it. That node's
+    /// proofs can need an unreachable archive, or many round trips. `max_faulty` other nodes need neither.
+    pub(crate) async fn check_pinned_page(
+        &self,
+        origin: NodeId,
+        page: Page,
+    ) -> Result<Page, Error> {
+        let Some(member_id) = self.find_pinned_member() else { return Ok(page) };
+        let confirmation = async {
+            tokio::time::sleep(CONFIRMATION_DELAY.min(self.0.options.timeout / 4)).await;
+            match self.get_unpinned_client().confirm_page(origin, page.clone()).await {
+                result @ (Ok(_) | Err(Error::Fork(_))) => Some(result),
+                Err(_) => None,
+            }
+        };
+        let confirmed_page = tokio::select! {
+            result = self.check_own_entries(origin, &page.leaves) => result.map(|()| None)?,
+            Some(result) = confirmation => Some(result?),
+        };
+        let Some(confirmed_page) = confirmed_page else { return Ok(page) };
+        let visible_start = self.cluster().get_epochs().get_member_start(member_id);
+        for (leaf, Leaf { position, entry, .. }) in page.leaves.iter().zip(&confirmed_page.leaves) {
+            let Some(entry) = entry.as_ref().filter(|it| it.member_id == member_id) else {
+                continue;
+            };
+            if leaf.is_hash_only() && *position >= visible_start {
+                return Err(self.report_hidden_entry(origin, *position));
+            }
+            let location = EntryLocation { sequence: entry.sequence, position: *position };
+            self.record_own_entry(StreamKey { member_id, stream_id: entry.stream_id }, location);
+        }
+        Ok(confirmed_page)
+    }
+
+    fn report_hidden_entry(&self, origin: NodeId, position: Position) -> Error {
+        let error =
+            NodeError::from_violation(format!("it hides this member's entry at {position}"));
+        self.record_failure(origin, &error);
+        self.build_timeout_error(origin, error)
+    }
+
     /// Fails if `leaves`, which are consecutive, hide an entry up to the newest known one of its stream.
-    pub(crate) async fn check_own_entries(&self, leaves: &[Leaf]) -> Result<(), NodeError> {
+    /// Each request has its own timeout, because their count grows with that of the streams.
+    async fn check_own_entries(&self, origin: NodeId, leaves: &[Leaf]) -> Result<(), Error> {
         let (Some(member_id), [first, .., last] | [first @ last]) =
-            (self.client.find_pinned_member(), leaves)
+            (self.find_pinned_member(), leaves)
         else {
             return Ok(());
         };
@@ -86,7 +129,7 @@ impl Node {
                 streams.entry(entry.stream_id).or_default().push(location);
             }
         }
-        for (stream_id, known) in self.client.0.known_entries.lock().iter() {
+        for (stream_id, known) in self.0.known_entries.lock().iter() {
             if known.newest.is_some_and(|newest| newest.position >= first.position) {
                 streams.entry(*stream_id).or_default();
             }
@@ -95,9 +138,10 @@ impl Node {
             }
         }
         // C7: earlier entries with this ID are another party's.
-        let visible_start = self.client.cluster().get_epochs().get_member_start(member_id);
+        let visible_start = self.cluster().get_epochs().get_member_start(member_id);
         let hashes = leaves.iter().filter(|it| it.is_hash_only() && it.position >= visible_start);
         let page = &PageSummary {
+            origin,
             positions: first.position..last.position.next(),
             hash_positions: hashes.map(|leaf| leaf.position).collect(),
         };
@@ -113,16 +157,13 @@ impl Node {
         stream: StreamKey,
         mut locations: Vec<EntryLocation>,
         page: &PageSummary,
-    ) -> Result<(), NodeError> {
+    ) -> Result<(), Error> {
         locations.sort_unstable();
         // The search starts near the later entry, because old ones may be archived.
         let (mut index, mut max_distance) = (0, 1u64);
         while let Some(&upper) = locations.get(index) {
             if page.has_hash_in(upper.position..upper.position.next()) {
-                let position = upper.position;
-                return Err(NodeError::from_violation(format!(
-                    "it hides this member's entry at {position}"
-                )));
+                return Err(self.report_hidden_entry(page.origin, upper.position));
             }
             let lower = locations[..index].last();
             let gap = lower.map_or(0, |lower| lower.sequence.saturating_add(1))..upper.sequence;
@@ -137,23 +178,25 @@ impl Node {
                 _ => gap.start.midpoint(gap.end).max(gap.end.saturating_sub(max_distance)),
             };
             max_distance = max_distance.saturating_mul(2);
-            locations.insert(index, self.locate_entry(stream, sequence).await?);
+            locations.insert(index, self.retry(|node| node.locate_entry(stream, sequence)).await?);
         }
         let end_index = locations.partition_point(|it| it.position < page.positions.end);
         let cursor = locations.iter().skip(end_index.saturating_sub(1)).take(2).copied().collect();
-        let mut streams = self.client.0.known_entries.lock();
+        let mut streams = self.0.known_entries.lock();
         let known = streams.entry(stream.stream_id).or_default();
         *known = KnownEntries { newest: locations.last().copied().max(known.newest), cursor };
         Ok(())
     }
+}
 
+impl Node {
     async fn locate_entry(
-        &self,
+        self,
         stream: StreamKey,
         sequence: u64,
     ) -> Result<EntryLocation, NodeError> {
         let query = StreamQuery::Range { from_sequence: sequence, max_count: 1 };
-        let entries = self.clone().read_stream(stream, query, CertificateChoice::Newest).await?;
+        let entries = self.read_stream(stream, query, CertificateChoice::Newest).await?;
         let entry = entries.first().ok_or_else(|| {
             let stream_id = stream.stream_id;
             NodeError::from_violation(format!("it omits sequence {sequence} of stream {stream_id}"))
@@ -163,6 +206,7 @@ impl Node {
 }
 
 struct PageSummary {
+    origin: NodeId,
     positions: Range<Position>,
     /// Of the leaves without content, ascending.
     hash_positions: Vec<Position>,

@@ -77,7 +77,10 @@ impl Client {
         let read =
             |node: Node| async move { Ok((node.id, node.read(from, count, min_size).await?)) };
         let (origin, page) = self.retry_with_wait(wait, read).await?;
-        self.confirm_page(origin, page).await
+        match self.is_pinned() {
+            true => Box::pin(self.check_pinned_page(origin, page)).await,
+            false => self.confirm_page(origin, page).await,
+        }
     }
 
     /// Reads up to `count` leaves, and at most to the end of the prefix of the first page.
@@ -345,9 +348,6 @@ impl Node {
             range_proof.hashes = decode_hashes(&response.range_proof)?;
             let runs = [(from.0, &leaf_hashes[..])];
             range_proof.verify(Frontier::default(), runs, certificate.checkpoint())?;
-        }
-        if self.client.is_pinned() {
-            Box::pin(self.check_own_entries(&leaves)).await?;
         }
         let entries = leaves.iter().filter_map(|leaf| leaf.entry.as_ref());
         if leaf_count < available_count

@@ -23,7 +23,7 @@ impl Leaf {
 impl Client {
     /// Completes `page`, which `origin` sent, with the content that `max_faulty` other nodes send.
     pub(crate) async fn confirm_page(&self, origin: NodeId, mut page: Page) -> Result<Page, Error> {
-        if self.0.options.pinned_node.is_some() || !page.leaves.iter().any(Leaf::is_hash_only) {
+        if !page.leaves.iter().any(Leaf::is_hash_only) {
             return Ok(page);
         }
         let (from, count) = (page.leaves[0].position, page.leaves.len() as u64);

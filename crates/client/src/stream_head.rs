@@ -30,7 +30,10 @@ impl Client {
     /// A pinned client asks a quorum too, because a resume from a stale number loses an entry.
     pub async fn get_next_sequence(&self, stream: StreamKey) -> Result<u64, Error> {
         self.check_fork()?;
-        self.get_unpinned_client().find_stream_length(stream).await
+        let client = self.get_unpinned_client();
+        let next_sequence = client.find_stream_length(stream).await?;
+        client.link_supplied_checkpoint().await?;
+        Ok(next_sequence)
     }
 
     /// Like [`Client::get_next_sequence`], according to the pinned node if there is one.

@@ -37,6 +37,9 @@ async fn a_pinned_node_does_not_decide_first_sequence() {
     let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(2));
     let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
     assert_eq!(client.get_next_sequence(STREAM).await.unwrap(), 3);
+    // Later responses of the pinned node must include the entries below that number.
+    assert_eq!(client.get_highest_checkpoint().size, 3);
+    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
     let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
     assert!(matches!(writer.first_sequence(), Ok(3) | Err(Error::UnconfirmedFirstSequence)));
 
@@ -53,6 +56,26 @@ async fn a_pinned_node_does_not_decide_first_sequence() {
     let writer = writer.unwrap();
     assert!(matches!(writer.first_sequence(), Err(Error::UnconfirmedFirstSequence)));
     assert_eq!(writer.append("entry".into()).await.unwrap().sequence, 3);
+}
+
+#[tokio::test]
+async fn the_next_sequence_of_a_pinned_client_extends_its_checkpoint() {
+    let mock = MockCluster::start().await;
+    let fork = copy_ledger(&mock);
+    fork.lock().commit_entries(
+        StreamKey { member_id: MemberId(1), ..STREAM },
+        &build_payloads("other", 5),
+    );
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("acknowledged", 3));
+    let page = mock.build_client().read(Position(0), 3, 3).await.unwrap();
+    mock.set_all_behaviors(&Behavior::Serve(fork));
+    let client = mock.build_client_with(ClientOptions {
+        pinned_node: Some(NodeId(0)),
+        known_checkpoint: Some(page.certificate.checkpoint()),
+        ..Default::default()
+    });
+    let result = client.get_next_sequence(STREAM).await;
+    assert!(matches!(result, Err(Error::Fork(_))), "{result:?}");
 }
 
 #[tokio::test]

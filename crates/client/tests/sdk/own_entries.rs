@@ -5,7 +5,7 @@ use std::time::Duration;
 use nuvale_client::{Client, ClientOptions, Error, NodeError, StreamOptions};
 use nuvale_types::{MemberId, NodeId, Position, StreamKey};
 
-use crate::mock::{Behavior, MockCluster, STREAM};
+use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
 
 const LEDGER_SIZE: u64 = 40;
 /// Of `STREAM`. The other entries are another member's.
@@ -112,4 +112,32 @@ async fn a_pinned_node_cannot_omit_an_acknowledged_entry_from_reads_by_stream() 
         .each_ref()
         .map(|it| it.clone().is_some_and(|error| is_verification_failure(&Err(error))));
     assert_eq!(is_refused, [true; 3], "{errors:?}");
+}
+
+#[tokio::test]
+async fn other_nodes_confirm_a_page_whose_proof_needs_an_unreachable_archive() {
+    let mock = start_with_shared_ledger().await;
+    mock.set_all_behaviors(&Behavior::HidePositions(Vec::from_iter(31..37)));
+    mock.set_behavior(0, Behavior::HidePositionsWithoutArchive(Vec::from_iter(31..37)));
+    let client = build_pinned_client(&mock, Duration::from_secs(10));
+    assert_eq!(read_own_positions(&client, 31, 7).await.unwrap(), [37]);
+
+    // The node cannot use the outage to hide the entry at position 30.
+    mock.set_behavior(0, Behavior::HidePositionsWithoutArchive(Vec::from_iter(30..37)));
+    let result = read_own_positions(&client, 30, 8).await;
+    assert!(is_verification_failure(&result), "{result:?}");
+}
+
+#[tokio::test]
+async fn the_timeout_applies_to_each_request_of_the_check_for_hidden_entries() {
+    let mock = MockCluster::start().await;
+    let other_stream = StreamKey { member_id: MemberId(1), ..STREAM };
+    mock.lock_ledger().commit_entries(other_stream, &["entry".into()]);
+    mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 1024));
+    let client = build_pinned_client(&mock, Duration::from_secs(3));
+    client.get_receipt(STREAM.stream_id, 1023).await.unwrap().unwrap();
+    // The search for sequence 0 takes more than 10 requests, and no other node answers.
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, Behavior::HidePositionsWithDelay(vec![0], Duration::from_millis(300)));
+    assert_eq!(read_own_positions(&client, 0, 1).await.unwrap(), Vec::<u64>::new());
 }

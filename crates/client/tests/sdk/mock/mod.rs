@@ -44,6 +44,10 @@ pub enum Behavior {
     HideContent,
     /// Sends the leaves at these positions as their hashes.
     HidePositions(Vec<u64>),
+    /// Like `HidePositions`, and refuses reads by stream, as if their entries were in an unreachable archive.
+    HidePositionsWithoutArchive(Vec<u64>),
+    /// Like `HidePositions`, and delays each read by stream.
+    HidePositionsWithDelay(Vec<u64>, Duration),
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
     IgnoreEvidenceRequests,

@@ -159,7 +159,9 @@ impl Ledger for MockService {
         let behavior = self.get_behavior();
         for (position, leaf) in (from_position..=u64::MAX).zip(&mut response.leaves) {
             if matches!(behavior, Behavior::HideContent)
-                || matches!(&behavior, Behavior::HidePositions(all) if all.contains(&position))
+                || matches!(&behavior, Behavior::HidePositions(all)
+                    | Behavior::HidePositionsWithoutArchive(all)
+                    | Behavior::HidePositionsWithDelay(all, _) if all.contains(&position))
             {
                 let ledger = self.0.ledger.lock();
                 let hashes = ledger.tree.get_range_hashes(position..position + 1).unwrap();
@@ -175,6 +177,13 @@ impl Ledger for MockService {
     async fn read_stream(&self, request: Request<ReadStreamRequest>) -> Answer<ReadStreamResponse> {
         let mut request = request.into_inner();
         self.pass_read_barrier(request.awaits_validated_blocks)?;
+        match self.get_behavior() {
+            Behavior::HidePositionsWithoutArchive(_) => {
+                return Err(Status::unavailable("the archive is unreachable"));
+            }
+            Behavior::HidePositionsWithDelay(_, delay) => sleep(delay).await,
+            _ => {}
+        }
         self.limit_page_length(&mut request.max_count);
         request.with_earliest_certificates &=
             !matches!(self.get_behavior(), Behavior::PostdateReceipts);
