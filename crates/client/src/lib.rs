@@ -35,6 +35,7 @@ mod line_formatter;
 mod line_reader;
 mod member_reader;
 mod own_entries;
+mod parallel;
 mod proof_documents;
 mod proofs;
 mod queries;

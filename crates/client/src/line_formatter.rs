@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use nuvale_types::{BlockTime, EpochChain, EpochProof, Receipt};
-use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::value::to_raw_value;
+
+use crate::parallel::map_in_parallel;
 
 /// The lines that one thread formats at a time.
 const LINES_PER_JOB: usize = 64;
@@ -77,5 +78,5 @@ pub fn format_receipts_in_parallel<T: Sync>(
         let mut text = Vec::new();
         format_receipts(&mut text, job.iter().map(&build_receipt)).map(|()| text)
     };
-    items.par_chunks(LINES_PER_JOB).map(format_job).collect()
+    map_in_parallel(items.chunks(LINES_PER_JOB), format_job).into_iter().collect()
 }

@@ -9,10 +9,10 @@ use nuvale_types::merkle::{verify_consistency, verify_inclusion};
 use nuvale_types::{
     Digest, EpochChain, EpochProof, Evidence, Position, VerifiedCertificate, VerifyError,
 };
-use rayon::prelude::*;
 
 use super::ProvedFact;
 use super::claim::{Claim, Document, TreeClaim, parse_document};
+use crate::parallel::map_in_parallel;
 
 pub(super) enum Checked {
     Evidence(ProvedFact),
@@ -32,8 +32,7 @@ pub(super) fn check_documents(
     epochs: &mut EpochChain,
     texts: &[impl AsRef<[u8]> + Sync],
 ) -> Vec<anyhow::Result<Checked>> {
-    let mut documents: Vec<_> =
-        texts.par_iter().map(|text| parse_document(text.as_ref())).collect();
+    let mut documents = map_in_parallel(texts, |text| parse_document(text.as_ref()));
     extend_epochs(epochs, &mut documents);
     let certificates = verify_certificates(epochs, &documents);
     let check_claim = |claim| match claim {
@@ -51,7 +50,7 @@ pub(super) fn check_documents(
             Ok(Checked::Certified { certificate: certificate.clone(), claim })
         }
     };
-    documents.into_par_iter().map(|document| check_claim(document?.claim)).collect()
+    map_in_parallel(documents, |document| check_claim(document?.claim))
 }
 
 fn describe_certificate_error(error: &VerifyError) -> anyhow::Error {
@@ -120,5 +119,7 @@ fn verify_certificates<'text>(
         epochs.verify_certificate(certificate?)
     };
     let distinct_certificates: HashSet<_> = certificates.into_iter().collect();
-    distinct_certificates.into_par_iter().map(|json| (json, verify_certificate(json))).collect()
+    HashMap::from_iter(map_in_parallel(distinct_certificates, |json| {
+        (json, verify_certificate(json))
+    }))
 }

@@ -8,3 +8,4 @@ mod mock;
 mod own_entries;
 mod read;
 mod slow_transfers;
+mod thread_limit;
