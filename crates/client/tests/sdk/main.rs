@@ -3,6 +3,7 @@
 mod append;
 mod audit;
 mod backpressure;
+mod epoch_file;
 mod freshness;
 mod mock;
 mod own_entries;
