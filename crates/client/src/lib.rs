@@ -30,6 +30,7 @@ mod conflicting_epochs;
 mod connection;
 mod copy_verification;
 mod documents;
+mod entry_limits;
 mod error;
 mod line_formatter;
 mod line_reader;
@@ -68,6 +69,7 @@ pub use documents::{
     MAX_DOCUMENT_BYTES, ProvedFact, Verdict, VerdictTally, read_document_group, verify_lines,
     verify_receipt,
 };
+pub use entry_limits::EntryLimits;
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{
     format_dated_receipts, format_line, format_receipts, format_receipts_in_parallel,

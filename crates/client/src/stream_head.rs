@@ -42,6 +42,14 @@ impl Client {
         Ok(self.confirm_head(stream).await?.next_sequence)
     }
 
+    /// A length that the stream has reached. It needs no quorum if one node proves it.
+    pub(crate) async fn find_min_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
+        let answer =
+            self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
+        let head = if answer.is_proved { answer.head } else { self.confirm_head(stream).await? };
+        Ok(head.next_sequence)
+    }
+
     /// The head according to a quorum, for a pinned client that may be unable to reach other nodes.
     pub(crate) async fn confirm_pinned_head(&self, stream: StreamKey) -> Result<StreamHead, Error> {
         let request = Box::pin(self.get_unpinned_client().confirm_head(stream));

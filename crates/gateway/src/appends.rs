@@ -136,7 +136,7 @@ async fn parse_append(
             .with_message(format_args!("the entry at index {index} is empty")));
     }
     let started_at = Instant::now();
-    gateway.writers.entry_limit.check_payloads(&payloads).await?;
+    gateway.writers.entry_limit.check_payloads(stream_id, first_sequence, &payloads).await?;
     Ok(Append { stream_id, first_sequence, payloads, reservation, started_at })
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nuvale_client::Client;
+use nuvale_client::{Client, EntryLimits, StreamId, StreamKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -26,8 +26,14 @@ impl EntryLimit {
         Self { client, timeout, next_refresh_time: Mutex::new(Instant::now()) }
     }
 
-    pub async fn check_payloads(&self, payloads: &[Bytes]) -> Result<(), ApiError> {
-        let is_valid = || self.check_known_limit(payloads).is_ok();
+    pub async fn check_payloads(
+        &self,
+        stream_id: StreamId,
+        first_sequence: u64,
+        payloads: &[Bytes],
+    ) -> Result<(), ApiError> {
+        let get_limits = || self.client.cluster().get_entry_limits(0);
+        let is_valid = || Self::check_known_limit(payloads, get_limits()).is_ok();
         let refresh = async {
             let now = Instant::now();
             if is_valid() && (payloads.len() > 1 || now >= *self.next_refresh_time.lock()) {
@@ -36,23 +42,30 @@ impl EntryLimit {
                     .ok();
                 *self.next_refresh_time.lock() = now + MAX_REFRESH_AGE;
             }
-            self.client.fetch_epochs_until(is_valid).await
+            self.client.fetch_epochs_until(is_valid).await?;
+            let limits = get_limits();
+            if Self::check_known_limit(payloads, limits).is_ok() {
+                return Ok(limits);
+            }
+            let stream = StreamKey { member_id: self.client.get_member_id().await?, stream_id };
+            self.client.fetch_entry_limits(stream, first_sequence).await
         };
-        timeout(self.timeout, refresh).await.map_err(|_| {
+        let limits = timeout(self.timeout, refresh).await.map_err(|_| {
             ErrorCode::Unavailable.with_message(format_args!(
                 "no quorum has confirmed max_entry_bytes within {:?}",
                 self.timeout
             ))
         })??;
-        self.check_known_limit(payloads)
+        Self::check_known_limit(payloads, limits)
     }
 
-    fn check_known_limit(&self, payloads: &[Bytes]) -> Result<(), ApiError> {
-        let limit = self.client.cluster().get_max_entry_bytes();
-        match payloads.iter().position(|payload| payload.len() > limit) {
+    fn check_known_limit(payloads: &[Bytes], limits: EntryLimits) -> Result<(), ApiError> {
+        match (0..payloads.len()).find(|&index| payloads[index].len() > limits.get_max_bytes(index))
+        {
             Some(index) => Err(ErrorCode::TooLarge.with_message(format_args!(
-                "the entry at index {index} has {} bytes, above max_entry_bytes = {limit}",
-                payloads[index].len()
+                "the entry at index {index} has {} bytes, above max_entry_bytes = {}",
+                payloads[index].len(),
+                limits.get_max_bytes(index)
             ))),
             None => Ok(()),
         }

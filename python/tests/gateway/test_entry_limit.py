@@ -75,9 +75,6 @@ def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(cluster, tmp_path
         writer.append(bytes(3000))
 
 
-@pytest.mark.xfail(
-    raises=nuvale.RejectedError, strict=True, reason="the current limit also applies to repeats"
-)
 def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tmp_path):
     original = cluster.create_client().open_stream(first_sequence=0).append(bytes(3000))
     setting = "max_entry_bytes = 2000"
@@ -86,3 +83,15 @@ def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tm
     cluster.change_configuration("--from", tmp_path / "next.toml")
     writer = cluster.create_client().open_stream(first_sequence=0)
     assert writer.append(bytes(3000)).position == original.position
+    with pytest.raises(nuvale.RejectedError):
+        writer.append(b"N" * 3000)
+
+    path, gateway = tmp_path / "lines", Gateway(cluster).start_process()
+    assert gateway.put_entry(0, 0, bytes(3000)).status == 200
+    assert gateway.put_entry(0, 1, bytes(3000)).status == 413
+    path.write_bytes(bytes(3000))
+    (tmp_path / "small").write_bytes(b"small")
+    options = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file(), "--timeout=60s"]
+    command = [BINARY, "append", *options, "--first-sequence=0", path, tmp_path / "small"]
+    assert run_command(*command, path, expected_code=1) == ""
+    assert len(run_command(*command).splitlines()) == 2

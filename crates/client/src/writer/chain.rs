@@ -131,7 +131,10 @@ impl AppendChain {
         if !self.is_entry_limit_confirmed && !is_allowed() {
             // The operators may have raised the limit since the last response of a node.
             Box::pin(client.fetch_epochs_until(is_allowed)).await?;
-            self.is_entry_limit_confirmed = !is_allowed();
+            if !is_allowed() {
+                self.inbox.fetch_committed_length().await?;
+                self.is_entry_limit_confirmed = true;
+            }
         }
         self.inbox.wait_for_space().await;
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_flow::{Backlog, QueueLimit, QueuedEntry, Timestamp, get_queue_cost};
-use nuvale_types::NodeId;
+use nuvale_types::{NodeId, StreamKey};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -68,6 +68,10 @@ struct State {
     may_repeat_entries: bool,
     /// The first timeout of such an entry.
     repeat_failure: Option<Error>,
+    /// With fixed sequence numbers, that of the next entry.
+    next_sequence: u64,
+    /// Entries below it are repeats. It is 0 unless `max_entry_bytes` was lowered.
+    committed_length: u64,
     open_chain_count: usize,
     /// Of the entries that are accepted, and wait behind a chain.
     deferred_bytes: usize,
@@ -109,6 +113,7 @@ pub(super) struct Inbox {
     /// Orders the callers that wait for space, and counts them.
     pub turn: Arc<tokio::sync::Mutex<u64>>,
     pub client: Client,
+    stream: StreamKey,
     pub timeout: Duration,
     runtime: Handle,
     /// Absent after a panic of the task.
@@ -118,7 +123,12 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(client: &Client, options: &StreamOptions, writer: TaskHandle) -> Self {
+    pub fn new(
+        client: &Client,
+        stream: StreamKey,
+        options: &StreamOptions,
+        writer: TaskHandle,
+    ) -> Self {
         let state = State {
             entries: Vec::new(),
             entry_bytes: 0,
@@ -132,6 +142,8 @@ impl Inbox {
             rejected_call_index: u64::MAX,
             may_repeat_entries: options.first_sequence.is_some(),
             repeat_failure: None,
+            next_sequence: options.first_sequence.unwrap_or(0),
+            committed_length: 0,
             open_chain_count: 0,
             deferred_bytes: 0,
             is_closed: false,
@@ -145,10 +157,21 @@ impl Inbox {
             runtime: Handle::current(),
             on_completion: Mutex::new(options.on_completion.clone()),
             client: client.clone(),
+            stream,
             timeout: client.0.options.timeout,
             max_queued_bytes: options.max_queued_bytes.max(1),
             has_fixed_sequences: options.first_sequence.is_some(),
         }
+    }
+
+    /// Exempts the repeats of committed entries from a lowered `max_entry_bytes`.
+    pub async fn fetch_committed_length(&self) -> Result<(), Error> {
+        if self.has_fixed_sequences {
+            let length = self.client.fetch_entry_limits(self.stream, 0).await?.repeat_count;
+            let mut state = self.state.lock();
+            state.committed_length = state.committed_length.max(length);
+        }
+        Ok(())
     }
 
     /// Returns the chain's call index.
@@ -193,8 +216,10 @@ impl Inbox {
         admission: Admission,
         mut reject: impl FnMut(Recipient, AppendError),
     ) {
-        let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
         let mut state = self.state.lock();
+        let first_sequence = state.next_sequence;
+        let repeat_count = state.committed_length.saturating_sub(first_sequence);
+        let limits = self.client.cluster().get_entry_limits(repeat_count);
         let now = read_time();
         let (deadline, chain_id) = match admission {
             Admission::Granted { deadline, chain_id, .. } => (deadline, chain_id),
@@ -210,6 +235,8 @@ impl Inbox {
                     call_index
                 }
             };
+            let max_entry_bytes =
+                limits.get_max_bytes((state.next_sequence - first_sequence) as usize);
             if let Err(rejection) =
                 self.check_entry(&state, payload.len(), max_entry_bytes, admission, call_index)
             {
@@ -223,6 +250,7 @@ impl Inbox {
                 deferred.get_or_insert((Vec::new(), call_index)).0.push((payload, recipient));
                 continue;
             }
+            state.next_sequence += 1;
             state.arrival_time.get_or_insert(now);
             state.entry_bytes += get_queue_cost(&payload);
             state.last_deadline = deadline;

@@ -117,7 +117,8 @@ impl Client {
             tracing::error!(%error, "cannot start a thread for writers");
             Error::Shutdown
         })?;
-        let inbox = Arc::new(Inbox::new(self, &options, task.clone()));
+        let inbox = Arc::new(Inbox::new(self, stream, &options, task.clone()));
+        inbox.fetch_committed_length().await?;
         task.start_task(Driver::new(
             self.clone(),
             stream,

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use nuvale_client::LineReader;
+use nuvale_client::{EntryLimits, LineError, LineReader};
 
 use crate::exit::ClassifyError;
 use crate::input_file::{is_stdin, open_input};
@@ -33,23 +33,28 @@ impl Input {
         Ok(lines.map_or(Self::Files(files), Self::Lines))
     }
 
-    pub fn into_checked_payloads(self, max_entry_bytes: usize) -> anyhow::Result<Payloads> {
-        self.check_regular_files(max_entry_bytes).context("nothing was appended")?;
+    pub fn into_checked_payloads(self, limits: EntryLimits) -> anyhow::Result<Payloads> {
+        self.check_regular_files(limits).context("nothing was appended")?;
         match self {
             Self::Files(paths) => {
-                Ok(Box::new(paths.into_iter().map(move |path| read_file(&path, max_entry_bytes))))
+                let paths = paths.into_iter().enumerate();
+                Ok(Box::new(
+                    paths.map(move |(index, path)| read_file(&path, limits.get_max_bytes(index))),
+                ))
             }
-            Self::Lines(path) => read_lines(path, max_entry_bytes),
+            Self::Lines(path) => read_lines(path, limits),
         }
     }
 
-    fn check_regular_files(&self, max_entry_bytes: usize) -> anyhow::Result<()> {
+    fn check_regular_files(&self, limits: EntryLimits) -> anyhow::Result<()> {
         let is_regular = |path: &Path| !is_stdin(path) && path.is_file();
         match self {
-            Self::Files(paths) => (paths.iter().filter(|path| is_regular(path)))
-                .try_for_each(|path| read_file(path, max_entry_bytes).map(drop)),
+            Self::Files(paths) => (paths.iter().enumerate().filter(|(_, path)| is_regular(path)))
+                .try_for_each(|(index, path)| {
+                    read_file(path, limits.get_max_bytes(index)).map(drop)
+                }),
             Self::Lines(path) if is_regular(path) => {
-                read_lines(path.clone(), max_entry_bytes)?.try_for_each(|line| line.map(drop))
+                read_lines(path.clone(), limits)?.try_for_each(|line| line.map(drop))
             }
             Self::Lines(_) => Ok(()),
         }
@@ -68,9 +73,14 @@ fn read_file(path: &Path, max_entry_bytes: usize) -> anyhow::Result<Bytes> {
     Ok(payload.into())
 }
 
-fn read_lines(path: PathBuf, max_entry_bytes: usize) -> anyhow::Result<Payloads> {
-    let lines = LineReader::new(open_input(&path)?, max_entry_bytes);
-    Ok(Box::new(
-        lines.map(move |line| Ok(line.with_context(|| format!("cannot append {path:?}"))?.content)),
-    ))
+fn read_lines(path: PathBuf, limits: EntryLimits) -> anyhow::Result<Payloads> {
+    let lines = LineReader::new(open_input(&path)?, limits.get_max_bytes(0));
+    Ok(Box::new(lines.enumerate().map(move |(index, line)| {
+        let max_line_bytes = limits.get_max_bytes(index);
+        let payload = line.and_then(|line| match line.content.len() > max_line_bytes {
+            true => Err(LineError::TooLong { line_number: line.number, max_line_bytes }),
+            false => Ok(line.content),
+        });
+        payload.with_context(|| format!("cannot append {path:?}"))
+    })))
 }

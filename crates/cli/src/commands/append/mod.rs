@@ -69,10 +69,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = StreamOptions { first_sequence, ..Default::default() };
     let writer = session.client.open_stream_on_pinned_node(stream, options).await?;
     // The current epoch sets the limit. Without `first_sequence`, a quorum has just revealed it.
-    if first_sequence.is_some() {
-        session.client.refresh_epochs().await?;
-    }
-    let payloads = input.into_checked_payloads(session.client.cluster().get_max_entry_bytes())?;
+    let limits = match first_sequence {
+        Some(first_sequence) => {
+            session.client.refresh_epochs().await?;
+            session.client.fetch_entry_limits(writer.stream(), first_sequence).await?
+        }
+        None => session.client.cluster().get_entry_limits(0),
+    };
+    let payloads = input.into_checked_payloads(limits)?;
 
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);

@@ -1,0 +1,58 @@
+//! `max_entry_bytes` limits new entries. A repeat of a committed entry may exceed a limit that was lowered since.
+
+use nuvale_types::{Epoch, StreamKey};
+
+use crate::{Client, Cluster, Error};
+
+/// The length limits for consecutive entries of a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryLimits {
+    /// How many of the first entries have a committed sequence number, and so cannot commit again.
+    pub(crate) repeat_count: u64,
+    max_repeat_bytes: usize,
+    max_entry_bytes: usize,
+}
+
+impl EntryLimits {
+    /// The limit for the entry at `index`. It does not increase with `index`.
+    pub fn get_max_bytes(&self, index: usize) -> usize {
+        if (index as u64) < self.repeat_count {
+            self.max_repeat_bytes
+        } else {
+            self.max_entry_bytes
+        }
+    }
+}
+
+impl Cluster {
+    /// The first `repeat_count` entries get the highest limit of all verified epochs.
+    pub fn get_entry_limits(&self, repeat_count: u64) -> EntryLimits {
+        let max_entry_bytes = self.get_max_entry_bytes();
+        let mut max_repeat_bytes = max_entry_bytes;
+        if repeat_count > 0 {
+            let epochs = self.get_epochs();
+            let committees =
+                (0..=epochs.current().epoch().0).flat_map(|it| epochs.get_committee(Epoch(it)));
+            let limits = committees.map(|it| it.configuration().limits.max_entry_bytes as usize);
+            max_repeat_bytes = limits.fold(max_entry_bytes, usize::max);
+        }
+        EntryLimits { repeat_count, max_repeat_bytes, max_entry_bytes }
+    }
+}
+
+impl Client {
+    /// The limits for the entries of `stream` from `first_sequence` on. Sends a request only if a verified
+    /// epoch has lowered `max_entry_bytes`.
+    pub async fn fetch_entry_limits(
+        &self,
+        stream: StreamKey,
+        first_sequence: u64,
+    ) -> Result<EntryLimits, Error> {
+        let limits = self.cluster().get_entry_limits(1);
+        let length = match limits.max_repeat_bytes > limits.max_entry_bytes {
+            true => Box::pin(self.find_min_stream_length(stream)).await?,
+            false => 0,
+        };
+        Ok(self.cluster().get_entry_limits(length.saturating_sub(first_sequence)))
+    }
+}
