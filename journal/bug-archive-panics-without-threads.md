@@ -9,6 +9,9 @@
 **Fix.** The construction first starts and joins as many threads as it needs, and a failure is an `unavailable` archive that the next request tries again.
 The runtime keeps its blocking threads, so that a file operation waits for one. The audit runs on the command's own thread.
 
-**Cost.** Up to 64 idle threads per archive in a directory. Another process can still take the last thread between the check and the construction.
+**Cost.** Up to 64 idle threads per archive in a directory.
+
+**The remaining race.** An independent model tester saw a start exit with a panic, when another thread took the last one between the check and the construction.
+That panic is now caught, and is the same failure (`a_start_with_an_archive_and_too_few_threads_ends_with_an_error`).
 
 **Test.** `the_audit_of_an_archive_does_not_panic_without_descriptors`. The limits on threads were tried by hand, because they do not bind root.

@@ -16,3 +16,6 @@ epoch was not tried on processes. `stream_heads.rs` enumerates it.
 
 **Exports of joined nodes.** Two wiped nodes joined and fetched their history. Their reports gave a plan. With altered bytes in that history, they had the
 [bug of every other node](bug-plan-ignored-a-missing-segment.md), and its fix names the positions.
+
+**The export of "Site lost" lacks the archive's credentials.** With the runbook's lines, `runuser` kept the variables of the `environment` file, and the export read
+the whole history from MinIO. With wrong credentials it warned of the missing positions. The user was root in place of `nuvale`.

@@ -287,6 +287,20 @@ async fn a_start_without_enough_threads_ends_with_an_error() {
 }
 
 #[tokio::test]
+async fn a_start_with_an_archive_and_too_few_threads_ends_with_an_error() {
+    let cluster = TestCluster::create(4).await;
+    let (library, path) = (build_fault_library(&cluster), cluster.resolve_path("archive"));
+    let settings = format!("worker_threads = 1\n[archive]\nurl = \"file://{}\"", path.display());
+    fs::write(cluster.get_directory().get_settings_file(NodeId(0)), settings).unwrap();
+    for max_count in 16..=32 {
+        let node = (cluster.invoke_in_directory("node --node 0"))
+            .with_variable("LD_PRELOAD", &library)
+            .with_variable("TEST_MAX_THREAD_STARTS", max_count.to_string());
+        node.expect_error(1, "error: ").await;
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_restarts_on_a_full_disk_serves_reads() {
     let mut cluster = TestCluster::start(4).await;
     cluster.kill_nodes(&[NodeId(3)]).unwrap();

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -300,8 +301,15 @@ fn build_runtime() -> std::io::Result<Runtime> {
     builder
         .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-    let runtime = builder.on_thread_start(crate::worker::lower_thread_priority).build()?;
-    runtime.spawn_blocking(|| ());
+    builder.on_thread_start(crate::worker::lower_thread_priority);
+    // Another thread may have taken the capacity since the check.
+    let build_error = || std::io::Error::other("the process has reached its thread limit");
+    let runtime =
+        catch_unwind(AssertUnwindSafe(|| builder.build())).map_err(|_| build_error())??;
+    if catch_unwind(AssertUnwindSafe(|| drop(runtime.spawn_blocking(|| ())))).is_err() {
+        runtime.shutdown_background();
+        return Err(build_error());
+    }
     Ok(runtime)
 }
 
