@@ -29,3 +29,19 @@ announcements can make block times appear ahead for a moment.
 **What remains.** The clocks can fall behind between the check and the commit. Nodes cannot check it at the commit, as above.
 
 **Tests.** `test_complete_range_gains_no_entry_while_all_clocks_are_behind`. `test_complete_range_gains_no_entry` is expected to fail.
+
+## A waiting `submit` still lowered block times
+
+**Found by** an independent model tester of consensus. All clocks went back by 13 s. `submit` waited, exited 0, and a complete range gained 2 or 3 entries.
+
+**Cause.** A node reported a decrease only if the block time was over 500 ms ahead, and `submit` went on at the first poll without a report. That tolerance is sound
+only while the parent's header binds the next one (B3). Here headers had already gone back. A missing status or median also counted as no decrease.
+
+**Fix.** While the newest header precedes the block time, a node reports a decrease until its time is 10 s past it. An older header gets no vote (B4), so this also
+holds against a faulty leader. Without a median it uses its own clock. The client needs `f + 1` voters that report none, in the statuses of its last readiness check.
+
+**Rejected.** A wait of 1 s after the check delays every change, and leaves a slow or faulty leader the same gap.
+
+**Cost.** Up to 10 s more of waiting on an idle ledger after wrong clocks. A change needs one round of statuses less.
+
+**Tests.** `no_header_that_gets_votes_precedes_the_block_time_once_c8_allows_a_change` and `missing_statuses_do_not_pass_the_check_of_block_times`.

@@ -41,12 +41,13 @@ def wait_until(condition, description, interval_s=0.02):
     return value
 
 
-def run_command(*arguments, expected_code=0, **options):
+def run_command(*arguments, expected_code=0, expected_error="", **options):
     """Returns the command's stdout."""
     result = subprocess.run(
         list(map(str, arguments)), capture_output=True, text=True, timeout=TIMEOUT_S, **options
     )
     assert result.returncode == expected_code, result.stdout[-2000:] + result.stderr[-2000:]
+    assert expected_error in result.stderr, result.stderr[-2000:]
     return result.stdout
 
 
@@ -201,7 +202,7 @@ class LocalCluster(ExitStack):
             "evidence is found",
         )
 
-    def change_configuration(self, *options, submit_options=(), expected_code=0):
+    def change_configuration(self, *options, submit_options=(), **submit_expectations):
         """Proposes a change with `options`, has the operators sign it, and submits it."""
         proposal = self.directory / "change.json"
 
@@ -213,4 +214,4 @@ class LocalCluster(ExitStack):
         run_step(0, "propose", "--output", proposal, *options)
         for operator_id in self.node_ids:
             run_step(operator_id, "sign", proposal)
-        run_step(0, "submit", proposal, *submit_options, expected_code=expected_code)
+        run_step(0, "submit", proposal, *submit_options, **submit_expectations)

@@ -5,9 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::select_ok;
 use nuvale_api::proto;
-use nuvale_operator_rules::check_block_times;
 use nuvale_types::encoding::encode;
-use nuvale_types::{Committee, ConfigurationChange, ConfigurationRecord, Position};
+use nuvale_types::{ConfigurationChange, ConfigurationRecord, Position};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Node;
@@ -80,20 +79,6 @@ impl Client {
         self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 
-    /// C8: waits until a change would not lower block times. Delayed announcements make that appear so.
-    async fn wait_for_block_times(&self, current: &Committee) -> Result<(), Error> {
-        let deadline = Instant::now() + self.0.options.timeout;
-        loop {
-            let lowering_ids = self.get_status().await.into_iter().filter_map(|report| {
-                report.status.ok()?.lowered_block_time_ms.and(Some(report.node_id))
-            });
-            match check_block_times(current, lowering_ids) {
-                Err(_) if Instant::now() + EPOCH_WAIT < deadline => sleep(EPOCH_WAIT).await,
-                result => return result.map_err(|error| Error::UnsafeChange(error.to_string())),
-            }
-        }
-    }
-
     async fn commit_record(
         &self,
         record: &ConfigurationRecord,
@@ -129,10 +114,12 @@ impl Client {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         self.retry(Node::fetch_epochs).await?;
         let current = self.cluster().get_committee();
-        let run_checks = async {
-            self.check_configuration(&current, configuration, min_history_copies).await?;
-            if may_lower_block_times { Ok(()) } else { self.wait_for_block_times(&current).await }
-        };
+        let run_checks = self.check_configuration(
+            &current,
+            configuration,
+            min_history_copies,
+            may_lower_block_times,
+        );
         // Another operator may commit the record during the checks.
         if current.epoch() < *epoch
             && let Err(error) = run_checks.await

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use nuvale_operator_rules::{
-    HistoryChallenge, ReportedStatus, ReportedStatuses, check_clocks, check_promotions,
-    check_readiness, find_reference_size,
+    HistoryChallenge, ReportedStatus, ReportedStatuses, check_block_times, check_clocks,
+    check_promotions, check_readiness, find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, NodeId, generate_random_bytes};
 
@@ -21,20 +21,21 @@ type NodeVersions = BTreeMap<NodeId, String>;
 impl Client {
     /// Fails unless an epoch with the configuration `next` could follow `current`
     /// and commit at once, and `min_history_copies` remaining nodes hold the whole ledger. The default
-    /// of that is `max_faulty + 1`.
+    /// of that is `max_faulty + 1`. Without `may_lower_block_times`, it must also keep block times.
     pub(crate) async fn check_configuration(
         &self,
         current: &Committee,
         next: &Configuration,
         min_history_copies: Option<usize>,
+        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
-        let (size, versions) = wait_until_ready(self, current, next).await?;
+        let (size, versions) = wait_until_ready(self, current, next, may_lower_block_times).await?;
         let challenge = HistoryChallenge::new(current.configuration(), next, min_history_copies);
         let Some(challenge) = challenge else { return Ok(()) };
         run_challenge(self, challenge.with_versions(versions), size).await?;
         // The nodes may have read their copies for hours.
-        wait_until_ready(self, current, next).await.map(drop)
+        wait_until_ready(self, current, next, may_lower_block_times).await.map(drop)
     }
 }
 
@@ -47,6 +48,7 @@ async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
+    may_lower_block_times: bool,
 ) -> Result<(u64, NodeVersions), Error> {
     let deadline = Instant::now() + client.0.options.timeout;
     let mut versions = NodeVersions::new();
@@ -59,7 +61,11 @@ async fn wait_until_ready(
         statuses = fetch_statuses(client, current, &mut versions).await;
         let result = reference_size.and_then(|size| {
             check_clocks(current, &statuses, time_ms).map_err(build_refusal)?;
-            check_readiness(current, next, &statuses, size).map(|()| size).map_err(build_refusal)
+            check_readiness(current, next, &statuses, size).map_err(build_refusal)?;
+            if !may_lower_block_times {
+                check_block_times(current, &statuses).map_err(build_refusal)?;
+            }
+            Ok(size)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
         if result.is_ok() || has_epoch_ended || Instant::now() >= deadline {

@@ -32,7 +32,9 @@ mod status;
 mod timers;
 mod transfer;
 
-pub use self::core::{BlockKey, Report, ReportedChain, Selection, select_base};
+pub use self::core::{
+    BlockKey, Report, ReportedChain, Selection, may_precede_block_time, select_base,
+};
 pub use clock::{ClockAnnouncement, ClockOffsets, MAX_CLOCK_OFFSET_MS, WaiverRequest};
 pub use evidence::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, ShareCursor, StatementPage,

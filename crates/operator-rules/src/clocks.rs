@@ -1,7 +1,7 @@
 //! C8: a change restarts block times from the cluster's time. If that is behind the true time, later
 //! entries would join time ranges that were reported as complete.
 
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::Committee;
 
 use crate::ReportedStatuses;
 
@@ -34,46 +34,67 @@ pub fn check_clocks(
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "block times are ahead of the nodes' clocks, and the change would move them back. If these clocks \
-     and this machine's are behind, time ranges that have ended would gain entries. Check them against \
-     an independent source, and then submit with change_configuration_lowering_block_times"
+    "block times are ahead of the nodes' clocks or of the newest block, and the change could move \
+     them back. If these clocks and this machine's are behind, time ranges that have ended would gain \
+     entries. Check them against an independent source, and then submit with \
+     change_configuration_lowering_block_times"
 )]
 pub struct LoweredBlockTimeError;
 
-/// Fails if more than `max_faulty` voters would lower block times. `lowering_ids` are the nodes that
-/// report that. No clock can show that it is right, because all of them may be behind.
+/// Fails if more than `max_faulty` voters would lower block times, or no more than that would not.
+/// No clock can show that it is right, because all of them may be behind.
 pub fn check_block_times(
     current: &Committee,
-    lowering_ids: impl Iterator<Item = NodeId>,
+    statuses: &ReportedStatuses,
 ) -> Result<(), LoweredBlockTimeError> {
-    let count = lowering_ids.filter(|node_id| current.get_voter(*node_id).is_ok()).count();
-    (count <= current.quorums().max_faulty).then_some(()).ok_or(LoweredBlockTimeError)
+    let voters = current.configuration().nodes.iter().filter_map(|node| statuses.get(&node.id));
+    let (lowering, others): (Vec<_>, Vec<_>) =
+        voters.partition(|status| status.lowered_block_time_ms.is_some());
+    let max_faulty = current.quorums().max_faulty;
+    let is_safe = lowering.len() <= max_faulty && others.len() > max_faulty;
+    is_safe.then_some(()).ok_or(LoweredBlockTimeError)
 }
 
 #[cfg(test)]
 mod tests {
+    use nuvale_types::NodeId;
     use nuvale_types::fixtures::build_committee;
 
     use super::*;
     use crate::ReportedStatus;
 
+    fn build_status(lowered_block_time_ms: Option<u64>) -> ReportedStatus {
+        let unavailable_ids = Vec::new();
+        ReportedStatus {
+            has_rejoined: true,
+            committed_size: 0,
+            unavailable_ids,
+            lowered_block_time_ms,
+        }
+    }
+
+    fn check_ids(lowering_ids: &[u16], other_ids: &[u16]) -> Result<(), LoweredBlockTimeError> {
+        let lowering = lowering_ids.iter().map(|id| (NodeId(*id), build_status(Some(0))));
+        let others = other_ids.iter().map(|id| (NodeId(*id), build_status(None)));
+        check_block_times(&build_committee(7, 1), &lowering.chain(others).collect())
+    }
+
     #[test]
     fn faulty_voters_and_other_nodes_cannot_report_lowered_block_times() {
-        let check_ids =
-            |ids: [u16; 3]| check_block_times(&build_committee(7, 1), ids.map(NodeId).into_iter());
-        assert_eq!(check_ids([0, 1, 7]), Ok(()));
-        assert_eq!(check_ids([0, 1, 2]), Err(LoweredBlockTimeError));
+        assert_eq!(check_ids(&[0, 1, 7], &[3, 4, 5]), Ok(()));
+        assert_eq!(check_ids(&[0, 1, 2], &[3, 4, 5, 6]), Err(LoweredBlockTimeError));
+    }
+
+    #[test]
+    fn missing_statuses_do_not_pass_the_check_of_block_times() {
+        assert_eq!(check_ids(&[0, 1], &[]), Err(LoweredBlockTimeError));
+        assert_eq!(check_ids(&[0, 1], &[2, 3, 7]), Err(LoweredBlockTimeError));
     }
 
     #[test]
     fn a_change_may_lower_block_times_only_to_the_operators_time() {
         let check_reports = |node_count, time_ms| {
-            let status = ReportedStatus {
-                has_rejoined: true,
-                committed_size: 0,
-                unavailable_ids: Vec::new(),
-                lowered_block_time_ms: Some(time_ms),
-            };
+            let status = build_status(Some(time_ms));
             let statuses = (0..node_count).map(|id| (NodeId(id), status.clone())).collect();
             check_clocks(&build_committee(7, 1), &statuses, 100_000)
         };

@@ -12,7 +12,7 @@ pub struct ReportedStatus {
     pub committed_size: u64,
     /// The nodes that it does not reach or that report a fault, itself included.
     pub unavailable_ids: Vec<NodeId>,
-    /// The median of the clocks, if block times are ahead of it.
+    /// The median of the clocks, if a change could lower block times.
     pub lowered_block_time_ms: Option<u64>,
 }
 

@@ -1,4 +1,7 @@
-"""The clocks fall behind between the checks of a configuration change and its commit."""
+"""A configuration change commits while the clocks are behind.
+
+That takes `--lower-block-times`, as here, or clocks that fall behind after the checks of `submit`.
+"""
 
 import subprocess
 
@@ -10,7 +13,6 @@ from clock_support import count_entries_around_change
 @pytest.mark.xfail(reason="a known issue")
 def test_complete_range_gains_no_entry(stopped_cluster):
     try:
-        # The option stands for a check that has passed earlier.
         first_count, second_count = count_entries_around_change(
             stopped_cluster, "-1d", submit_options=["--lower-block-times"]
         )

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use nuvale_types::Header;
 
 use super::{BlockKey, Chain, get_parent_key, get_ref_key};
+use crate::clock::MAX_CLOCK_OFFSET_MS;
 
 /// B3: how far a block may move the time beyond the clock.
 const MAX_AHEAD_MS: u64 = 2_000;
@@ -12,6 +13,17 @@ const MAX_AHEAD_MS: u64 = 2_000;
 /// is far above `MAX_AHEAD_MS`, so that no correct clock finds a block this far ahead that another
 /// correct clock has allowed.
 const MAX_ERROR_MS: u64 = 10_000;
+
+/// C8: whether a block that is proposed at `clock_ms` may be dated before `block_time_ms`.
+pub fn may_precede_block_time(block_time_ms: u64, last_header_ms: u64, clock_ms: u64) -> bool {
+    if last_header_ms >= block_time_ms {
+        // B3 binds the block to its parent, as long as the clocks agree with that.
+        block_time_ms > clock_ms.saturating_add(MAX_CLOCK_OFFSET_MS)
+    } else {
+        // Headers have decreased, so only B4 bounds the block's time.
+        block_time_ms > clock_ms.saturating_sub(MAX_ERROR_MS)
+    }
+}
 
 /// Whether only a wrong clock explains that a block with `timestamp_ms` was logged.
 fn is_far_ahead(timestamp_ms: u64, clock_ms: u64) -> bool {
@@ -120,6 +132,21 @@ mod tests {
             assert_eq!(chain.choose_block_time(parent, clock_ms), chosen_ms);
             assert_eq!(chain.needs_waiver(clock_ms, clock_ms), needs_waiver);
         }
+    }
+
+    #[test]
+    fn no_header_that_gets_votes_precedes_the_block_time_once_c8_allows_a_change() {
+        let (parent, chain) = build_chain(true);
+        for block_time_ms in [50_000, 63_000] {
+            for clock_ms in (30_000..80_000).step_by(100) {
+                let allowed_ms = *chain.get_allowed_times(parent, clock_ms).start();
+                let lowest_ms = allowed_ms.max(clock_ms - MAX_ERROR_MS);
+                let is_refused = may_precede_block_time(block_time_ms, 50_000, clock_ms);
+                assert!(is_refused || lowest_ms >= block_time_ms, "{block_time_ms} at {clock_ms}");
+            }
+        }
+        assert!(!may_precede_block_time(50_000, 50_000, 49_500));
+        assert!(!may_precede_block_time(63_000, 50_000, 73_000));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nuvale_api::{encode_hashes, proto};
-use nuvale_consensus::{Input, NodeState};
+use nuvale_consensus::{Input, NodeState, may_precede_block_time};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
 use nuvale_storage::CopyVerifier;
@@ -77,11 +77,14 @@ impl Admin {
         };
         let wall_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
         let median_ms = status.find_median_time_ms(call.served.membership.node_id, wall_time_ms);
-        let block_time_ms = call.served.ledger.estimate_block_time_ms();
+        let clock_ms = median_ms.unwrap_or(wall_time_ms as u64);
+        let ledger = &call.served.ledger;
+        // In this order, a commit between the reads cannot look like a decrease.
+        let block_time_ms = ledger.estimate_block_time_ms();
+        let last_header_ms = ledger.get_last_header_time_ms();
         proto::GetStatusResponse {
-            lowered_block_time_ms: median_ms.filter(|median_ms| {
-                block_time_ms > median_ms + nuvale_consensus::MAX_CLOCK_OFFSET_MS
-            }),
+            lowered_block_time_ms: may_precede_block_time(block_time_ms, last_header_ms, clock_ms)
+                .then_some(clock_ms),
             state: state.into(),
             epoch: status.epoch.0,
             view: status.view.0,

@@ -103,6 +103,11 @@ impl Ledger {
         index.0[start..].iter().map(|run| run.last_ms).max().unwrap_or(0)
     }
 
+    /// The time of the newest committed header. It reads no disk.
+    pub fn get_last_header_time_ms(&self) -> u64 {
+        self.time_index.lock().0.last().map_or(0, |run| run.last_ms)
+    }
+
     fn get_time_index_path(&self) -> PathBuf {
         self.files.directory.join("times")
     }
