@@ -44,3 +44,13 @@ shorten that for all votes. Such a vote is in no certificate and has changed no 
 
 **The simulator's checker** counted time with a full disk toward the 2.5 s after which a statement must be stored. In seed 339 with long faults, the only recipient's disk filled
 20 ms after a proposal arrived, and it lost power 0.6 s after the disk had space again. That time no longer counts.
+
+## Padding evicted the recent votes
+
+**Found by** an independent model reviewer of the manual's arguments, from reading. The 1,536 highest votes are unverified, so votes for distant views or heights evicted every real one.
+
+**Fix.** Votes in reached slots are kept per view, for two views, and all others apart from them. Dropping the others would have lost the check on a node that is behind.
+It costs up to 0.3 MB more per honest voter. **Test:** `padding_with_higher_slots_evicts_no_recent_vote`.
+
+**What remains.** An invalid vote in the same slot replaces the real one, and uses up the peer's one check. Verifying each would put a flood's signatures on the consensus thread.
+The store still finds the pair, unless the node crashes first. That test is expected to fail, as is the one for a recipient that is gone for good.

@@ -8,6 +8,7 @@
 | The read-back of a vote is not repeated after an archive's outage | From reading, true. It needs a log of 0.3.0 or earlier whose last vote is archived. The node warns, and reports again after a vote or a restart |
 | Validating an uncommitted chain is quadratic | From reading, true. It costs time, and no limit refuses the chain |
 | Short comparisons of evidence have no total limit | From reading, refuted: each has at most 16 steps, and a request takes a bounded number of statements per peer |
-| A signer fills its quota, or a vote's height is in an unreachable archive | From reading, the first only delays evidence. With both, the store drops a vote at an archived height. Reserving those slots would allow a statement per view and height. Keeping the vote in its pending search fails, because another view's vote replaces it. Neither was built |
-| A restart forgets the clocks that were wrong | From reading, true. Storing them would keep a corrected clock counted as a fault across restarts, and adds a durable record to a case that needs more than `f` wrong clocks, two nodes down and exactly two holders. Not built |
+| A signer fills its quota, or a vote's height is in an unreachable archive | Reproduced in `known_issue_an_exhausted_quota_delays_no_evidence` and `a_vote_beyond_the_quota_is_kept_during_an_archive_outage`. The first only delays evidence. With both, the store drops a vote at an archived height. Reserving those slots would allow a statement per view and height. Keeping the vote in its pending search fails, because another view's vote replaces it. A local table of each view's first height would do. None of these was built |
+| Two votes over 1,024 heights apart | Reproduced in `votes_that_are_over_1024_heights_apart_become_evidence`. A longer proof needs a new version of the evidence format in every verifier. Not built |
+| An old counter beside a current log | Reproduced in `known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named`. Logging each requested vote changes the log's format and the rules for a start. Not built |
 | A slow leader stays while at most `f` followers have writers | Reproduced by an independent model tester, and in `known_issue_a_slow_leader_is_replaced_with_one_writer`. Appends take 63 ms, and none fails. Idle nodes could send test batches after a peer's timeout, but one faulty node could then keep an idle ledger writing |

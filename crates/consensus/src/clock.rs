@@ -1,7 +1,7 @@
 //! B1: the time for headers. Nodes that hear the same clocks agree on it, and `f` wrong clocks do not
 //! disturb it. No timer reads it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ const MAX_PLAUSIBLE_LEAD_MS: u64 = 4_000;
 
 /// How many milliseconds each known voter's clock is ahead of their median.
 pub type ClockOffsets = Arc<BTreeMap<NodeId, i64>>;
+
+/// B6: the highest time that each node has announced or proposed, in milliseconds since 1970.
+pub(crate) type NodeTimes = BTreeMap<NodeId, u64>;
 
 /// B6: why a node requests a waiver of B3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,6 +122,25 @@ impl ClusterClock {
     pub fn record_time(&mut self, node_id: NodeId, time_ms: u64, now: Timestamp) {
         let highest = self.highest_times_ms.entry(node_id).or_default();
         *highest = (time_ms, now).max(*highest);
+    }
+
+    pub fn list_highest_times(&self) -> NodeTimes {
+        self.highest_times_ms.iter().map(|(node_id, (time_ms, _))| (*node_id, *time_ms)).collect()
+    }
+
+    /// Takes the times from before a start. The next commit ends them.
+    pub fn restore_highest_times(&mut self, times_ms: &NodeTimes) {
+        for (node_id, time_ms) in times_ms {
+            self.record_time(*node_id, *time_ms, Timestamp::ZERO);
+        }
+    }
+
+    /// The nodes whose highest time is implausible if the own clock is right, or if the median is.
+    pub fn list_ahead_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
+        let lower_ms = self.get_own_time_ms(now).min(self.get_time_ms(now));
+        let max_ms = lower_ms.saturating_add(MAX_PLAUSIBLE_LEAD_MS);
+        let ahead = self.highest_times_ms.iter().filter(|(_, (time_ms, _))| *time_ms > max_ms);
+        ahead.map(|(node_id, _)| *node_id).collect()
     }
 
     /// A commit shows that no block stalls the ledger, once every node has heard of a correction.

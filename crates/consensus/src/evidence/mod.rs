@@ -37,6 +37,7 @@ pub use self::statement_store::{
     CommittedBlocks, KeyValue, MemoryStore, OrderedMap, StoreRequest, StoreResponse,
     handle_store_request, load_statement_store,
 };
+use crate::clock::ClusterClock;
 use crate::{Envelope, Message, Recipients, Timestamp};
 
 /// The least time from the store's response to the next request. Each request costs one write.
@@ -87,6 +88,10 @@ pub(crate) struct Witness {
     is_expedited: bool,
     /// Failed views can raise it far above the committed height.
     highest_logged: (Epoch, Height),
+    /// Of the last call to `advance`.
+    progress: Progress,
+    /// B6: the nodes whose times were ahead in the last request.
+    stored_ahead_ids: BTreeSet<NodeId>,
     events: VecDeque<WitnessEvent>,
 }
 
@@ -115,6 +120,8 @@ impl Witness {
             next_expedite_times: BTreeMap::new(),
             is_expedited: false,
             highest_logged: (Epoch(0), Height(0)),
+            progress: Progress { epoch: Epoch(0), view: View(0), committed_height: Height(0) },
+            stored_ahead_ids: BTreeSet::new(),
             events: VecDeque::new(),
         }
     }
@@ -126,6 +133,10 @@ impl Witness {
     /// A message of `peer` adds to its own queue, and through consensus to that of the log.
     fn get_peak_weight(&self, peer: NodeId) -> usize {
         self.inbox.get_peak_weight(Source::Peer(peer)).max(self.inbox.get_peak_weight(Source::Log))
+    }
+
+    fn get_logged_height(&self) -> Height {
+        self.highest_logged.max((self.progress.epoch, self.progress.committed_height)).1
     }
 
     fn count_queued_pages(&self, peer: NodeId) -> usize {
@@ -174,6 +185,8 @@ impl Witness {
         epochs: &EpochChain,
     ) {
         let is_current = *epoch == epochs.current().epoch();
+        let max_height = Height(self.get_logged_height().0 + MAX_PIPELINE_LEAD);
+        let max_reached = (self.progress.view.next(), max_height);
         let queue = self.inbox.get_queue(Source::Peer(sender));
         let mut conflict = None;
         let accept_record = |record: StatementRecord| {
@@ -183,7 +196,7 @@ impl Witness {
                 {
                     conflict = Evidence::from_statements(*epoch, other, record.signed, Vec::new());
                 }
-                self.newest.record_claimed(record.epoch, record.signed);
+                self.newest.record_claimed(record.epoch, record.signed, max_reached);
             }
             let received = ReceivedStatement { record, is_committed: false, is_verified: false };
             queue.push_statement(received, now);
@@ -326,7 +339,10 @@ impl Witness {
         epochs: &EpochChain,
         view: View,
         committed_height: Height,
+        clock: &ClusterClock,
     ) {
+        let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
+        self.progress = progress;
         let is_shutting_down = self.is_shutting_down;
         if now < self.next_step_at
             && (self.is_store_busy || !is_shutting_down && !self.is_expedited)
@@ -338,15 +354,16 @@ impl Witness {
             return self.inbox.compact_queues(epochs);
         }
         (self.next_step_at, self.is_expedited) = (now + STORE_INTERVAL, false);
-        let progress = Progress { epoch: epochs.current().epoch(), view, committed_height };
         self.exchange_evidence(progress.epoch);
         let reached_height = self.newest.get_reached_height(epochs.current());
-        let (_, logged_height) = self.highest_logged.max((progress.epoch, committed_height));
+        let logged_height = self.get_logged_height();
         let is_behind = reached_height.0 > logged_height.0 + MAX_PIPELINE_LEAD / 2;
         let context = Context { now, progress, logged_height, is_behind, is_shutting_down };
         let (ready_peers, shared_end) = (self.sharing.list_ready_peers(now), self.sharing.end);
         let is_page_due = ready_peers.iter().any(|(_, cursor)| *cursor != Some(shared_end));
+        let ahead_ids = clock.list_ahead_nodes(now);
         if is_page_due
+            || !ahead_ids.is_subset(&self.stored_ahead_ids)
             || self.next_search_at.is_some_and(|time| time <= now)
             || !self.received_pages.is_empty()
             || self.inbox.is_request_due(context)
@@ -364,7 +381,9 @@ impl Witness {
                 pages,
                 ready_peers,
                 shared_end,
+                highest_times_ms: clock.list_highest_times(),
             }));
+            self.stored_ahead_ids = ahead_ids;
             self.checked_peers.clear();
         }
         if is_shutting_down && self.received_pages.is_empty() && !self.inbox.is_request_due(context)

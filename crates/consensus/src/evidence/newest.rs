@@ -2,12 +2,46 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_types::{Committee, Epoch, Height, NodeId, SignedStatement};
+use nuvale_types::{Committee, Epoch, Height, NodeId, SignedStatement, View};
 
 use super::record::{Slot, StatementKind, get_kind, get_slot};
 
-/// Per signer. It covers the votes that wait for the store, at a block per millisecond.
+/// Per signer and view. It covers the votes that wait for the store, at a block per millisecond.
 const MAX_RECENT_VOTES: usize = 1536;
+/// The node's view and the next one.
+const MAX_RECENT_VIEWS: usize = 2;
+
+type VotesBySlot = BTreeMap<(Epoch, Slot), SignedStatement>;
+
+/// The last vote that one signer has delivered for each of its highest slots. Any of them may be
+/// padding, so a vote evicts none of another view that the node has reached.
+#[derive(Clone, Debug, Default)]
+struct RecentVotes {
+    reached: BTreeMap<(Epoch, View), VotesBySlot>,
+    unreached: VotesBySlot,
+}
+
+impl RecentVotes {
+    fn insert_vote(&mut self, epoch: Epoch, signed: SignedStatement, is_reached: bool) {
+        let slot = get_slot(&signed.statement);
+        let votes = match is_reached {
+            true => self.reached.entry((epoch, slot.0)).or_default(),
+            false => &mut self.unreached,
+        };
+        votes.insert((epoch, slot), signed);
+        if votes.len() > MAX_RECENT_VOTES {
+            votes.pop_first();
+        }
+        if self.reached.len() > MAX_RECENT_VIEWS {
+            self.reached.pop_first();
+        }
+    }
+
+    fn iter_slot(&self, epoch: Epoch, slot: Slot) -> impl Iterator<Item = SignedStatement> {
+        let maps = self.reached.get(&(epoch, slot.0)).into_iter().chain([&self.unreached]);
+        maps.filter_map(move |votes| votes.get(&(epoch, slot)).copied())
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 struct HighestStatements(
@@ -42,8 +76,7 @@ pub(super) struct NewestStatements {
     verified: HighestStatements,
     /// Statements that their signers delivered. Each is verified only if it is asked for.
     claimed: HighestStatements,
-    /// The last vote that each signer has delivered for each of its highest slots.
-    recent_votes: BTreeMap<NodeId, BTreeMap<(Epoch, Slot), SignedStatement>>,
+    recent_votes: BTreeMap<NodeId, RecentVotes>,
 }
 
 impl NewestStatements {
@@ -51,14 +84,14 @@ impl NewestStatements {
         self.verified.raise_statement(epoch, &signed);
     }
 
-    pub fn record_claimed(&mut self, epoch: Epoch, signed: SignedStatement) {
+    /// `max_reached` has the highest view and the highest height that the node has reached in `epoch`.
+    pub fn record_claimed(&mut self, epoch: Epoch, signed: SignedStatement, max_reached: Slot) {
         self.claimed.raise_statement(epoch, &signed);
         if get_kind(&signed.statement) == StatementKind::Vote {
+            let (view, height) = get_slot(&signed.statement);
+            let is_reached = view <= max_reached.0 && height <= max_reached.1;
             let votes = self.recent_votes.entry(signed.node_id).or_default();
-            votes.insert((epoch, get_slot(&signed.statement)), signed);
-            if votes.len() > MAX_RECENT_VOTES {
-                votes.pop_first();
-            }
+            votes.insert_vote(epoch, signed, is_reached);
         }
     }
 
@@ -66,8 +99,8 @@ impl NewestStatements {
     pub fn find_conflict(&self, epoch: Epoch, signed: &SignedStatement) -> Option<SignedStatement> {
         let kind = Some(get_kind(&signed.statement)).filter(|kind| *kind == StatementKind::Vote)?;
         let highest = self.verified.find_statement(epoch, (signed.node_id, kind));
-        let recent = (self.recent_votes.get(&signed.node_id))
-            .and_then(|votes| votes.get(&(epoch, get_slot(&signed.statement))).copied());
+        let recent = (self.recent_votes.get(&signed.node_id).into_iter())
+            .flat_map(|votes| votes.iter_slot(epoch, get_slot(&signed.statement)));
         highest.into_iter().chain(recent).find(|SignedStatement { statement, .. }| {
             get_slot(statement) == get_slot(&signed.statement) && *statement != signed.statement
         })

@@ -1,5 +1,7 @@
 //! The witness and its store, on a chain of headers and without a replica.
 
+mod known_issues;
+
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{
     BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Justification, NodeSignature, Signature,
@@ -34,6 +36,7 @@ struct Node {
     store: MemoryStore,
     ledger: Ledger,
     epochs: EpochChain,
+    clock: ClusterClock,
     now: Timestamp,
     evidence: Vec<VerifiedEvidence>,
     sent: Vec<Message>,
@@ -86,6 +89,7 @@ impl Node {
             store: MemoryStore::new(),
             ledger: Ledger(build_chain(&committee, None, committed_count, 0), 0..0),
             epochs: EpochChain::from_committee(committee),
+            clock: ClusterClock::default(),
             now: Timestamp::ZERO,
             evidence: Vec::new(),
             sent: Vec::new(),
@@ -139,7 +143,8 @@ impl Node {
     /// Returns whether the witness has called the store.
     fn run_interval(&mut self, interval: Duration) -> bool {
         self.now += interval;
-        self.witness.advance(self.now, &self.epochs, VIEW, Height(self.ledger.0.len() as u64));
+        let committed_height = Height(self.ledger.0.len() as u64);
+        self.witness.advance(self.now, &self.epochs, VIEW, committed_height, &self.clock);
         let mut has_requested = false;
         while let Some(event) = self.witness.poll_event() {
             match event {
@@ -753,6 +758,7 @@ fn late_headers_neither_lengthen_a_request_nor_lose_a_comparison() {
     for records in records.chunks(MAX_PAGE_WEIGHT / 3).map(<[_]>::to_vec) {
         let page = StatementPage { start: ShareCursor::START, records, sender_progress: progress };
         let request = StoreRequest {
+            highest_times_ms: BTreeMap::new(),
             epochs: node.epochs.clone(),
             progress,
             logged_height: Height(0),
@@ -788,6 +794,39 @@ fn a_second_vote_in_a_lower_slot_is_evidence_without_the_store() {
         .into_iter()
         .for_each(|block| node.receive_vote(block));
     assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+}
+
+#[test]
+fn padding_with_higher_slots_evicts_no_recent_vote() {
+    let build_paddings: [fn(u64) -> BlockId; 4] = [
+        |index| invent_block(1000 + index, 3),
+        |index| invent_block(1, 10_000 + index),
+        |index| invent_block(2, index),
+        |index| invent_block(0, index),
+    ];
+    let mut node = Node::new(2000);
+    node.store_statements();
+    node.receive_vote(node.get_committed_id(2000));
+    for block in build_paddings.into_iter().flat_map(|build| (0..2000).map(build)) {
+        node.receive_signed_vote(SIGNER_ID, block, INVALID_SIGNATURE);
+    }
+    node.receive_vote(invent_block(1, 2000));
+    assert!(matches!(node.witness.poll_event(), Some(WitnessEvent::StoreEvidence(_))));
+}
+
+#[test]
+fn an_implausible_time_is_stored_once_and_ends_with_a_later_commit() {
+    let mut node = Node::new(5);
+    node.clock.record_time(PEER_ID, 1_000, node.now);
+    assert!(!node.run_interval(STORE_INTERVAL));
+    node.clock.record_time(PEER_ID, 60_000, node.now);
+    assert!(node.run_interval(STORE_INTERVAL));
+    node.clock.record_time(PEER_ID, 61_000, node.now);
+    assert!(!node.run_interval(STORE_INTERVAL));
+    let response = load_statement_store(&mut node.store, &node.epochs);
+    let find_times = |epoch, height| response.find_highest_times((Epoch(epoch), Height(height)));
+    assert_eq!(find_times(0, 5), Some(&[(PEER_ID, 60_000)].into()));
+    assert_eq!([find_times(0, 6), find_times(1, 0)], [None; 2]);
 }
 
 #[test]

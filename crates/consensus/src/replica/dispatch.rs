@@ -43,7 +43,13 @@ impl Replica {
                 }
             }
             Input::EnclaveRestarted(counter) => self.handle_enclave_restart(*counter),
-            Input::StatementsStored(response) => self.witness.handle_store_response(now, response),
+            Input::StatementsStored(response) => {
+                let tip = (self.config.epoch(), self.core.chain().committed_height());
+                if let Some(times_ms) = response.find_highest_times(tip) {
+                    self.environment.clock.restore_highest_times(times_ms);
+                }
+                self.witness.handle_store_response(now, response);
+            }
             Input::Evidence(evidence) => self.witness.keep_evidence(evidence),
             Input::BlockRepaired(block) => {
                 self.core.restore_committed_block(block);

@@ -50,6 +50,7 @@ impl Replica {
             chain.state().epochs(),
             self.core.view(),
             chain.committed_height(),
+            &self.environment.clock,
         );
         self.apply_witness_events();
     }

@@ -348,6 +348,23 @@ fn one_node_that_heard_the_wrong_clocks_gets_a_misdated_block_accepted() -> Resu
 }
 
 #[test]
+fn a_restarted_node_that_heard_the_wrong_clocks_gets_a_misdated_block_accepted()
+-> Result<(), Violation> {
+    let (mut simulation, hosts) = hold_misdated_block(7, 2, |simulation, hosts| {
+        move_median_ahead(simulation, &hosts[2..3])?;
+        simulation.run_for(Duration::from_millis(500))?;
+        simulation.pause_host(hosts[2], Duration::from_secs(3));
+        Ok(())
+    })?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    // The holders hear the correction meanwhile, and the paused host handles no message.
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.restart_host(hosts[2]);
+    assert!(wait_for_first_entry(&mut simulation, hosts[3])?);
+    Ok(())
+}
+
+#[test]
 fn appends_do_not_wait_for_a_block_that_is_9_s_ahead_after_a_correction() -> Result<(), Violation> {
     let (mut simulation, holders) = start_cluster()?;
     simulation.run_for(Duration::from_secs(1))?;
@@ -401,6 +418,15 @@ fn two_holders_and_two_stopped_nodes_commit_only_once_one_returns() -> Result<()
     simulation.restart_host(hosts[5]);
     simulation.run_for(Duration::from_secs(10))?;
     assert!(wait_for_first_entry(&mut simulation, hosts[2])?);
+    Ok(())
+}
+
+/// A protocol that may give committed entries another block time could continue.
+#[test]
+fn known_issue_appends_continue_with_two_holders_and_two_stopped_nodes() -> Result<(), Violation> {
+    let (mut simulation, hosts) = hold_misdated_block(7, 2, |_, _| Ok(()))?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    report_outcome(wait_for_first_entry(&mut simulation, hosts[2])?);
     Ok(())
 }
 

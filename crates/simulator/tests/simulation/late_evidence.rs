@@ -349,3 +349,30 @@ fn known_issue_a_first_vote_survives_a_crash_of_its_only_recipient() -> Result<(
     report_outcome(!cluster.list_evidence(1).is_empty());
     Ok(())
 }
+
+/// No node shares its sample of committed votes, also not before its removal, and backups omit it.
+#[test]
+fn known_issue_a_first_vote_outlives_the_store_of_its_only_recipient() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::All)?;
+    let block = cluster.commit_blocks(10)?;
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.simulation.run_for(Duration::from_secs(10))?;
+    cluster.simulation.stop_host(0);
+    cluster.send_statement(1, build_invented_vote(block, 0), true);
+    cluster.simulation.run_for(Duration::from_secs(5))?;
+    report_outcome(!cluster.list_evidence(1).is_empty());
+    Ok(())
+}
+
+/// The hosts share the padding first. Without it, `check_conflicts` gets the evidence within 4 s.
+#[test]
+fn known_issue_an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(VoteRouting::Leader)?;
+    let block = cluster.commit_blocks(10)?;
+    cluster.exhaust_quota()?;
+    cluster.send_statement(0, Statement::Vote(block), true);
+    cluster.send_statement(1, build_invented_vote(block, 0), true);
+    cluster.simulation.run_for(Duration::from_secs(4))?;
+    report_outcome(!cluster.list_evidence(0).is_empty());
+    Ok(())
+}

@@ -10,6 +10,8 @@ use nuvale_simulator::{
 };
 use nuvale_types::{Digest, Epoch, NodeId, SignedStatement, Statement, View};
 
+use crate::known_issues::report_outcome;
+
 const NODE_COUNT: usize = 7;
 const STEP: Duration = Duration::from_millis(1);
 const SERVING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -325,5 +327,33 @@ fn rejoin_records_gain_faulty_nodes_no_longer_or_frequent_stalls() -> Result<(),
         assert!(stalls.iter().all(|stall| *stall < 400 * STEP));
         assert!(stalls.len() <= 4 * (faulty_count - 1));
     }
+    Ok(())
+}
+
+/// The log is current, but has no record of the votes that the node has requested.
+#[test]
+fn known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named() -> Result<(), Violation>
+{
+    let scenario = Scenario { vote_routing: VoteRouting::Leader, ..Scenario::new(7, 0) };
+    let (mut simulation, [leader, _, origin, restored, slow, ..]) = start_cluster(scenario)?;
+    simulation.back_up_host(restored);
+    let (packet_sender, withheld_votes) = mpsc::channel();
+    simulation.set_packet_filter(move |sender, _, packet| {
+        sender != restored
+            || !matches!(packet.find_message(), Some(Message::Votes(_)))
+            || packet_sender.send(packet.clone()).is_err()
+    });
+    simulation.submit_entries(0, origin, 1);
+    simulation.run_for(Duration::from_millis(20))?;
+    let vote = withheld_votes.try_recv().expect("the host has voted");
+    [leader, slow].into_iter().for_each(|host| simulation.stop_host(host));
+    simulation.roll_back_host(restored, StatePart::Counter);
+    simulation.set_packet_filter(|_, _, _| true);
+    simulation.submit_entries(1, origin, 1);
+    simulation.run_for(Duration::from_secs(15))?;
+    assert!(simulation.get_evidence(origin).is_empty());
+    simulation.deliver_packet(restored, origin, vote);
+    simulation.run_for(Duration::from_secs(3))?;
+    report_outcome(simulation.get_evidence(origin).is_empty());
     Ok(())
 }

@@ -6,6 +6,8 @@ use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation};
 
+use crate::known_issues::report_outcome;
+
 /// Seven nodes, and 40 members that append 2,000 entries a second for `duration_s`.
 fn build_simulation(profile_name: &str, duration_s: f64, faults: &str) -> Simulation {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
@@ -121,4 +123,13 @@ fn two_peers_that_flood_signatures_delay_no_vote() {
     let report = build_simulation("lan", 1.0, faults).run().unwrap();
     assert!(report.clients.total.latency.p99_ms < 30.0, "{report}");
     assert_eq!(report.cluster.leader_changes, []);
+}
+
+/// All machines become equally slow, so no other leader would commit faster.
+#[test]
+fn known_issue_an_overloaded_cluster_keeps_its_honest_leader() {
+    let faults = r#"steps = [{ at_s = 1, action = "slow", disk_factor = 100 }]"#;
+    let report = build_simulation("lan", 3.0, faults).run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    report_outcome(report.cluster.leader_changes.is_empty());
 }

@@ -85,6 +85,8 @@ pub(super) enum Table {
     FailedSearches = 11,
     /// Signer, the key of a statement that is not compared with its neighbors yet: its epoch and itself.
     DeferredComparisons = 12,
+    /// Nothing: the committed epoch and height of the last request, and its `NodeTimes` (B6).
+    HighestTimes = 13,
 }
 
 /// Numbers are big-endian, so that keys sort as their parts do.

@@ -30,6 +30,7 @@ use super::record::{
 use super::sample::{ReceivedStatement, SAMPLE_WINDOW, select_samples};
 use super::sharing::{Progress, ShareCursor, StatementPage};
 use crate::Message;
+use crate::clock::NodeTimes;
 
 #[derive(Clone, Debug)]
 pub struct StoreRequest {
@@ -43,6 +44,8 @@ pub struct StoreRequest {
     pub(super) ready_peers: Vec<(NodeId, Option<ShareCursor>)>,
     /// The `shared_end` of the previous response.
     pub(super) shared_end: ShareCursor,
+    /// B6: a restart must not forget a wrong clock.
+    pub(super) highest_times_ms: NodeTimes,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +58,16 @@ pub struct StoreResponse {
     pub(super) is_store_reset: bool,
     /// After this time the store needs another request, although no statement arrives.
     pub(super) search_delay: Option<Duration>,
+    /// Only at a start: the committed epoch and height of the last request, and its times.
+    highest_times_ms: Option<((Epoch, Height), NodeTimes)>,
+}
+
+impl StoreResponse {
+    /// B6: the stored times, unless a commit up to `tip` may have ended them.
+    pub(crate) fn find_highest_times(&self, tip: (Epoch, Height)) -> Option<&NodeTimes> {
+        let (stored_tip, times_ms) = self.highest_times_ms.as_ref()?;
+        (*stored_tip >= tip).then_some(times_ms)
+    }
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -85,6 +98,7 @@ struct StatementStore<'request> {
 pub fn load_statement_store(store: &mut dyn OrderedMap, epochs: &EpochChain) -> StoreResponse {
     let (tables, committee) = (Tables(store), epochs.current());
     let mut response = build_empty_response(&tables);
+    response.highest_times_ms = tables.get_value(&Key::new(Table::HighestTimes, &[]));
     for (_, evidence) in tables.iter_range::<Evidence>(Key::new(Table::Evidence, &[]).get_range()) {
         let committee = epochs.get_committee(evidence.epoch);
         response.evidence.extend(committee.and_then(|committee| evidence.verify(committee)));
@@ -115,8 +129,13 @@ pub fn handle_store_request(
         pages,
         ready_peers,
         shared_end,
+        highest_times_ms,
     } = request;
-    let tables = Tables(store);
+    let mut tables = Tables(store);
+    if !highest_times_ms.is_empty() {
+        let tip = (progress.epoch, progress.committed_height);
+        tables.insert_value(&Key::new(Table::HighestTimes, &[]), &(tip, highest_times_ms));
+    }
     let mut store = StatementStore {
         response: build_empty_response(&tables),
         tables,
@@ -147,6 +166,7 @@ fn build_empty_response(tables: &Tables) -> StoreResponse {
         messages: Vec::new(),
         shared_end: pages::find_shared_end(tables),
         is_store_reset: false,
+        highest_times_ms: None,
         search_delay: (search::has_pending_searches(tables)
             || deferred::has_deferred_comparisons(tables))
         .then_some(Duration::ZERO),
