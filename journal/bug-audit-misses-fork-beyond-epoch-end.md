@@ -26,3 +26,6 @@ A saved end bound only a copy that reached its size. A rolled-back cluster that 
 epoch is now also compared with that epoch's saved end, and a resumed audit that starts after a different end begins again at genesis.
 
 **Test.** `an_epoch_that_ends_before_its_known_end_is_a_fork`.
+
+A receipt of that side's next epoch, without epoch proofs, was called invalid. The audit now reads the copies' epochs for it, as for an unknown epoch
+(`a_receipt_of_an_epoch_that_starts_before_its_saved_start_shows_a_fork`).

@@ -188,6 +188,31 @@ async fn a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_a_finding() {
 }
 
 #[tokio::test]
+async fn a_receipt_of_an_epoch_that_starts_before_its_saved_start_shows_a_fork() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.kill_all_nodes();
+    let back_up_node = |node_id| cluster.back_up_state(node_id, &StatePart::ALL).unwrap();
+    let backups: Vec<_> = cluster.list_nodes().into_iter().map(back_up_node).collect();
+    let append = |cluster: &TestCluster, lines: &'static str| {
+        let arguments = "append --key members/0.key --timeout 60s --lines -";
+        cluster.invoke_from_genesis(arguments).with_input(lines).read_json()
+    };
+    cluster.start_and_wait().await;
+    append(&cluster, "one\ntwo\nthree").await;
+    cluster.prepare_change("--max-streams-per-member 77").await;
+    cluster.run_as_operator("configuration submit --timeout 60s change.json").await;
+    cluster.kill_all_nodes();
+    roll_back_cluster(&mut cluster, &backups).await;
+    fs::remove_file(cluster.resolve_path("change.json")).unwrap();
+    cluster.change_configuration("--max-streams-per-member 78").await;
+    let mut receipt = append(&cluster, "other").await.remove(0);
+    receipt.as_object_mut().unwrap().remove("epoch_proofs");
+    let audit =
+        cluster.invoke_as_operator("audit --cluster auditor --key auditor.key --receipts -");
+    audit.with_input(receipt.to_string()).expect_error(1, "(fork)").await;
+}
+
+#[tokio::test]
 async fn an_audit_does_not_wait_for_the_removed_voters_of_its_saved_epoch() {
     let mut cluster = TestCluster::start(4).await;
     cluster.start_standby_nodes(&[4, 5]).await;

@@ -71,7 +71,7 @@ impl KnownEpochs {
     }
 }
 
-fn has_epoch_conflict(verdict: &Verdict) -> bool {
+pub fn has_epoch_conflict(verdict: &Verdict) -> bool {
     let error = verdict.result.as_ref().err().and_then(|error| error.downcast_ref());
     matches!(error, Some(VerifyError::InvalidEpochChange(_)))
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use nuvale_audit::{Audit, Expectations};
 use nuvale_client::{FileVerifier, Verdict};
 
-use super::known_epochs::KnownEpochs;
+use super::known_epochs::{KnownEpochs, has_epoch_conflict};
 use super::{Arguments, classify_error};
 use crate::output::print_progress;
 use crate::proof_file::read_document_groups;
@@ -26,7 +26,9 @@ pub async fn load_expectations(
         for group in read_document_groups(path)? {
             let (group, earlier_verifier) = (group?, verifier.clone());
             let mut verdicts = epochs.verify_group(&mut verifier, &group);
-            if !has_epochs_of_copies && verdicts.iter().any(Verdict::has_unknown_epoch) {
+            // A receipt that contradicts the saved epochs may be of the copies' side of a fork.
+            let needs_epochs = |it: &Verdict| it.has_unknown_epoch() || has_epoch_conflict(it);
+            if !has_epochs_of_copies && verdicts.iter().any(needs_epochs) {
                 add_epochs_of_copies(arguments, audit, &mut epochs).await?;
                 (has_epochs_of_copies, verifier) = (true, earlier_verifier);
                 verdicts = epochs.verify_group(&mut verifier, &group);
