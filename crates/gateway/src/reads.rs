@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use nuvale_client::{
     CheckpointLine, ReceiptReader, TimeBound, TimeRange, format_dated_receipts, format_leaves,
@@ -22,6 +23,7 @@ use crate::routes::{Gateway, Parsed};
 
 /// Each holds up to three pages of about 2 MiB.
 pub const MAX_RANGE_READS: usize = 64;
+const CHUNK_RECEIPT_COUNT: usize = 64;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -149,18 +151,36 @@ pub async fn list_receipts(
     let read_page = move |(gateway, mut reader, count): (Arc<Gateway>, ReceiptReader, u64)| async move {
         let receipts = reader.next_page(count).await?;
         gateway.checkpoint_saver.save_checkpoint()?;
-        let (remaining_count, mut text) = (count - receipts.len() as u64, Vec::new());
-        match block_times {
+        let remaining_count = count - receipts.len() as u64;
+        let chunks = match block_times {
             true => {
-                format_dated_receipts(&mut text, &gateway.client.date_receipts(receipts).await?)?
+                format_in_chunks(gateway.client.date_receipts(receipts).await?, |text, chunk| {
+                    format_dated_receipts(text, &chunk)
+                })
             }
-            false => format_receipts(&mut text, receipts)?,
-        }
-        Ok((remaining_count < count).then_some((text, (gateway, reader, remaining_count))))
+            false => format_in_chunks(receipts, format_receipts),
+        };
+        anyhow::Ok(
+            (remaining_count < count).then_some((chunks, (gateway, reader, remaining_count))),
+        )
     };
     let state = (gateway.clone(), reader, count.unwrap_or(u64::MAX));
-    let pages = delay_line_suffix(stream::try_unfold(state, read_page));
+    let pages = delay_line_suffix(stream::try_unfold(state, read_page).try_flatten());
     Ok((header, stream_pages(&gateway, connection, pages).await?).into_response())
+}
+
+/// Formats each chunk only when the connection can send it. Every receipt repeats its certificate, so a
+/// page's text is many times larger than the page.
+fn format_in_chunks<Item: Send + 'static>(
+    items: Vec<Item>,
+    format_chunk: fn(&mut Vec<u8>, Vec<Item>) -> serde_json::Result<()>,
+) -> BoxStream<'static, anyhow::Result<Vec<u8>>> {
+    let format_text = move |chunk| {
+        let mut text = Vec::new();
+        format_chunk(&mut text, chunk)?;
+        Ok(text)
+    };
+    stream::iter(items).chunks(CHUNK_RECEIPT_COUNT).map(format_text).boxed()
 }
 
 pub async fn read_entries(

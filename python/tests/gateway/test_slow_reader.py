@@ -1,7 +1,10 @@
 """The gateway keeps the connection of a slow caller, although its TCP window stays closed."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -29,3 +32,20 @@ def test_a_caller_that_keeps_reading_gets_every_receipt(cluster, slow_duration_s
 
     with ThreadPoolExecutor(len(INTERVALS_S)) as executor:
         assert set(executor.map(count_receipts, INTERVALS_S)) == {ENTRY_COUNT}
+
+
+def test_a_stalled_reader_does_not_hold_the_text_of_a_page(cluster):
+    reader_count = 16
+    cluster.create_client().open_stream(0).append_many([b"entry"] * ENTRY_COUNT)
+    gateway = Gateway(cluster).start_process()
+
+    def read_resident_bytes():
+        status = Path(f"/proc/{cluster.processes[gateway.name].pid}/status").read_text()
+        return int(re.search(r"VmRSS:\s*(\d+)", status)[1]) << 10
+
+    page_text_bytes = len(gateway.send_request("GET", "/streams/0/entries?count=8192").body)
+    initial_bytes = read_resident_bytes()
+    with ExitStack() as responses:
+        for _ in range(reader_count):
+            responses.enter_context(gateway.open_response("GET", "/streams/0/entries")).readline()
+        assert (read_resident_bytes() - initial_bytes) / reader_count < 0.75 * page_text_bytes
