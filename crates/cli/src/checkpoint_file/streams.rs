@@ -38,6 +38,7 @@ impl CheckpointFile {
     /// A saved checkpoint must include the entry.
     pub fn save_own_entry(&self, stream: StreamKey, location: EntryLocation) -> anyhow::Result<()> {
         self.write_own_entry(stream, location, None)?;
+        self.remove_superseded_entries(stream)?;
         self.sync_own_entries()
     }
 
@@ -71,6 +72,11 @@ impl CheckpointFile {
             }
         };
         create_file().with_context(|| format!("cannot create {path:?}"))?;
+        // That lists the directory, so it runs only if another process has replaced `previous`.
+        previous.map_or(Ok(()), |_| self.remove_superseded_entries(stream))
+    }
+
+    fn remove_superseded_entries(&self, stream: StreamKey) -> anyhow::Result<()> {
         let mut entries = self.list_own_entries()?;
         entries.retain(|(other_stream, _)| *other_stream == stream);
         entries.sort_unstable_by_key(|(_, location)| *location);

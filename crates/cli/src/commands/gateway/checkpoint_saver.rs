@@ -1,7 +1,7 @@
 //! Saves the highest checkpoint, so that reads include every acknowledged append also after a restart
 //! of the gateway (P3). A response waits for a write, but not for the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub struct CheckpointSaver {
     client: Client,
     file: Mutex<RecentFile>,
     checkpoint_file: CheckpointFile,
-    /// Of a pinned gateway: the newest entry of each stream that it has written.
+    /// Of a pinned gateway: the newest entry of each stream that has a file.
     written_entries: Mutex<BTreeMap<StreamKey, EntryLocation>>,
     /// Why the last sync failed.
     sync_error: Arc<Mutex<Option<String>>>,
@@ -36,8 +36,14 @@ impl CheckpointSaver {
         session.checkpoint_file.advance(&highest, &unlinked, &client.cluster().get_epochs())?;
         let file = Mutex::new(session.checkpoint_file.open_recent_file()?);
         let sync_error = Arc::new(Mutex::new(None));
-        let (checkpoint_file, written_entries) =
-            (session.checkpoint_file.clone(), Mutex::default());
+        let checkpoint_file = session.checkpoint_file.clone();
+        let mut written_entries = BTreeMap::from_iter(client.list_own_entries());
+        if !written_entries.is_empty() {
+            let saved_entries = BTreeSet::from_iter(checkpoint_file.list_own_entries()?);
+            written_entries
+                .retain(|stream, location| saved_entries.contains(&(*stream, *location)));
+        }
+        let written_entries = Mutex::new(written_entries);
         Ok((
             Self { client, file, checkpoint_file, written_entries, sync_error: sync_error.clone() },
             async move {
@@ -65,8 +71,8 @@ impl SaveCheckpoint for CheckpointSaver {
             return Ok(());
         };
         self.file.lock().save_certificate(&certificate, &self.client.cluster().get_epochs())?;
+        let mut written_entries = self.written_entries.lock();
         for (stream, location) in own_entries {
-            let mut written_entries = self.written_entries.lock();
             let previous = written_entries.get(&stream).copied();
             if previous < Some(location) {
                 self.checkpoint_file.write_own_entry(stream, location, previous)?;
