@@ -28,3 +28,7 @@ whose leaves need their page's checkpoint.
 
 **Tests:** `an_unread_response_stalls_and_ends_within_a_document`, and in `python/tests/gateway/test_http.py` `test_no_prefix_of_a_list_verifies` and
 `test_a_truncated_list_verifies_only_with_its_rest`.
+
+**A remainder:** The next tester found that receipts 0, 5 and 6 of a list still failed: the first was carried over the gap, and the other two then
+confirmed it as a list. Only a confirmed list now continues over a gap. The cost is that a truncated list passes if a time range excludes the entry directly
+after its first receipt, because it has the bytes of that selection. `test_a_truncated_list_verifies_only_with_its_rest` has the case.

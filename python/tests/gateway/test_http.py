@@ -161,6 +161,7 @@ def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_i
         (truncated + fetch_list("from_sequence=3") + complete, 200),
         (truncated + unmarked, 200),
         (lines[0] + lines[2], 200),
+        (b"".join([lines[0], *unmarked.splitlines(keepends=True)[2:]]), 200),
         # The format of earlier releases.
         (truncated.lstrip(), 200),
     ]:

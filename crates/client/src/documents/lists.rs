@@ -50,8 +50,10 @@ impl ListGroup {
             // That source has repeated the end of `list`, and supplies the rest.
             list = None;
         } else if list.is_none() {
-            // Concurrent appends to one stream can leave gaps in a list.
-            list = self.next_index.filter(|it| *it < index).and_then(|it| self.lists.remove(&it));
+            // A time range can leave gaps in a list. A first receipt before a gap is a selected one.
+            let is_continued =
+                |it: &u64| *it < index && self.lists.get(it).is_some_and(|it| it.is_confirmed);
+            list = self.next_index.filter(is_continued).and_then(|it| self.lists.remove(&it));
         }
         let next_index = index.saturating_add(1);
         (self.next_index, self.is_unmarked) = (Some(next_index), list.is_none());
