@@ -26,3 +26,7 @@ place of the old checkpoint, and would never find the fork.
   proves its position. One idle stream whose last entry is archived is enough, so a search from the end would not help.
 - `get_checkpoint` has no right answer while the proof is unavailable. The older checkpoint omits the client's appends (P3), and the newer one
   forgets the prefix that a fork would contradict (P2). It therefore fails, and the caller keeps its saved checkpoint.
+
+**A member's time range stays open:** `list --since` and `export --since` need each stream's last entry before the range, to prove where the range starts
+in that stream, and it may be archived. A fix needs nodes to state that sequence number, as they do a head.
+`test_a_member_lists_a_local_time_range_in_an_archive_outage` is expected to fail.

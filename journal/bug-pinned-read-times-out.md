@@ -17,3 +17,5 @@ takes whichever check ends first. An entry of the member that only those nodes s
 proofs, and needs the archive for them. A hidden entry now fails the read at once, without retries.
 
 **Test:** `other_nodes_confirm_a_page_whose_proof_needs_an_unreachable_archive`, `the_timeout_applies_to_each_request_of_the_check_for_hidden_entries`.
+
+The same cause failed a read from a node that had joined and still lacked its history.

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import json
 import os
 import re
 import subprocess
@@ -13,13 +14,15 @@ import grpc
 import pytest
 from nacl.signing import SigningKey
 
+from conformance.cli import Cli
 from conformance.encoding import DIGEST, U32, U64, Json, hash_message, tag_message
 from conformance.merkle import hash_entry
 from conformance.verifier import load_verifier
 
-from support import BINARY, REPOSITORY, run_cluster
+from support import BINARY, REPOSITORY, run_cluster, run_nuvale
 
 TIMEOUT_S = 60
+OPERATOR_QUORUM = 5
 
 sys.path.append(str(REPOSITORY / "proto/nuvale/v1"))
 messages, services = grpc.protos_and_services("ledger.proto")
@@ -34,8 +37,14 @@ def write_certificates(directory: Path, key_name: str) -> str:
 
 def open_channel(directory: Path, key_name: str, trusted_node_id: int = 0) -> grpc.Channel:
     """Connects to node 0."""
-    tls = directory / "tls"
     address = write_certificates(directory, key_name)
+    return connect_with_saved_certificates(directory, address, trusted_node_id)
+
+
+def connect_with_saved_certificates(
+    directory: Path, address: str, trusted_node_id: int = 0
+) -> grpc.Channel:
+    tls = directory / "tls"
     assert (tls / "client.key.pem").stat().st_mode & 0o777 == 0o600
     names = f"node-{trusted_node_id}.pem", "client.key.pem", "client.pem"
     credentials = grpc.ssl_channel_credentials(*((tls / name).read_bytes() for name in names))
@@ -43,9 +52,9 @@ def open_channel(directory: Path, key_name: str, trusted_node_id: int = 0) -> gr
     return grpc.secure_channel(address, credentials, settings)
 
 
-def sign_first_entry(key_file: Path, ledger_id: bytes, payload: bytes) -> bytes:
+def sign_first_entry(key_file: Path, ledger_id: bytes, payload: bytes, salt: bytes = b"") -> bytes:
     """Returns a submission that starts stream 0 of member 0."""
-    salt = os.urandom(16)
+    salt = salt or os.urandom(16)
     header = U32(0) + U32(0) + U64(0) + bytes(32) + salt
     entry_salt = hashlib.sha256(salt + U64(0)).hexdigest()[:32]
     entry: Json = {"member_id": 0, "stream_id": 0, "sequence": 0, "salt": entry_salt}
@@ -80,6 +89,73 @@ def test_a_stock_client_appends_and_reads(tmp_path: Path) -> None:
             pytest.raises(grpc.RpcError, match="CERTIFICATE_VERIFY_FAILED"),
         ):
             services.LedgerStub(channel).GetStatus(messages.GetStatusRequest(), timeout=TIMEOUT_S)
+
+
+def change_configuration(cli: Cli, *options: object) -> None:
+    directory, proposal = cli.cluster_directory, cli.cluster_directory / "change.json"
+    cli.fetch_lines("auditor.key", "configuration", "propose", *options, "--output", proposal)
+    for operator_id in range(OPERATOR_QUORUM):
+        key = directory / f"operators/{operator_id}.key"
+        run_nuvale("configuration", "sign", "--cluster", directory, "--key", key, proposal)
+    cli.fetch_lines("operators/0.key", "configuration", "submit", "--timeout", "60s", proposal)
+    proposal.unlink()
+    # Waits until node 0 has the new epoch.
+    size = json.loads(cli.fetch_lines("auditor.key", "read")[-1])["checkpoint"]["size"]
+    cli.fetch_lines("auditor.key", "read", "--node", 0, "--min-size", size, "--timeout", "60s")
+
+
+def send_submission(channel: grpc.Channel, ledger_id: bytes, submission: bytes) -> int | None:
+    """Returns the reason of the refusal, or `None` after a commit."""
+    request = messages.AppendRequest(start={"ledger_id": ledger_id}, submissions=[submission])
+    responses = services.LedgerStub(channel).Append(iter([request]), timeout=TIMEOUT_S)
+    response = next(response for response in responses if response.appended or response.refusals)
+    return int(response.refusals[0].reason) if response.refusals else None
+
+
+@pytest.mark.parametrize("was_committed", [False, True])
+def test_a_submission_that_is_signed_again_with_a_new_key_commits_once(
+    tmp_path: Path, was_committed: bool
+) -> None:
+    """Rule 5 of the resend rules."""
+    with run_cluster(tmp_path) as (cli, _):
+        ledger_id = DIGEST(load_verifier(tmp_path / "cluster.toml").ledger_id)
+        command = BINARY, "keygen", "member", "--id", "0", "--key", tmp_path / "next.key"
+        (tmp_path / "next.toml").write_bytes(subprocess.check_output(command))
+        salt = os.urandom(16)
+        original, signed_again = (
+            sign_first_entry(tmp_path / name, ledger_id, b"instruction", salt)
+            for name in ("members/0.key", "next.key")
+        )
+        with open_channel(tmp_path, "members/0.key") as channel:
+            if was_committed:
+                assert send_submission(channel, ledger_id, original) is None
+            change_configuration(cli, "--rekey", tmp_path / "next.toml")
+
+        with open_channel(tmp_path, "next.key") as channel:
+            if not was_committed:
+                reason = send_submission(channel, ledger_id, original)
+                assert reason == messages.REFUSAL_REASON_INVALID
+                assert send_submission(channel, ledger_id, signed_again) is None
+            reason = send_submission(channel, ledger_id, signed_again)
+            assert reason == messages.REFUSAL_REASON_SEQUENCE_USED
+        [receipt] = cli.fetch_lines("next.key", "list")
+        assert json.loads(receipt)["salt"] == hashlib.sha256(salt + U64(0)).hexdigest()[:32]
+
+
+def test_a_revoked_key_fails_its_calls_and_its_next_handshake(tmp_path: Path) -> None:
+    def get_failure_code(channel: grpc.Channel) -> grpc.StatusCode:
+        with pytest.raises(grpc.RpcError) as failure:
+            services.LedgerStub(channel).Read(messages.ReadRequest(), timeout=TIMEOUT_S)
+        return failure.value.code()
+
+    with run_cluster(tmp_path) as (cli, _):
+        address = write_certificates(tmp_path, "members/0.key")
+        with connect_with_saved_certificates(tmp_path, address) as channel:
+            services.LedgerStub(channel).Read(messages.ReadRequest(), timeout=TIMEOUT_S)
+            change_configuration(cli, "--revoke", "member:0")
+            assert get_failure_code(channel) == grpc.StatusCode.PERMISSION_DENIED
+        with connect_with_saved_certificates(tmp_path, address) as channel:
+            assert get_failure_code(channel) == grpc.StatusCode.UNAVAILABLE
 
 
 def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> None:

@@ -42,6 +42,18 @@ async fn a_pinned_node_does_not_decide_first_sequence() {
     let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
     let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
     assert!(matches!(writer.first_sequence(), Ok(3) | Err(Error::UnconfirmedFirstSequence)));
+    // The wait for the quorum is short, so a loaded machine may need several attempts.
+    let open_until_confirmed = async {
+        loop {
+            let client =
+                mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+            let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await;
+            if let Ok(first_sequence) = writer.unwrap().first_sequence() {
+                return first_sequence;
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), open_until_confirmed).await, Ok(3));
 
     // Without a quorum, the client gets no number, and still appends.
     mock.set_all_behaviors(&Behavior::Recovering);
