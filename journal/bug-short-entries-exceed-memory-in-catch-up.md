@@ -28,3 +28,5 @@ Reading found two more queues that fill only behind a slow disk, and on every no
 **Cost.** A node whose table writes stall for 3.5 million entries stops committing until they continue.
 
 **Tests.** `the_backlog_counts_the_leaf_hashes_of_short_entries`, and `commits_wait_for_the_writes_of_their_index_pages`, which simulates the slow disk.
+
+**Measured** once with the tester's script, on an optimized test build at a load average of 32 to 56, without a deliberately slow disk: 536 to 605 MiB, and 736 MiB on the paused node. The run on a busy disk was not repeated.
