@@ -365,10 +365,24 @@ impl Chain {
             }
         }
         let lowest_height = Height(tip.0.0.saturating_sub(self.windows.recent_height_count));
+        self.discard_replayed_forks();
         self.pending.remove_up_to(tip.0);
         remove_below(&mut self.recent, &(lowest_height, Digest::ZERO));
         remove_below(&mut self.committed_ids, &lowest_height);
         commit
+    }
+
+    /// V2: a report may need a replayed block that has lost to a fork before its validation.
+    fn discard_replayed_forks(&mut self) {
+        let replayed = self.iter_pending().filter(|pending| pending.logged.is_some());
+        let keys: Vec<_> = replayed
+            .map(|pending| (get_key(pending.id), get_parent_key(&pending.block.header)))
+            .collect();
+        for (key, parent) in keys {
+            if self.is_obsolete(parent) && self.find_extendable(parent).is_none() {
+                self.discard_pending(key);
+            }
+        }
     }
 
     /// V2: the chain of `vote`, if all of it is in memory.

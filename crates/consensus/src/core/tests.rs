@@ -222,6 +222,28 @@ fn a_replayed_block_that_continues_the_tip_is_not_discarded() {
 }
 
 #[test]
+fn replayed_blocks_that_lose_to_a_fork_while_pending_still_prove_their_votes() {
+    let [mut losing, mut winning] = [(); 2].map(|()| ChainBuilder::new(build_committee(4, 1)));
+    let mut chain = Chain::new(losing.state.clone(), Vec::new());
+    let replayed = [(); 2].map(|()| losing.commit_batches(Vec::new()).blocks[0].full_block.clone());
+    for full_block in &replayed {
+        chain.insert_pending(PendingBlock {
+            id: full_block.id,
+            block: full_block.block.clone(),
+            source: NodeId(0),
+            received_at: START_TIME,
+            origins: Vec::new(),
+            logged: Some(full_block.clone()),
+        });
+    }
+    winning.timestamp_ms += 1;
+    let commit = winning.commit_batches(Vec::new());
+    commit.blocks.into_iter().for_each(|block| chain.insert_validated(block));
+    chain.commit(commit.certificate);
+    assert!(replayed.iter().all(|full_block| chain.build_vote_proof(full_block.id).is_some()));
+}
+
+#[test]
 fn a_view_start_waits_until_its_base_is_durable_in_the_log() {
     let ((mut core, block), mut outbox) = (receive_first_block(Vec::new()), Outbox::new(Epoch(0)));
     core.enter_view(View(2));

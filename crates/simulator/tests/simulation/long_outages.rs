@@ -8,6 +8,8 @@ use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::fixtures::sign_submission;
 use nuvale_types::{Batch, BatchHeader, Digest, MemberId, NodeId, StreamHead, StreamId, StreamKey};
 
+use crate::known_issues::report_outcome;
+
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns a cluster of seven, and its hosts from the leader on.
@@ -207,6 +209,19 @@ fn a_slow_counter_commits_although_connected_nodes_do_not_vote() -> Result<(), V
     simulation.set_counter_channel_delay(hosts[4], Duration::from_secs(9));
     simulation.set_packet_filter(move |sender, _, _| ![hosts[0], hosts[6]].contains(&sender));
     assert_first_commit(&mut simulation, hosts[3])
+}
+
+/// With the two hosts down, the append takes 5 writes.
+#[test]
+fn known_issue_connected_nodes_that_do_not_vote_hide_no_slow_counter() -> Result<(), Violation> {
+    let write_delay = Duration::from_secs(9);
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    simulation.set_counter_channel_delay(hosts[4], write_delay);
+    simulation.set_packet_filter(move |sender, _, _| ![hosts[0], hosts[6]].contains(&sender));
+    simulation.submit_entries(0, hosts[3], 1);
+    simulation.run_for(10 * write_delay)?;
+    report_outcome(simulation.get_status(hosts[3]).committed_size == 1);
+    Ok(())
 }
 
 /// Release 0.4.0 announces no slow write.
