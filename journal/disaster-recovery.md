@@ -49,8 +49,8 @@ was *unknown* to the client, which resends them unchanged and gets their positio
 
 **A refusal can be inevitable.** If the leader signed two blocks and two survivors hold each, then either
 has two honest votes, three lost ones and that of a lying survivor. Two executions with different receipts
-leave the same four logs. There is no override, because it would guess. [Last votes and receipts](bug-plan-refused-equivocations-that-votes-decide.md)
-decide the other cases.
+leave the same four logs. There is no override, because it would guess. A receipt decides it.
+[Deciding other cases by last votes](bug-plan-refused-equivocations-that-votes-decide.md) failed.
 
 **A pending change.** If the rebuilt chain has a configuration record, clients may already hold the proof
 of the next epoch. The recovery block then adds no leaf (C2) and yields the same genesis block as that
@@ -135,8 +135,8 @@ tampering, and for each case all votes of the lost nodes. No case drops an ackno
 | 7, both, with equal reports | 23,022 | 14,100 | 2,610 | 58 |
 
 It fails if a holder does not count for the ancestors, if the highest report's state is trusted, and if one more
-holder is required. These counts are from before reports stated their last votes, and
-[that fix](bug-plan-refused-equivocations-that-votes-decide.md) has the later ones.
+holder is required. These counts are from before the test got one more log and
+[its checks of refusals](bug-plan-refused-equivocations-that-votes-decide.md#check).
 
 `stream_heads.rs` beside it enumerates the lengths of four survivors' logs across an epoch end, for four kinds of end, with true and
 false heads in one report. The simulator compares the heads of every rebuilt chain with those of its own ledger.

@@ -48,8 +48,7 @@ pub use join::{
 pub use message::{Acknowledgement, Envelope, Message, Vote};
 pub use output::{EnclaveChannel, Output, Recipients};
 pub use rebuild::{
-    CarriedBlocks, CommitEvidence, MisdatedBlock, RebuildError, RebuiltChain,
-    get_min_survivor_count,
+    CarriedBlocks, Equivocation, MisdatedBlock, RebuildError, RebuiltChain, get_min_survivor_count,
 };
 pub use rejoin::{PollReply, build_rejoin_nonce};
 pub use replica::{Replica, ReplicaOptions};

@@ -21,9 +21,9 @@ use nuvale_execution::{
     Commit, CommittedState, ExecutedBlock, FullBlock, Recovered, SnapshotId, StreamTable,
 };
 use nuvale_types::{
-    Batch, BlockId, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
+    Batch, BlockRef, Certificate, Committee, Configuration, ConfigurationChange,
     ConfigurationRecord, Epoch, EpochChain, EpochProof, Height, NodeId, RecoveryPlan,
-    VerifiedCertificate,
+    VerifiedCertificate, View,
 };
 
 pub use self::block_times::MisdatedBlock;
@@ -34,14 +34,12 @@ use self::uncertified::HoldersByDigest;
 /// Each survivor's report. Its `uncommitted_blocks` may also list the last committed blocks.
 type Survivors = BTreeMap<NodeId, Recovered>;
 
-/// Shows which of two conflicting blocks cannot have committed, where the logs do not.
-#[derive(Debug, Default)]
-pub struct CommitEvidence {
-    /// Each counter's last vote in the epoch of its log. A survivor without an entry may have voted
-    /// for every block that it reports.
-    pub last_votes: BTreeMap<NodeId, Option<BlockId>>,
-    /// From receipts, and from the reports of standby nodes.
-    pub certificates: Vec<VerifiedCertificate>,
+/// Two proposals of one leader for the same view and height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Equivocation {
+    pub leader_id: NodeId,
+    pub view: View,
+    pub height: Height,
 }
 
 /// The chain that contains every committed block of the survivors' newest epoch.
@@ -52,6 +50,7 @@ pub struct RebuiltChain {
     /// The rest of the chain, highest first.
     uncertified: Vec<Arc<ExecutedBlock>>,
     holders: HoldersByDigest,
+    resolved_equivocation: Option<Equivocation>,
     reported: ReportedBlocks,
     committed_heights: BTreeMap<NodeId, (Epoch, Height)>,
 }
@@ -80,18 +79,19 @@ impl RebuiltChain {
     /// # Panics
     /// If `survivors` is empty.
     pub fn new(survivors: &Survivors) -> Result<Self, RebuildError> {
-        Self::from_evidence(survivors, &CommitEvidence::default())
+        Self::from_certificates(survivors, &[])
     }
 
-    /// Like [`Self::new`], except that `evidence` can resolve [`RebuildError::Ambiguous`].
-    pub fn from_evidence(
+    /// Like [`Self::new`], except that `certificates`, from receipts and standby nodes, can resolve
+    /// [`RebuildError::Ambiguous`] if the leader is not in `survivors`.
+    pub fn from_certificates(
         survivors: &Survivors,
-        evidence: &CommitEvidence,
+        certificates: &[VerifiedCertificate],
     ) -> Result<Self, RebuildError> {
         let reported = ReportedBlocks::new(survivors)?;
         let state = certified::derive_state(survivors, &reported)?;
-        let (uncertified, holders) =
-            uncertified::select_chain(&state, survivors, &reported, evidence)?;
+        let (uncertified, holders, resolved_equivocation) =
+            uncertified::select_chain(&state, survivors, &reported, certificates)?;
         // A true snapshot is of a committed block, which some survivor holds as one of its voters.
         certified::check_snapshots(survivors, |snapshot| {
             snapshot.get_epoch_and_height() <= state.get_epoch_and_height()
@@ -101,7 +101,12 @@ impl RebuiltChain {
             (node_id, (state.committee().epoch(), state.tip().height))
         };
         let committed_heights = survivors.iter().map(get_height).collect();
-        Ok(Self { state, uncertified, holders, reported, committed_heights })
+        Ok(Self { state, uncertified, holders, resolved_equivocation, reported, committed_heights })
+    }
+
+    /// The equivocation that only the `certificates` of [`Self::from_certificates`] have decided.
+    pub fn find_resolved_equivocation(&self) -> Option<Equivocation> {
+        self.resolved_equivocation
     }
 
     /// Makes [`Self::list_carried_blocks`] serve a standby node like a survivor. Its `state` has no

@@ -17,6 +17,6 @@ pub use self::readiness::{
 #[cfg(feature = "recovery")]
 pub use self::recovery::{
     PlanError, ReportKind, SurvivorError, check_counter, check_known_epochs,
-    check_promoted_counters, check_retired_keys, find_reported_vote,
+    check_promoted_counters, check_retired_keys,
 };
 pub use self::removal::{HistoryChallenge, TooFewCopiesError};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_consensus::lacks_last_vote;
 use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
-use nuvale_types::{BlockId, Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, View};
+use nuvale_types::{Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -56,12 +56,6 @@ pub fn check_counter(counter: &Counter, recovered: &Recovered) -> Result<(), Sur
     (counter_epoch <= epoch && !lacks_last_vote(recovered, counter))
         .then_some(())
         .ok_or(SurvivorError::IncompleteLog { epoch, height, counter_epoch, counter_view })
-}
-
-/// The last vote that a report states. `counter` has passed [`check_counter`].
-pub fn find_reported_vote(counter: &Counter, recovered: &Recovered) -> Option<BlockId> {
-    let is_current = counter.epoch == recovered.state.committee().epoch();
-    counter.last_vote.filter(|_| is_current).map(|vote| vote.block)
 }
 
 /// `next` may keep the keys of a voting node only if `kinds` has an ordinary report of it.

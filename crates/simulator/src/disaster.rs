@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nuvale_consensus::{
-    CarriedBlocks, CommitEvidence, Envelope, Message, RebuildError, RebuiltChain,
-    get_min_survivor_count,
+    CarriedBlocks, Envelope, Message, RebuildError, RebuiltChain, get_min_survivor_count,
 };
 use nuvale_execution::fixtures::Tampering;
 use nuvale_execution::{Commit, Recovered};
 use nuvale_operator_rules::{
-    PlanError, ReportKind, SurvivorError, check_counter, check_retired_keys, find_reported_vote,
+    PlanError, ReportKind, SurvivorError, check_counter, check_retired_keys,
 };
 use nuvale_types::fixtures::derive_operator_key;
 use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
@@ -39,7 +38,6 @@ pub enum RecoveryOutcome {
 struct Reports {
     by_node: BTreeMap<NodeId, Recovered>,
     kinds: BTreeMap<NodeId, ReportKind>,
-    evidence: CommitEvidence,
     faulty_id: Option<NodeId>,
 }
 
@@ -160,7 +158,6 @@ impl Simulation {
     /// Returns `None` if no survivor has reached the epoch from which they were chosen.
     fn export_reports(&mut self, survivors: &Survivors) -> Option<Reports> {
         let (mut by_node, mut kinds) = (BTreeMap::new(), BTreeMap::new());
-        let mut evidence = CommitEvidence::default();
         for &index in survivors.honest.iter().chain(&survivors.faulty) {
             let (host, environment) = (&self.hosts[index], &mut self.environment);
             let (mut report, committed, commits) =
@@ -185,10 +182,6 @@ impl Simulation {
                 }
             };
             kinds.insert(host.identity.node_id(), kind);
-            if let (ReportKind::Ordinary, Ok(counter)) = (kind, counter) {
-                let last_vote = find_reported_vote(&counter, &report);
-                evidence.last_votes.insert(host.identity.node_id(), last_vote);
-            }
             // Small counts stand for the export's limit, and 0 for a report of version 0.1.0.
             let committed_count = environment.random.choose_from([0, 2, 192]);
             report.uncommitted_blocks.splice(0..0, committed.list_last_blocks(committed_count));
@@ -200,7 +193,7 @@ impl Simulation {
         let epoch = self.environment.checker.get_newest_committee().epoch();
         let faulty_id = survivors.faulty.map(|index| self.hosts[index].identity.node_id());
         let has_epoch = by_node.values().any(|report| report.state.committee().epoch() == epoch);
-        has_epoch.then_some(Reports { by_node, kinds, evidence, faulty_id })
+        has_epoch.then_some(Reports { by_node, kinds, faulty_id })
     }
 
     /// Leaves out a report that the rebuild names, and checks that the chain has the true stream
@@ -211,7 +204,7 @@ impl Simulation {
     ) -> Result<(Option<RebuiltChain>, RecoveryOutcome), Violation> {
         let checker = &self.environment.checker;
         let committee = checker.get_newest_committee();
-        let chain = match RebuiltChain::from_evidence(&reports.by_node, &reports.evidence) {
+        let chain = match RebuiltChain::new(&reports.by_node) {
             Ok(chain) if chain.epochs().current().epoch() == committee.epoch() => chain,
             Ok(_) if reports.faulty_id.is_some() => return Ok((None, RecoveryOutcome::Refused)),
             // With 4 nodes, one honest survivor and the lost nodes can have committed either block.

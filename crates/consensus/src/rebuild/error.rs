@@ -64,7 +64,8 @@ pub enum RebuildError {
     #[error(
         "the survivors' data is ambiguous: node {leader_id} proposed two blocks at height {height} \
          of view {view}, which nodes {first_holders:?} and {second_holders:?} hold, and either \
-         may have been acknowledged; pass each member's newest receipt with --receipts"
+         may have been acknowledged; add the report of another node or, if node {leader_id} has no \
+         report, pass each member's newest receipt with --receipts"
     )]
     Ambiguous {
         leader_id: NodeId,

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nuvale_execution::{Ancestry, CommittedState, ExecutedBlock, FullBlock, validate_block};
-use nuvale_types::{Digest, Header, NodeId, VerifyError};
+use nuvale_types::{Digest, Header, NodeId, VerifiedCertificate, VerifyError};
 
 use super::certified::find_current_certificate;
 use super::reported_blocks::ReportedCopy;
 use super::{
-    CommitEvidence, RebuildError, ReportedBlocks, Survivors, get_lowest_threshold,
+    Equivocation, RebuildError, ReportedBlocks, Survivors, get_lowest_threshold,
     get_min_survivor_count,
 };
 
@@ -40,18 +40,22 @@ struct BlockTree<'report> {
 /// The survivors that report each block or a descendant.
 pub(super) type HoldersByDigest = BTreeMap<Digest, BTreeSet<NodeId>>;
 
-/// Returns the selected blocks, highest first.
+/// The selected blocks, highest first, the holders of all blocks, and the equivocation that a
+/// certificate has decided.
+type SelectedChain = (Vec<Arc<ExecutedBlock>>, HoldersByDigest, Option<Equivocation>);
+
 pub(super) fn select_chain(
     state: &CommittedState,
     survivors: &Survivors,
     reported: &ReportedBlocks,
-    evidence: &CommitEvidence,
-) -> Result<(Vec<Arc<ExecutedBlock>>, HoldersByDigest), RebuildError> {
+    certificates: &[VerifiedCertificate],
+) -> Result<SelectedChain, RebuildError> {
     let mut tree = BlockTree { state, reported, blocks: BTreeMap::new() };
     reported.iter_copies().try_for_each(|copies| tree.add_block(copies))?;
-    let tip = tree.select_tip(survivors, evidence)?;
+    let (tip, resolved_equivocation) = tree.select_tip(survivors, certificates)?;
     let chain = tree.iter_chain(tip).map(|block| block.executed.clone()).collect();
-    Ok((chain, tree.blocks.into_iter().map(|(digest, block)| (digest, block.holders)).collect()))
+    let holders = tree.blocks.into_iter().map(|(digest, block)| (digest, block.holders)).collect();
+    Ok((chain, holders, resolved_equivocation))
 }
 
 impl BlockTree<'_> {
@@ -109,8 +113,8 @@ impl BlockTree<'_> {
     fn select_tip(
         &self,
         survivors: &Survivors,
-        evidence: &CommitEvidence,
-    ) -> Result<Digest, RebuildError> {
+        certificates: &[VerifiedCertificate],
+    ) -> Result<(Digest, Option<Equivocation>), RebuildError> {
         let committee = self.state.committee();
         // The base of a view with a view certificate extends all commits of earlier views (V5).
         let certified = find_current_certificate(self.state).map(|certificate| &certificate.header);
@@ -133,19 +137,22 @@ impl BlockTree<'_> {
             let min_holder_count =
                 committee.get_one_round_threshold() - get_lowest_threshold(committee) + 1;
             candidates.retain(|block| block.holders.len() >= min_holder_count);
-            // A leader that can be named is, so that the plan retires its keys.
-            let error = find_conflict(&candidates).map(|it| self.describe_conflict(it, survivors));
-            if matches!(error, Some(RebuildError::Ambiguous { .. })) {
-                candidates.retain(|block| {
-                    self.count_possible_voters(block, evidence) >= min_holder_count
-                        && !self.conflicts_with_certificate(block, evidence)
-                });
+        }
+        let mut resolved_equivocation = None;
+        if let Some([block, _]) = find_conflict(&candidates) {
+            let &Header { view, height, .. } = block.get_header();
+            let leader_id = committee.get_leader(view);
+            // A plan may keep the keys of a node that has a report, so that leader gets an error.
+            if !survivors.contains_key(&leader_id) {
+                candidates.retain(|block| !self.conflicts_with_certificate(block, certificates));
+                resolved_equivocation = Some(Equivocation { leader_id, view, height });
             }
         }
-        match find_conflict(&candidates) {
-            Some(conflict) => Err(self.describe_conflict(conflict, survivors)),
-            None => Ok(candidates.last().map_or(prepared, |tip| tip.executed.full_block.id.digest)),
+        if let Some(conflict) = find_conflict(&candidates) {
+            return Err(self.describe_conflict(conflict, survivors));
         }
+        let tip = candidates.last().map_or(prepared, |tip| tip.executed.full_block.id.digest);
+        Ok((tip, resolved_equivocation))
     }
 
     /// A block counts as its own ancestor.
@@ -153,21 +160,14 @@ impl BlockTree<'_> {
         self.iter_chain(digest).any(|block| block.executed.full_block.id.digest == ancestor)
     }
 
-    /// A node logs both branches of a fork, but its votes in one view form a chain (S2).
-    fn count_possible_voters(&self, block: &HeldBlock, evidence: &CommitEvidence) -> usize {
-        let id = block.executed.full_block.id;
-        let may_have_voted = |node_id: &&NodeId| match evidence.last_votes.get(node_id) {
-            None => true,
-            Some(None) => false,
-            Some(Some(vote)) => vote.view > id.view || self.has_ancestor(vote.digest, id.digest),
-        };
-        block.holders.iter().filter(may_have_voted).count()
-    }
-
     /// Committed blocks lie on one chain.
-    fn conflicts_with_certificate(&self, block: &HeldBlock, evidence: &CommitEvidence) -> bool {
+    fn conflicts_with_certificate(
+        &self,
+        block: &HeldBlock,
+        certificates: &[VerifiedCertificate],
+    ) -> bool {
         let digest = block.executed.full_block.id.digest;
-        evidence.certificates.iter().map(|it| it.committed_block().digest).any(|committed| {
+        certificates.iter().map(|it| it.committed_block().digest).any(|committed| {
             self.blocks.contains_key(&committed)
                 && !self.has_ancestor(committed, digest)
                 && !self.has_ancestor(digest, committed)

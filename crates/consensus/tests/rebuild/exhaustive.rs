@@ -10,11 +10,11 @@
 
 use std::collections::BTreeMap;
 
-use nuvale_consensus::{CommitEvidence, RebuildError, RebuiltChain, get_min_survivor_count};
+use nuvale_consensus::{RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{LogRecord, Recovered};
 use nuvale_types::fixtures::{build_certificate, build_committee};
-use nuvale_types::{BlockId, Committee, Digest, Header, Height, NodeId, VerifiedCertificate, View};
+use nuvale_types::{Committee, Digest, Height, NodeId, VerifiedCertificate, View};
 use rayon::prelude::*;
 
 use crate::{assert_true_snapshot, count_outcomes, get_tip, list_multisets};
@@ -171,14 +171,21 @@ impl Tree {
         executions.reduce(|all, committable| all | committable)
     }
 
-    fn find_block_id(&self, index: usize) -> Option<BlockId> {
-        self.branches[index].find_tip_header().map(Header::compute_id)
+    /// Each assignment of logs that gives the same reports as `logs`. A report states no vote.
+    fn list_equivalent_logs<'log>(all_logs: &'log [Log], logs: &[&Log]) -> Vec<Vec<&'log Log>> {
+        logs.iter().fold(vec![Vec::new()], |prefixes, log| {
+            let is_equivalent = |it: &&Log| (it.held, it.certified) == (log.held, log.certified);
+            let extend_prefixes =
+                |it| prefixes.iter().map(move |prefix| [&prefix[..], &[it]].concat());
+            all_logs.iter().filter(is_equivalent).flat_map(extend_prefixes).collect()
+        })
     }
 
-    /// Asserts that executions which give `logs` acknowledge conflicting blocks, so that every plan
-    /// drops an acknowledged block in one of them.
-    fn assert_undecidable(&self, logs: &[&Log], description: &str) {
-        let acknowledged = match logs.len() - get_min_survivor_count(&self.committee) {
+    /// Whether one chain has every block that an execution with one of `assignments` acknowledges.
+    fn is_decidable(&self, assignments: &[Vec<&Log>], description: &str) -> bool {
+        let find_acknowledged = |logs: &Vec<&Log>| match logs.len()
+            - get_min_survivor_count(&self.committee)
+        {
             0 => self.find_acknowledged(logs, None),
             1 => (0..logs.len())
                 .filter_map(|index| {
@@ -188,9 +195,10 @@ impl Tree {
                 .reduce(|all, acknowledged| all | acknowledged),
             count => panic!("{description}: {count} spare reports, and the leader's is not named"),
         };
+        let acknowledged =
+            assignments.iter().filter_map(find_acknowledged).reduce(|all, it| all | it);
         let acknowledged = acknowledged.expect("the case has an execution");
-        let is_decidable = self.chains.iter().any(|chain| acknowledged & !chain == 0);
-        assert!(!is_decidable, "{description}: the rebuild refuses, although one chain is safe");
+        self.chains.iter().any(|chain| acknowledged & !chain == 0)
     }
 
     /// Follows the manual: leaves out each report that the rebuild names, and repeats it.
@@ -204,25 +212,21 @@ impl Tree {
         survivors.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_report.clone())));
         logs.extend(case.faulty_ids.iter().map(|id| (*id, case.faulty_log)));
         let (mut outcome, description) = ("planned", &case.description);
-        let mut evidence = CommitEvidence::default();
         let chain = loop {
-            match RebuiltChain::from_evidence(&survivors, &evidence) {
+            match RebuiltChain::new(&survivors) {
                 Ok(chain) => break chain,
-                // Reports without last votes, as of earlier releases, are checked first.
-                Err(RebuildError::Ambiguous { .. }) if evidence.last_votes.is_empty() => {
-                    let votes =
-                        logs.iter().map(|(id, log)| (*id, self.find_block_id(log.last_vote)));
-                    evidence.last_votes = votes.collect();
-                    outcome = "planned with the last votes";
-                }
                 Err(RebuildError::Ambiguous { height, .. }) => {
                     // No execution need give a tampered report to an honest node.
                     let has_faulty = case.faulty_ids.iter().any(|id| survivors.contains_key(id));
                     if !(case.is_tampered && has_faulty) {
                         let remaining = Vec::from_iter(survivors.keys().map(|id| logs[id]));
-                        self.assert_undecidable(&remaining, description);
+                        let assignments = Self::list_equivalent_logs(case.all_logs, &remaining);
+                        assert!(
+                            !self.is_decidable(&assignments, description),
+                            "{description}: the rebuild refuses, although one chain is safe"
+                        );
                     }
-                    self.check_receipts(case, &survivors, evidence, height);
+                    self.check_receipts(case, &survivors, height);
                     return "ambiguous";
                 }
                 Err(RebuildError::DisputedStreamHeads { .. }) if case.has_false_heads => {
@@ -253,14 +257,15 @@ impl Tree {
         &self,
         case: &Case<'_>,
         survivors: &BTreeMap<NodeId, Recovered>,
-        mut evidence: CommitEvidence,
         fork_height: Height,
     ) {
         for block in iter_indexes(case.acknowledged)
             .filter(|it| self.branches[*it].get_tip().height == fork_height)
         {
-            evidence.certificates = vec![self.certificates[&block].clone()];
-            let chain = RebuiltChain::from_evidence(survivors, &evidence).expect(&case.description);
+            let certificates = [self.certificates[&block].clone()];
+            let chain =
+                RebuiltChain::from_certificates(survivors, &certificates).expect(&case.description);
+            assert_eq!(chain.find_resolved_equivocation().map(|it| it.leader_id), Some(LEADER));
             let branch =
                 iter_indexes(case.acknowledged).filter(|it| self.chains[*it] & 1 << block != 0);
             self.assert_kept(&chain, branch.fold(0, |set, it| set | 1 << it), &case.description);
@@ -269,9 +274,10 @@ impl Tree {
 }
 
 struct Case<'log> {
+    all_logs: &'log [Log],
     honest: &'log [&'log Log],
     faulty_ids: &'log [NodeId],
-    /// The log and last vote that the faulty survivors claim, before any tampering.
+    /// The log that the faulty survivors claim, before any tampering.
     faulty_log: &'log Log,
     faulty_report: &'log Recovered,
     is_tampered: bool,
@@ -312,6 +318,7 @@ fn check_cases(node_count: u16, faulty_ids: &[NodeId]) -> BTreeMap<&'static str,
             };
             outcomes.extend(reports.iter().map(|(tampering, faulty_report)| {
                 tree.check_case(&Case {
+                    all_logs: &logs,
                     honest: &honest,
                     faulty_ids,
                     faulty_log: faulty,
@@ -342,9 +349,16 @@ fn honest_survivors_keep_every_acknowledged_block() {
 }
 
 #[test]
-fn the_last_votes_of_three_honest_survivors_of_seven_decide_every_case() {
-    let counts = check_cases(7, &[]);
-    assert!(counts["planned with the last votes"] > 0 && !counts.contains_key("ambiguous"));
+fn a_certificate_does_not_hide_the_equivocation_of_a_surviving_leader() {
+    for node_count in [4, 7] {
+        let tree = Tree::new(node_count);
+        let logs = tree.list_logs();
+        let log = logs.iter().find(|log| log.held == tree.chains[B] | tree.chains[X]).unwrap();
+        let node_ids = (LEADER.0..).map(NodeId).take(get_min_survivor_count(&tree.committee));
+        let survivors = node_ids.map(|id| (id, log.report.clone())).collect();
+        let result = RebuiltChain::from_certificates(&survivors, &[tree.certificates[&X].clone()]);
+        assert!(matches!(result, Err(RebuildError::Ambiguous { leader_id: LEADER, .. })));
+    }
 }
 
 #[test]

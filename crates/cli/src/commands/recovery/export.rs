@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_node::get_restore_marker_file;
-use nuvale_operator_rules::{ReportKind, check_counter, find_reported_vote};
+use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
     HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions, get_dirty_marker_file,
 };
@@ -54,29 +54,20 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?)
             .with_context(describe_refusal)?;
-    let last_vote = if *ignore_counter {
+    if *ignore_counter {
         check_clean_stop(location).with_context(describe_refusal)?;
-        None
     } else {
         let (counter, attachments) =
             load_counter(location, enclave_socket.as_deref(), recovered.state.epochs())?;
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
-        Some(find_reported_vote(&counter, &recovered))
-    };
+    }
     let missing_history = scan_history(&ledger, node_id, !skip_archive);
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
-    let result = SurvivorReport::write(
-        output,
-        kind,
-        node_id,
-        &host_key,
-        &recovered,
-        &missing_history,
-        last_vote,
-    );
+    let result =
+        SurvivorReport::write(output, kind, node_id, &host_key, &recovered, &missing_history);
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_consensus::{
-    CarriedBlocks, CommitEvidence, RebuildError, RebuiltChain, get_min_survivor_count,
+    CarriedBlocks, Equivocation, RebuildError, RebuiltChain, get_min_survivor_count,
 };
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
@@ -62,7 +62,6 @@ struct Survivors<'path> {
     kinds: BTreeMap<NodeId, ReportKind>,
     /// Also has the standby nodes.
     missing_histories: BTreeMap<NodeId, MissingHistory>,
-    evidence: CommitEvidence,
     /// The certificates of the receipts, each with its file.
     receipt_certificates: Vec<(&'path Path, VerifiedCertificate)>,
 }
@@ -84,6 +83,12 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
     survivors.check_certificates(&chain)?;
     let (committee, plan) = (chain.epochs().current(), chain.build_plan(next.clone()));
+    if let Some(Equivocation { leader_id, view, height }) = chain.find_resolved_equivocation() {
+        print_progress(format_args!(
+            "warning: node {leader_id} proposed two blocks at height {height} of view {view}, so \
+             treat it as compromised; the plan keeps the block that a certificate commits"
+        ));
+    }
     let survivor_count = survivors.reports.len();
     print_progress(format_args!(
         "{survivor_count} survivors, of whose reports {} may be false or incomplete; {} entries are \
@@ -138,8 +143,7 @@ impl<'path> Survivors<'path> {
         let committee = newest.expect("the command requires a report").clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered, missing_history, last_vote } =
-                report;
+            let SurvivorReport { kind, node_id, host_key, recovered, missing_history } = report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -151,11 +155,9 @@ impl<'path> Survivors<'path> {
             }
             if committee.get_voter(node_id).is_ok() {
                 survivors.reports.insert(node_id, recovered);
-                survivors.evidence.last_votes.extend(last_vote.map(|vote| (node_id, vote)));
             } else {
                 let mut proofs = recovered.state.epochs().proofs().iter();
                 proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
-                survivors.evidence.certificates.extend(recovered.state.certificate().cloned());
                 survivors.standby_states.insert(node_id, recovered.state);
             }
             survivors.kinds.insert(node_id, kind);
@@ -179,7 +181,6 @@ impl<'path> Survivors<'path> {
         let mut proofs = self.reports.values().flat_map(|report| report.state.epochs().proofs());
         proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
         for certificate in read_highest_certificates(path, known_epochs)? {
-            self.evidence.certificates.push(certificate.clone());
             self.receipt_certificates.push((path, certificate));
         }
         Ok(())
@@ -307,8 +308,14 @@ impl<'path> Survivors<'path> {
     }
 
     fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
+        let standby_certificates =
+            self.standby_states.values().filter_map(CommittedState::certificate);
+        let receipt_certificates =
+            self.receipt_certificates.iter().map(|(_, certificate)| certificate);
+        let certificates: Vec<_> =
+            standby_certificates.chain(receipt_certificates).cloned().collect();
         let mut chain =
-            RebuiltChain::from_evidence(&self.reports, &self.evidence).map_err(|error| {
+            RebuiltChain::from_certificates(&self.reports, &certificates).map_err(|error| {
                 let context = match error.find_faulty_survivor() {
                     // A wiped log gives that error too.
                     Some(node_id) if matches!(error, RebuildError::UnconfirmedSnapshot { .. }) => {

@@ -11,9 +11,7 @@ use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_operator_rules::ReportKind;
 use nuvale_storage::MissingHistory;
 use nuvale_types::encoding::{decode, decode_prefix, encode};
-use nuvale_types::{
-    Block, BlockId, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey,
-};
+use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
@@ -21,8 +19,6 @@ const MAX_REPORT_BYTES: u64 = 4 << 30;
 /// `ReportKind`. The first precedes only positions, and the second also blocks.
 const MISSING_HISTORY_TAG: u8 = 3;
 const MISSING_BLOCKS_TAG: u8 = 4;
-/// Precedes the last vote, which comes before all of those.
-const LAST_VOTE_TAG: u8 = 5;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -36,19 +32,16 @@ struct Content {
 }
 
 impl Content {
-    fn encode_signed_bytes(&self, prefix: &Prefix<'_>) -> Vec<u8> {
-        Domain::SurvivorReport.encode(&(prefix, self))
+    fn encode_signed_bytes(&self, missing_history: &MissingHistory) -> Vec<u8> {
+        Domain::SurvivorReport.encode(&(Prefix(missing_history), self))
     }
 }
 
-/// The part of a report that states its missing history and its last vote.
-struct Prefix<'history>(&'history MissingHistory, Option<Option<BlockId>>);
+/// The part of a report that states its missing history.
+struct Prefix<'history>(&'history MissingHistory);
 
 impl BorshSerialize for Prefix<'_> {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        if let Some(last_vote) = self.1 {
-            (LAST_VOTE_TAG, last_vote).serialize(writer)?;
-        }
         match (&self.0.positions[..], &self.0.blocks[..]) {
             ([], []) => Ok(()),
             (positions, []) => (MISSING_HISTORY_TAG, positions).serialize(writer),
@@ -72,9 +65,6 @@ pub struct SurvivorReport {
     pub recovered: Recovered,
     /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
     pub missing_history: MissingHistory,
-    /// `Some(None)` if the node has not voted in its epoch. Reports before release 0.5.0 do not state it,
-    /// and neither do those without the counter.
-    pub last_vote: Option<Option<BlockId>>,
 }
 
 impl SurvivorReport {
@@ -86,7 +76,6 @@ impl SurvivorReport {
         host_key: &SigningKey,
         recovered: &Recovered,
         missing_history: &MissingHistory,
-        last_vote: Option<Option<BlockId>>,
     ) -> std::io::Result<()> {
         let content = Content {
             kind,
@@ -96,10 +85,9 @@ impl SurvivorReport {
             recent_blocks: recovered.recent_blocks.clone(),
             full_blocks: recovered.uncommitted_blocks.clone(),
         };
-        let prefix = Prefix(missing_history, last_vote);
-        let signature = host_key.sign(&content.encode_signed_bytes(&prefix));
+        let signature = host_key.sign(&content.encode_signed_bytes(missing_history));
         let file = ReportFile { content, host_key: host_key.public_key(), signature };
-        create_file(path, 0o600, &encode(&(prefix, file)))
+        create_file(path, 0o600, &encode(&(Prefix(missing_history), file)))
     }
 
     /// Verifies the report's signature, epoch proofs and certificate.
@@ -112,11 +100,6 @@ impl SurvivorReport {
         let (bytes, expectation) =
             (fs::read(path)?, "expected the output of `nuvale recovery export`");
         let (mut missing_history, mut rest) = (MissingHistory::default(), &bytes[..]);
-        let mut last_vote = None;
-        if let [LAST_VOTE_TAG, tail @ ..] = rest {
-            rest = tail;
-            last_vote = Some(decode_prefix(&mut rest).context(expectation)?);
-        }
         if let [tag @ (MISSING_HISTORY_TAG | MISSING_BLOCKS_TAG), tail @ ..] = rest {
             rest = tail;
             missing_history.positions = decode_prefix(&mut rest).context(expectation)?;
@@ -126,10 +109,7 @@ impl SurvivorReport {
         }
         let ReportFile { content, host_key, signature } = decode(rest).context(expectation)?;
         drop(bytes);
-        host_key.verify(
-            &content.encode_signed_bytes(&Prefix(&missing_history, last_vote)),
-            &signature,
-        )?;
+        host_key.verify(&content.encode_signed_bytes(&missing_history), &signature)?;
         let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
         // An adopted snapshot has no certificate, and ends with its last block (J1).
@@ -143,6 +123,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),
         };
-        Ok(Self { kind, node_id, host_key, recovered, missing_history, last_vote })
+        Ok(Self { kind, node_id, host_key, recovered, missing_history })
     }
 }

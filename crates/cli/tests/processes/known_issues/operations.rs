@@ -6,6 +6,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::expect_failure;
+use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::recover_with_lost_history;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -65,6 +66,20 @@ async fn a_backup_that_lacks_only_empty_blocks_completes_the_history() {
         let exit_code = cluster.invoke_as_auditor("audit --timeout 2s").run().await.exit_code;
         assert!(matches!(exit_code, Some(0 | 3)), "{exit_code:?}");
         exit_code == Some(0)
+    })
+    .await;
+}
+
+/// Neither block has committed, because neither survivor has voted. No member has a receipt of them.
+#[tokio::test]
+async fn a_plan_accepts_an_equivocation_that_the_votes_of_the_survivors_decide() {
+    expect_failure(async {
+        let (mut cluster, _, follower_ids) = create_forked_cluster().await;
+        let plan = prepare_plan(&mut cluster, [follower_ids[0], follower_ids[2]]).await;
+        let outcome = plan.run().await;
+        let is_planned = outcome.exit_code == Some(0);
+        assert!(is_planned || outcome.stderr.contains("data is ambiguous"), "{}", outcome.stderr);
+        is_planned
     })
     .await;
 }

@@ -1,70 +1,114 @@
-//! A recovery after a lost leader has proposed two blocks.
+//! A recovery after a leader has proposed two blocks, and the receipts that decide between them.
 
 use std::fs;
 
-use nuvale_api::files::write_cluster_file;
-use nuvale_execution::LogRecord;
-use nuvale_execution::fixtures::Branch;
-use nuvale_types::encoding::decode_prefix;
-use nuvale_types::fixtures::{build_committee, derive_host_key};
-use nuvale_types::{Committee, Header, NodeId};
+use nuvale_testkit::local_cluster::{ClusterSpecification, StatePart};
+use nuvale_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::disaster::format_export;
-use super::false_reports::{VotePrefix, read_report, write_prefixed_report, write_report};
-use crate::support::{Invocation, TestCluster};
+use crate::support::{Invocation, TestCluster, wait_until};
 
-/// Nodes 2, 3 and 4 have logged both blocks, and two of them have voted for the same one.
-#[tokio::test]
-async fn last_votes_decide_between_two_blocks_that_every_survivor_has_logged() {
-    let (directory, committee) = (tempfile::tempdir().unwrap(), build_committee(7, 1));
-    write_cluster_file(directory.path().join("cluster.toml"), committee.configuration()).unwrap();
-    let first = Branch::new(committee).add_entries(&["first"]);
-    let [left, right] = ["left", "right"].map(|payload| first.add_entries(&[payload]));
-    let mut replay = left.start_replay();
-    replay.push_record(LogRecord::Block(right.iter_full_blocks().last().unwrap())).unwrap();
-    let report = replay.finish();
-    let invoke = |command: &str| Invocation::new(command).with_working_directory(directory.path());
-    let keygen =
-        "keygen node --cluster-dir new --node 1 --peer-address new:1 --client-address new:2";
-    let keys = invoke(keygen).run().await.expect_exit_code(0).stdout;
-    fs::write(directory.path().join("keys.toml"), keys).unwrap();
-    let plan = "recovery plan --cluster . --output plan.json --remove 0 --remove 5 --remove 6 \
-        --max-faulty 1 --rekey keys.toml 2.report 3.report 4.report";
-    let node_ids = [2, 3, 4].map(NodeId);
-    let get_path = |node_id| directory.path().join(format!("{node_id}.report"));
+fn has_logged_payload(cluster: &TestCluster, node_id: NodeId, payload: &str) -> bool {
+    let log_directory = cluster.get_state_path(node_id, StatePart::Data).join("log");
+    let mut segments = fs::read_dir(log_directory).unwrap().map(|entry| entry.unwrap().path());
+    segments
+        .any(|path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(payload))
+}
 
-    for node_id in node_ids {
-        write_report(&get_path(node_id), node_id, &derive_host_key(node_id), report.clone());
+/// Kills a cluster of 4 nodes whose leader has proposed two blocks, for which no follower has voted.
+/// Returns the leader and the followers, of which the first and the last have logged different blocks.
+pub async fn create_forked_cluster() -> (TestCluster, NodeId, Vec<NodeId>) {
+    let specification = ClusterSpecification {
+        node_count: 4,
+        member_count: 2,
+        test_ledger: true,
+        ..Default::default()
+    };
+    let mut cluster = TestCluster::create_from(specification).await;
+    for node_id in cluster.list_nodes() {
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        fs::write(settings_file, "tuning.min_view_timeout_ms = 10000").unwrap();
     }
-    invoke(plan).expect_error(1, "the survivors' data is ambiguous").await;
-    for voted in [[&left, &left, &right], [&left, &right, &right]] {
-        for (node_id, branch) in node_ids.into_iter().zip(voted) {
-            let prefix: VotePrefix = (5, branch.find_tip_header().map(Header::compute_id));
-            let (path, host_key) = (get_path(node_id), derive_host_key(node_id));
-            write_prefixed_report(&path, node_id, &host_key, prefix, report.clone());
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, "before the fork").await;
+    let leader_id = cluster.find_leader().await.unwrap();
+    let follower_ids = cluster.find_followers().await;
+    let fault = cluster.invoke_in_directory(&format!("fault --node {leader_id} equivocate"));
+    fault.run().await.expect_exit_code(0);
+    let enclave_pids = Vec::from_iter(
+        follower_ids
+            .iter()
+            .map(|node_id| Pid::from_raw(cluster.find_enclave_pid(*node_id).unwrap()).unwrap()),
+    );
+    enclave_pids.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
+    let mut appends = Vec::new();
+    for (member_id, node_id) in [(0, follower_ids[0]), (1, follower_ids[2])] {
+        let payload = format!("the entry of member {member_id}");
+        let path = cluster.resolve_path(&format!("{member_id}.entry"));
+        fs::write(&path, &payload).unwrap();
+        let append = cluster.invoke_as_member(member_id, &format!("append --node {leader_id}"));
+        appends.push(append.with_arguments([path]).spawn());
+        let is_logged = async || has_logged_payload(&cluster, node_id, &payload);
+        wait_until(&format!("node {node_id} logs {payload:?}"), is_logged).await;
+    }
+    cluster.wait_for_log(leader_id, "sent conflicting proposals").await;
+    cluster.kill_all_nodes();
+    (cluster, leader_id, follower_ids)
+}
+
+/// Exports the reports of `survivor_ids`, and returns the `plan` that replaces the other nodes.
+pub async fn prepare_plan(cluster: &mut TestCluster, survivor_ids: [NodeId; 2]) -> Invocation {
+    let mut plan = "recovery plan --output plan.json".to_owned();
+    for node_id in cluster.list_nodes() {
+        if survivor_ids.contains(&node_id) {
+            cluster.run_as_operator(&format_export(node_id)).await;
+            plan += &format!(" {node_id}.report");
+        } else {
+            let new_id = node_id.0 + 10;
+            plan += &cluster.generate_nodes(&[new_id]).await;
+            plan += &format!(" --replace {node_id}={new_id}");
         }
-        let summary = invoke(plan).run().await.expect_exit_code(0).stdout;
-        assert!(summary.contains(&voted[1].get_tip().checkpoint.root.to_string()), "{summary}");
-        fs::remove_file(directory.path().join("plan.json")).unwrap();
     }
+    cluster.invoke_as_operator(&plan)
 }
 
 #[tokio::test]
-async fn reports_state_the_last_vote_and_a_plan_must_keep_the_given_receipts() {
+async fn a_plan_names_a_surviving_leader_that_has_proposed_two_blocks() {
+    let (mut cluster, leader_id, follower_ids) = create_forked_cluster().await;
+    let plan = prepare_plan(&mut cluster, [leader_id, follower_ids[2]]).await;
+    plan.expect_error(1, &format!("node {leader_id} proposed two blocks")).await;
+}
+
+/// C6: a survivor with a complete log is honest, so the age of its counter must not change a plan.
+#[tokio::test]
+async fn an_earlier_copy_of_the_counter_gives_the_same_report() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let old_counter = cluster.back_up_state(node_id, &[StatePart::Counter]).unwrap();
+    // Without node 3, every commit needs the vote of node 0.
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    cluster.append_lines(0, "after the copy").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let report_file = cluster.resolve_path("0.report");
+    cluster.run_as_operator(&format_export(node_id)).await;
+    let expected = fs::read(&report_file).unwrap();
+    fs::remove_file(&report_file).unwrap();
+    cluster.roll_back_state(&old_counter).unwrap();
+    cluster.run_as_operator(&format_export(node_id)).await;
+    assert!(fs::read(&report_file).unwrap() == expected);
+}
+
+#[tokio::test]
+async fn a_plan_must_keep_the_given_receipts() {
     let mut cluster = TestCluster::start(4).await;
-    let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
     let mut receipts = cluster.append_lines(0, "before the export").await;
     let node_ids = cluster.list_nodes();
     cluster.stop_nodes(&node_ids).await.unwrap();
-    let mut voter_count = 0;
-    for node_id in cluster.list_nodes() {
+    for node_id in node_ids {
         cluster.run_as_operator(&format_export(node_id)).await;
-        let path = cluster.resolve_path(&format!("{node_id}.report"));
-        let (_, last_vote): VotePrefix = decode_prefix(&mut &fs::read(&path).unwrap()[..]).unwrap();
-        let blocks = read_report(&path, &genesis).1.uncommitted_blocks;
-        voter_count += usize::from(blocks.iter().any(|block| Some(block.id) == last_vote));
     }
-    assert!(voter_count >= 3, "{voter_count}");
     cluster.start_and_wait().await;
     let plan = "recovery plan --output plan.json --receipts receipts.jsonl 0.report 1.report 2.report 3.report";
     let receipt_path = cluster.resolve_path("receipts.jsonl");

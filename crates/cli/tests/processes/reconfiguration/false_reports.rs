@@ -11,8 +11,7 @@ use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::fixtures::{build_committee, derive_host_key};
 use nuvale_types::{
-    Block, BlockId, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature,
-    SigningKey,
+    Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
 };
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
@@ -20,12 +19,9 @@ use crate::support::{Invocation, Load, TestCluster, wait_until};
 
 /// The signed part of a report, as `docs/formats.md` specifies it.
 type Content = (u8, LedgerId, NodeId, Vec<u8>, Vec<Arc<Block>>, Vec<Arc<FullBlock>>);
-/// The byte 5, and the counter's last vote.
-pub type VotePrefix = (u8, Option<BlockId>);
 
 pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
-    let (_, content, ..): (VotePrefix, Content, PublicKey, Signature) =
-        decode(&fs::read(path).unwrap()).unwrap();
+    let (content, ..): (Content, PublicKey, Signature) = decode(&fs::read(path).unwrap()).unwrap();
     let (_, _, node_id, state, recent_blocks, uncommitted_blocks) = content;
     let state = CommittedState::decode(genesis.clone(), &state).unwrap();
     (
@@ -41,21 +37,10 @@ pub fn read_report(path: &Path, genesis: &Committee) -> (NodeId, Recovered) {
 }
 
 pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report: Recovered) {
-    write_prefixed_report(path, node_id, host_key, (), report);
-}
-
-pub fn write_prefixed_report(
-    path: &Path,
-    node_id: NodeId,
-    host_key: &SigningKey,
-    prefix: impl borsh::BorshSerialize,
-    report: Recovered,
-) {
     let Recovered { state, recent_blocks, uncommitted_blocks, .. } = report;
     let ledger_id = state.committee().ledger_id();
     let content: Content =
         (FORMAT_VERSION, ledger_id, node_id, state.encode(), recent_blocks, uncommitted_blocks);
-    let content = (prefix, content);
     let signature = host_key.sign(&Domain::SurvivorReport.encode(&content));
     fs::write(path, encode(&(content, host_key.public_key(), signature))).unwrap();
 }

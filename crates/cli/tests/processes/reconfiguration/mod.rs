@@ -4,7 +4,7 @@ mod clients;
 mod counters;
 pub mod disaster;
 mod epoch_file;
-mod equivocation;
+pub mod equivocation;
 mod false_reports;
 mod identities;
 mod join;
