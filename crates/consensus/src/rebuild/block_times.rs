@@ -29,13 +29,12 @@ impl RebuiltChain {
     /// `operator_time_ms` and the certified tip. The chain itself depends on no clock.
     pub fn check_block_times(&self, operator_time_ms: u64) -> Result<(), MisdatedBlock> {
         let certified_tip = self.reported.find_block(self.state.tip().digest);
-        let mut min_time_ms = match (certified_tip, self.epochs().proofs().last()) {
-            (Some(block), _) => block.header.timestamp_ms,
-            (None, Some(proof)) => compute_min_first_block_time(
-                proof.certificate.header.timestamp_ms,
+        let mut min_time_ms = match certified_tip {
+            Some(block) => block.header.timestamp_ms,
+            None => compute_min_first_block_time(
+                self.find_epoch_start_time().unwrap_or(0),
                 operator_time_ms,
             ),
-            (None, None) => 0,
         };
         let max_time_ms = operator_time_ms.max(min_time_ms).saturating_add(MAX_LEAD_MS);
         for block in self.uncertified.iter().rev().map(|block| &block.full_block) {
@@ -53,5 +52,18 @@ impl RebuiltChain {
             min_time_ms = timestamp_ms;
         }
         Ok(())
+    }
+
+    /// The time of the last header before this epoch. A recovery header has no time, so that of the last
+    /// block that its plan keeps counts, if a report has it.
+    fn find_epoch_start_time(&self) -> Option<u64> {
+        let mut headers =
+            self.epochs().proofs().iter().rev().map(|proof| &proof.certificate.header);
+        headers.find_map(|header| match header.is_recovery() {
+            true => {
+                self.reported.find_block(header.prepared.digest).map(|it| it.header.timestamp_ms)
+            }
+            false => Some(header.timestamp_ms),
+        })
     }
 }

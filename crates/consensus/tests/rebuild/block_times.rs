@@ -1,11 +1,11 @@
 //! The times of the blocks that no certificate covers.
 
-use nuvale_execution::LogRecord;
 use nuvale_execution::fixtures::Branch;
+use nuvale_execution::{FullBlock, LogRecord};
 use nuvale_types::fixtures::*;
 use nuvale_types::{ControlRecord, Height, NodeId};
 
-use crate::{build_branch, rebuild_chain};
+use crate::{build_branch, rebuild_chain, sign_plan};
 
 const OPERATOR_TIME_MS: u64 = 1_000_000;
 
@@ -50,6 +50,26 @@ fn the_first_block_of_an_epoch_precedes_its_start_only_as_far_as_nodes_allow() {
     for (time_ms, is_valid) in [(790_000, true), (789_999, false)] {
         let first = next_epoch.set_timestamp(time_ms).add_entries(&["first"]);
         let chain = rebuild_chain([&first; 3].map(Branch::replay_log)).unwrap();
+        assert_eq!(chain.check_block_times(OPERATOR_TIME_MS).is_ok(), is_valid, "{time_ms}");
+    }
+}
+
+#[test]
+fn the_first_block_after_a_recovery_is_bounded_by_the_last_recovered_block() {
+    let old_epoch = build_branch(&[]).set_timestamp(900_000).add_entries(&["last"]);
+    let chain = rebuild_chain([&old_epoch; 3].map(Branch::replay_log)).unwrap();
+    let proof = sign_plan(&chain.build_plan(build_configuration(7, 2)), 0..5);
+    let mut replay = old_epoch.start_replay();
+    replay.push_record(LogRecord::Block(FullBlock::from_recovery_proof(&proof).into())).unwrap();
+    replay.push_record(LogRecord::Certificate(proof.certificate.clone())).unwrap();
+    let recovered = replay.finish();
+    let mut next_epoch = build_branch(&[]);
+    next_epoch.state = recovered.state;
+    for (time_ms, is_valid) in [(790_000, true), (789_999, false)] {
+        let mut report = next_epoch.set_timestamp(time_ms).add_entries(&["first"]).replay_log();
+        // An export includes the last committed blocks of earlier epochs.
+        report.uncommitted_blocks.splice(0..0, old_epoch.iter_full_blocks());
+        let chain = rebuild_chain([(); 3].map(|()| report.clone())).unwrap();
         assert_eq!(chain.check_block_times(OPERATOR_TIME_MS).is_ok(), is_valid, "{time_ms}");
     }
 }
