@@ -19,6 +19,7 @@ use crate::counter_record::{
     SLOT_COUNT, SLOTS_START,
 };
 use crate::counter_writer::{MirrorWriter, PageWriter, Slot, is_out_of_space};
+use crate::server::describe_mismatch;
 
 pub(crate) const FILE_NAME: &str = "counter";
 /// The enclave of a killed host can take a moment to exit and release the lock.
@@ -30,6 +31,22 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub fn read_counter(directory: &Path) -> io::Result<Option<(Counter, Vec<Vec<u8>>)>> {
     let bytes = read_file_pages(&File::open(directory.join(FILE_NAME))?)?;
     Ok(Content::decode(&bytes).map(|content| (content.newest.counter, content.copy_attachments())))
+}
+
+/// Like [`read_counter`], except that a counter which the enclave of `key` and `ledger_id` would refuse is
+/// an error of kind `InvalidData`.
+pub fn read_owned_counter(
+    directory: &Path,
+    key: PublicKey,
+    ledger_id: LedgerId,
+) -> io::Result<Option<(Counter, Vec<Vec<u8>>)>> {
+    let bytes = read_file_pages(&File::open(directory.join(FILE_NAME))?)?;
+    let Some(content) = Content::decode(&bytes) else { return Ok(None) };
+    let Record { counter, owner, .. } = content.newest;
+    match describe_mismatch((counter, owner), Owner::new(key, ledger_id)) {
+        Some(mismatch) => Err(io::Error::new(io::ErrorKind::InvalidData, format!("it {mismatch}"))),
+        None => Ok(Some((counter, content.copy_attachments()))),
+    }
 }
 
 /// Creates the counter of a key that has never signed (R2). Fails if `directory` has a counter.

@@ -18,7 +18,9 @@ mod server;
 mod signer;
 
 pub use command_line::{format_version, run_command_line};
-pub use counter_file::{adopt_counter, create_counter, read_counter, reset_counter};
+pub use counter_file::{
+    adopt_counter, create_counter, read_counter, read_owned_counter, reset_counter,
+};
 pub use process::{Identity, PROTOCOL_VERSION, ProcessError, ProcessOptions, run_process};
 pub use protocol::{
     Counter, LastVote, MAX_FRAME_BYTES, Refusal, Request, Response, read_frame, write_frame,

@@ -111,7 +111,10 @@ impl Enclave {
 }
 
 /// A counter that has signed nothing may change its ledger, as after a correction of the genesis.
-fn describe_mismatch((counter, stored): (Counter, Owner), actual: Owner) -> Option<String> {
+pub(crate) fn describe_mismatch(
+    (counter, stored): (Counter, Owner),
+    actual: Owner,
+) -> Option<String> {
     let is_other = |stored, actual| stored != Digest::ZERO && stored != actual;
     let has_signed =
         counter.last_vote.is_some() || (counter.epoch, counter.view) != Default::default();

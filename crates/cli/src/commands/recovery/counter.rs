@@ -5,9 +5,10 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_enclave::{Counter, read_counter};
+use nuvale_api::files::read_key_file;
+use nuvale_enclave::{Counter, read_owned_counter};
 use nuvale_node::{MismatchError, fetch_counter};
 use nuvale_types::EpochChain;
 
@@ -38,7 +39,13 @@ pub fn load_counter(
         "its enclave belongs to another user, and may hold its last blocks: start it, and pass --enclave-socket"
     );
     let path = location.get_counter_directory()?;
-    let counter = match read_counter(&path) {
+    let key = read_key_file(directory.get_enclave_key_file(node_id))?.public_key();
+    let counter = match read_owned_counter(&path, key, epochs.current().ledger_id()) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => bail!(
+            "node {node_id} cannot use the counter in {path:?}, because {error}; repeat an interrupted \
+             `nuvale keygen activate`, or leave the node out, or pass --ignore-counter if its data \
+             directory was neither wiped nor restored"
+        ),
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         counter => counter.with_context(|| format!("cannot read the counter in {path:?}"))?,
     };

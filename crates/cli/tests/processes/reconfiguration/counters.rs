@@ -7,6 +7,7 @@ use std::time::Duration;
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
+use super::disaster::format_export;
 use crate::support::{EXECUTABLE, Invocation, TIMEOUT, TestCluster};
 use crate::system_faults::prepare_fault;
 
@@ -37,6 +38,21 @@ async fn an_interrupted_activation_can_be_repeated_and_resets_no_counter_in_use(
     let before = fs::read(&counter_file).unwrap();
     cluster.run_as_operator(ACTIVATE_COMMAND).await;
     assert!(fs::read(&counter_file).unwrap() == before);
+}
+
+/// The initial counter of node 3 has no vote, so it would accept any log of node 0.
+#[tokio::test]
+async fn an_export_refuses_the_counter_of_another_node() {
+    let (mut cluster, node_ids) = (TestCluster::create(4).await, [0, 3].map(NodeId));
+    let [counter_file, other_file] =
+        node_ids.map(|node_id| cluster.get_state_path(node_id, StatePart::Counter).join("counter"));
+    let other_counter = fs::read(other_file).unwrap();
+    cluster.start_and_wait().await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    fs::write(counter_file, other_counter).unwrap();
+    let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
+    export.expect_error(1, "belongs to the public key").await;
+    cluster.run_as_operator(&format!("{} --ignore-counter", format_export(NodeId(0)))).await;
 }
 
 #[tokio::test]
