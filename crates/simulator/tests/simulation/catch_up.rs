@@ -205,6 +205,7 @@ fn measure_lags_after_slow_link() -> Result<Vec<u64>, Violation> {
 #[test]
 fn a_node_whose_link_is_slower_than_the_appends_stores_what_it_receives() -> Result<(), Violation> {
     let lags = measure_lags_after_slow_link()?;
+    assert!(lags.last().is_some_and(|lag| *lag <= 3), "{lags:?}");
     // The lag is at most 3 entries for 0.5 s without interruption, and never exceeds 0.4 s of appends.
     assert!(lags.split(|lag| *lag > 3).any(|samples| samples.len() >= 125), "{lags:?}");
     assert!(lags.iter().all(|lag| *lag <= 100), "{lags:?}");
