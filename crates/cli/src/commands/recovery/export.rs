@@ -11,7 +11,8 @@ use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT
 use nuvale_node::get_restore_marker_file;
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
-    HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions, get_dirty_marker_file,
+    DeferrableParts, HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions,
+    get_dirty_marker_file,
 };
 use nuvale_types::{Committee, Epoch, Height, NodeId};
 
@@ -123,6 +124,8 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
     let options = StorageOptions {
         scrub_bytes_per_second: Some(0),
         refuses_lost_records: true,
+        // The report lists the positions of a deferred part as missing.
+        deferrable_parts: DeferrableParts::History,
         ..StorageOptions::default()
     };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;

@@ -160,6 +160,13 @@ async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_h
     assert_eq!(cluster.read_metric(NODE, "nuvale_history_complete").await, 0.0);
     restart_nodes(&mut cluster, &[NODE]).await;
 
+    // It counts as a survivor, and reports the backup's positions as missing.
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    let export = cluster.invoke_as_operator(&crate::reconfiguration::disaster::format_export(NODE));
+    let stderr = export.run().await.expect_exit_code(0).stderr;
+    assert!(stderr.contains("another survivor must have positions 0 to"), "{stderr}");
+    cluster.start_and_wait().await;
+
     // Only the restored node's own objects return, so no peer can serve the history.
     let unmounted_path = path.with_extension("unmounted");
     for entry in fs::read_dir(&unmounted_path).unwrap().map(Result::unwrap) {
