@@ -10,9 +10,16 @@ answered 413, and the SDKs reported the committed entry as rejected.
 **Fix:** If an epoch has lowered the limit, they fetch the stream's length. Entries below it get the highest limit of all epochs. Such an entry
 cannot commit again, so it ends with its original position or with a conflict.
 
-**What remains:** The length is one node's proved prefix, so a lagging node can still cause the rejection, until a later repeat. Rust's `append`,
-which cannot wait, and a gateway's open writer know only the length from when they opened the stream, if they knew the lower limit then.
+**What remains:** A lagging node can still cause the rejection if the client is pinned to it, or if no quorum answers within 1 s. Rust's `append`,
+which cannot wait, knows only the length from when it opened the stream, if it knew the lower limit then.
 
-**Cost:** In a ledger whose limit was lowered, `open_stream` with `first_sequence` sends one more request.
+**A second cause**, found by another tester: a gateway's open writer had that stale length too, so it answered 413 to the repeat of an entry that another gateway had
+committed. A request with an entry above the current limit now opens a new writer, and is not pipelined.
+Test: `test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit`.
+
+**A third cause**, found by the same tester: the length came from the one node that the stream ID selects, so a partitioned node made every repeat fail.
+An unpinned client now also asks a quorum.
+
+**Cost:** In a ledger whose limit was lowered, `open_stream` with `first_sequence` sends one more request and a quorum read, for which it waits at most 1 s.
 
 **Test:** `test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt`.

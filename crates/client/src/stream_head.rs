@@ -42,12 +42,19 @@ impl Client {
         Ok(self.confirm_head(stream).await?.next_sequence)
     }
 
-    /// A length that the stream has reached. It needs no quorum if one node proves it.
+    /// A length that the stream has reached. It needs no quorum if one node proves it. That node
+    /// may be behind, so an unpinned client also waits up to `PINNED_QUORUM_TIMEOUT` for a quorum.
     pub(crate) async fn find_min_stream_length(&self, stream: StreamKey) -> Result<u64, Error> {
         let answer =
             self.retry_for_stream(stream.stream_id, |node| node.read_head(stream, 0)).await?;
         let head = if answer.is_proved { answer.head } else { self.confirm_head(stream).await? };
-        Ok(head.next_sequence)
+        if !answer.is_proved || self.0.options.pinned_node.is_some() {
+            return Ok(head.next_sequence);
+        }
+        match self.confirm_pinned_head(stream).await {
+            Err(Error::UnconfirmedFirstSequence) => Ok(head.next_sequence),
+            result => Ok(result?.next_sequence.max(head.next_sequence)),
+        }
     }
 
     /// The head according to a quorum, for a pinned client that may be unable to reach other nodes.

@@ -120,7 +120,10 @@ impl Writers {
                 }
             };
             let mut slot = stream.writer.lock().await;
-            if !reuse_or_drain_writer(slot.as_ref(), first_sequence).await {
+            // Only a repeat may exceed the limit, and an open writer may not know that it is committed.
+            let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
+            let may_reuse = payloads.iter().all(|payload| payload.len() <= max_entry_bytes);
+            if !reuse_or_drain_writer(slot.as_ref(), first_sequence, may_reuse).await {
                 let writer = match opened {
                     Some(writer) => Ok(writer),
                     None => self.open_writer(stream_id, first_sequence).await,
@@ -185,11 +188,14 @@ impl Stream {
     }
 }
 
-/// Returns true if the next entry of `open` gets `sequence`. Otherwise it waits for the requests in
-/// flight, so that the writer can be replaced.
-async fn reuse_or_drain_writer(open: Option<&OpenWriter>, sequence: u64) -> bool {
+/// Returns true if `may_reuse` and the next entry of `open` gets `sequence`. Otherwise it waits for the
+/// requests in flight, so that the writer can be replaced.
+async fn reuse_or_drain_writer(open: Option<&OpenWriter>, sequence: u64, may_reuse: bool) -> bool {
     let Some(open) = open else { return false };
-    if open.next_sequence == sequence && !open.has_failed.read().await.load(Ordering::Relaxed) {
+    if may_reuse
+        && open.next_sequence == sequence
+        && !open.has_failed.read().await.load(Ordering::Relaxed)
+    {
         return true;
     }
     drop(open.has_failed.write().await);

@@ -95,3 +95,21 @@ def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tm
     command = [BINARY, "append", *options, "--first-sequence=0", path, tmp_path / "small"]
     assert run_command(*command, path, expected_code=1) == ""
     assert len(run_command(*command).splitlines()) == 2
+
+
+def test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit(
+    cluster, tmp_path
+):
+    gateway = Gateway(cluster).start_process()
+    assert gateway.put_entry(0, 0, b"opens the writer").status == 200
+    original = cluster.create_client().open_stream(first_sequence=1).append(bytes(3000))
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    # A request with several entries makes the gateway fetch the new epoch.
+    assert gateway.put_entries(1, 0, b"first\nsecond\n").status == 200
+    response = gateway.put_entry(0, 1, bytes(3000))
+    assert (response.status, response.parse_lines()[0].get("position")) == (200, original.position)
+    assert gateway.put_entry(0, 2, bytes(3000)).status == 413
+    assert gateway.put_entry(0, 2, b"next").status == 200
