@@ -99,6 +99,9 @@ impl StoredBlocks {
             let logged = self.ledger.get_reader().read_certificates_after(&stored.block.header);
             certificates.extend(logged?);
         }
+        if let Some(last) = stored.blocks.last().filter(|_| selection == PageCertificates::Logged) {
+            certificates.extend(self.ledger.find_history_end_certificate(&last.block.header));
+        }
         certificates.extend(stored.certificate);
         let blocks: Vec<_> = stored.blocks.into_iter().map(build_page_block).collect();
         Ok(match blocks.first().filter(|first| Page::needs_fragments(request, *first)) {

@@ -149,6 +149,16 @@ impl Ledger {
         store.log.read_extents(&extents)?.into_iter().enumerate().map(decode_header).collect()
     }
 
+    /// The certificate of the block of `header`, if a part of the history ends with that block. No later
+    /// block bounds its record, so [`super::LedgerReader::read_certificates_after`] omits it.
+    pub fn find_history_end_certificate(&self, header: &Header) -> Option<Arc<Certificate>> {
+        self.find_history_of(header.epoch, header.height)?;
+        let index = self.find_store_of(header.epoch, header.height).ok()?.index.read();
+        let certificate = index.certificate.as_ref()?;
+        let committed_block = (certificate.header.epoch, certificate.committed_block().height);
+        (committed_block == (header.epoch, header.height)).then(|| certificate.as_shared().clone())
+    }
+
     /// Where the log has other records between a committed block and the next one.
     pub(super) fn locate_gap_after(
         &self,

@@ -496,3 +496,15 @@ fn a_joined_part_moves_nothing_to_an_outdated_copy_of_the_archive() {
     assert!(!has_joined_prefix());
     assert_eq!(get_status(&node).evicted_file_total, 0);
 }
+
+#[test]
+fn an_incomplete_history_has_the_certificate_of_its_last_block() {
+    let (history, directory) = (History::with_blocks(20), tempdir().unwrap());
+    let mut node = join(&history, 15, directory.path(), build_options());
+    fill_history(&mut node, &history, 10);
+    for (index, commit) in history.commits.iter().enumerate() {
+        let header = &commit.blocks[0].full_block.block.header;
+        let expected = (index == 9).then(|| commit.certificate.as_shared().clone());
+        assert_eq!(node.storage.ledger.find_history_end_certificate(header), expected, "{index}");
+    }
+}
