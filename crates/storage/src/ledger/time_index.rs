@@ -160,6 +160,11 @@ fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
     while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
         let last_heights = ledger.list_last_heights();
         let gap = ledger.time_index.lock().find_gap(&last_heights);
+        // The first commit of a joined part reveals the blocks of the history as a gap.
+        if gap.is_none() && last_heights.last() == Some(&0) {
+            stop.sleep(remaining.min(SAVE_INTERVAL / 20))?;
+            continue;
+        }
         let Some((epoch, heights)) = gap else { return stop.sleep(remaining) };
         let headers = ledger.read_headers(epoch, heights)?;
         headers.iter().for_each(|header| ledger.time_index.lock().insert_header(header));
