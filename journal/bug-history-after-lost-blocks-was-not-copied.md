@@ -29,4 +29,5 @@ Earlier releases ignore the added part. Two stalled parts can buffer a transfer 
    run and refuses only a range of times that overlaps it, and an audit resumes from the snapshot after it and reports the loss. That changes the recovery proof, which
    every verifier decodes, so it needs a format version. It was not attempted.
 
-**Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, and for 3 the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.
+**Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`,
+and for 3 the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.

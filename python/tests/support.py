@@ -32,9 +32,9 @@ MEMBER_COUNT = 4
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def wait_until(condition, description, interval_s=0.02):
+def wait_until(condition, description, interval_s=0.02, timeout_s=TIMEOUT_S):
     """Returns the first true value of `condition()`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not (value := condition()):
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
         time.sleep(interval_s)

@@ -1,5 +1,5 @@
-//! Where the files of a log's parts are. All primary data is in `log/`, whose segment names sort
-//! in the order of their blocks, so that a copy of that one directory omits nothing.
+//! Where the files of a log's parts are. All primary data is in `log/`, so that a copy of that
+//! one directory omits nothing. Segment names sort like their blocks, except those of inserted parts.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;

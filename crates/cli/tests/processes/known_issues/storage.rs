@@ -76,8 +76,14 @@ async fn a_segment_of_another_backup_is_repaired() {
         }
         drop(storage);
         let storage = open_storage(own.path(), 60_000);
-        let mut heights = (1..=storage.recovered.state.tip().height.0).map(Height);
-        heights.all(|height| storage.ledger.read_blocks(Epoch(0), height, 0).is_ok())
+        // The first segment is intact, and has at least the first 5 commits.
+        let tip_height = storage.recovered.state.tip().height.0;
+        let is_original = |height: u64| {
+            let expected = &commits[height as usize - 1].blocks[0].full_block.block;
+            let page = storage.ledger.read_blocks(Epoch(0), Height(height), 0);
+            page.is_ok_and(|page| page.blocks[0].block.header == expected.header)
+        };
+        tip_height >= 5 && (1..=tip_height).all(is_original)
     })
     .await;
 }
