@@ -1,13 +1,13 @@
-# `recovery export` never ended on a node that was restored during an outage of its archive
+# `recovery export` failed on a node that was restored during an outage of its archive
 
 **Found by** an independent model tester of the storage fixes.
 
-**Symptom.** The node voted, but its export repeated a request to the archive without end, also with `--skip-archive`.
+**Symptom.** The node voted, but its export repeated a request to the archive for 60 s and then refused the node, also with `--skip-archive`.
 
 **Cause.** The backup's part has no index until the archive returns. The node defers that replay, and the export did not.
 
 **Fix.** The export defers the replay of the history too. The report lists that part's positions as missing.
 
-**Cost.** The export waits for one timeout of the archive, also with `--skip-archive`.
+**Cost.** The export waits for one timeout of the archive (30 s), also with `--skip-archive`.
 
 **Test.** `a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_history`.

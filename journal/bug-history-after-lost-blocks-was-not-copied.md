@@ -28,6 +28,8 @@ Earlier releases ignore the added part. Two stalled parts can buffer a transfer 
    and times at both ends, under the operators' signatures, and the recovery proof would carry the list. A copy is then complete if it lacks only those ranges, the time index treats each as one
    run and refuses only a range of times that overlaps it, and an audit resumes from the snapshot after it and reports the loss. That changes the recovery proof, which
    every verifier decodes, so it needs a format version. It was not attempted.
+4. *A needless restart.* The trigger is a stall of 5 s before any recovery block, so a slow transfer can add a part although no block is lost. A reviewer saw that, with correct reads and audits.
+5. *A faulty peer can use up the 8 parts* with true snapshots just below the target, while no honest holder is connected (from reading). Items 4 and 5 have no test.
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`,
 and for 3 the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.
