@@ -3,29 +3,15 @@
 use std::time::{Duration, Instant};
 
 use nuvale_consensus::{
-    HistoryFetcher, JoinReply, JoinRequest, Page, PageRequest, SnapshotReply, SnapshotRequest,
-    Transfer, TransferGoal,
+    HistoryFetcher, JoinReply, JoinRequest, SnapshotReply, SnapshotRequest, Transfer, TransferGoal,
 };
 use nuvale_execution::{JoinSnapshot, Replay, SnapshotId};
-use nuvale_storage::Ledger;
-use nuvale_types::encoding::encode;
-use nuvale_types::{Committee, Digest, Epoch, EpochChain, Height, NodeId};
+use nuvale_types::{Committee, Epoch, EpochChain, Height, NodeId};
 
-use super::service::{JoinClient, ReceivedReply};
+use super::service::{JoinClient, ReceivedReply, STORED_SNAPSHOTS_DIGEST};
 
-/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`]. Earlier releases answer that it
-/// is unavailable, as for any unknown digest.
-pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
 /// As for an attested snapshot.
 const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
-
-pub fn read_snapshot_page(ledger: &Ledger, request: PageRequest) -> SnapshotReply {
-    let page = match ledger.iter_snapshots_after_gaps().nth(request.first_index as usize) {
-        Some(snapshot) => Page::from_encoded_item(request, &encode(&snapshot.encode())),
-        None => Page::from_items(request, []),
-    };
-    SnapshotReply::Page { digest: STORED_SNAPSHOTS_DIGEST, page }
-}
 
 pub struct SnapshotSearch<'search> {
     pub client: &'search JoinClient,

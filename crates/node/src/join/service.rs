@@ -6,21 +6,24 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use nuvale_consensus::{
-    JoinReply, JoinRequest, SnapshotProvider, SnapshotRecorder, SnapshotReply, SnapshotRequest,
+    JoinReply, JoinRequest, Page, PageRequest, SnapshotProvider, SnapshotRecorder, SnapshotReply,
+    SnapshotRequest,
 };
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
 use nuvale_storage::Ledger;
 use nuvale_types::encoding::encode;
-use nuvale_types::{NodeId, PublicKey};
+use nuvale_types::{Digest, NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::lost_blocks::{STORED_SNAPSHOTS_DIGEST, read_snapshot_page};
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
+/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`]. Earlier releases answer that it
+/// is unavailable, as for any unknown digest.
+pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
 /// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
 const MAX_MESSAGES_PER_PEER: usize = MAX_READS_PER_PEER;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -175,4 +178,12 @@ impl JoinHandler for Arc<JoinService> {
             queue.sender.send((ReceivedReply { sender, host_key, reply }, permit)).ok();
         }
     }
+}
+
+fn read_snapshot_page(ledger: &Ledger, request: PageRequest) -> SnapshotReply {
+    let page = match ledger.iter_snapshots_after_gaps().nth(request.first_index as usize) {
+        Some(snapshot) => Page::from_encoded_item(request, &encode(&snapshot.encode())),
+        None => Page::from_items(request, []),
+    };
+    SnapshotReply::Page { digest: STORED_SNAPSHOTS_DIGEST, page }
 }
