@@ -1,6 +1,18 @@
-# What the fixes of 0.4.0 cost together
+# What the fixes cost together
 
-[performance.md](../docs/performance.md#the-main-job) has three alternating runs of b9387b5 and 0.3.0 on an idle machine. The fixes were not measured one by one.
+Each series has three runs that alternate with 0.3.0 on an idle machine. The fixes were not measured one by one.
+
+## 0.5.0
+
+[performance.md](../docs/performance.md#the-main-job) has the series of 12517d2.
+
+- Against 0.3.0, the median is 2.5 ms higher at the peak, 2.1 ms at the average rate, and 7.4 ms with two nodes down.
+- That is 0.5 to 2.5 ms more than 0.4.0 added, in another series. The counter's synchronous mirror is the likely cause, but it was not measured alone.
+- A series takes 2 s longer than that of 0.3.0, and no longer 13 s. That fits the shared quorum queries of concurrent opens.
+
+## 0.4.0
+
+b9387b5 had a p50 / p99 of 13.8 / 23.1 ms at the peak, 4.8 / 7.9 at the average rate, 61 / 208 on 4,000 connections and 18.5 / 26.0 with two nodes down.
 
 - The median rose by 1.5 ms at the peak and at the average rate, and by 4.9 ms with two nodes down. That fits a second synchronous write per
   vote, which a commit in two rounds pays twice.
