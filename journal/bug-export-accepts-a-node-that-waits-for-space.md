@@ -10,4 +10,4 @@
 
 **Cost.** No additional I/O.
 
-**Test.** `python/tests/operations/test_export_on_full_disk.py`, which needs root and `mkfs.btrfs`.
+**Test.** `python/tests/operations/test_export_on_full_disk.py`, which needs root. A start on a full btrfs no longer waits, so the test leaves it no inode instead.
