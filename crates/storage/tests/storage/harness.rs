@@ -325,6 +325,7 @@ fn copy_entries(source: &Path, target: &Path) {
         } else if let Err(error) = fs::copy(entry.path(), target) {
             // A running node may rename a temporary file after the listing.
             assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "{:?}", entry.path());
+            assert_eq!(entry.path().extension(), Some("tmp".as_ref()), "{:?}", entry.path());
         }
     }
 }
