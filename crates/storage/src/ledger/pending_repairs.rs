@@ -185,7 +185,7 @@ impl Ledger {
     }
 
     /// Returns whether the damage may remain.
-    fn recheck_damage(&self, repair: PendingRepair) -> Result<bool, StorageError> {
+    pub(super) fn recheck_damage(&self, repair: PendingRepair) -> Result<bool, StorageError> {
         Ok(match repair {
             PendingRepair::Block(epoch, height) => {
                 let row = self.find_row_index(epoch, height).expect("the block is indexed");

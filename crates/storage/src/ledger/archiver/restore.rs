@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use nuvale_types::{Epoch, Height};
 
@@ -16,6 +17,7 @@ use crate::archive::{CHUNK_BYTES, SequentialReader};
 use crate::error::IoContext;
 use crate::file_id::FileId;
 use crate::index::{BlockRow, TableId};
+use crate::ledger::PendingRepair;
 use crate::ledger::pacer::Interruption;
 use crate::{ArchiveFault, LogOffset, StorageError, file};
 
@@ -57,16 +59,44 @@ impl Archiver {
                 Err(interruption) => return Err(interruption),
             }
         }
-        result
+        let recheck_result = self.recheck_evicted_blocks();
+        result.and_then(|has_restored| recheck_result.map(|()| has_restored))
+    }
+
+    /// Dequeues the damaged blocks that are intact in the archive. A check or a read of a local file
+    /// may report them after that file's removal.
+    fn recheck_evicted_blocks(&self) -> Result<(), Interruption> {
+        let ledger = &self.ledger;
+        for (file, blocks) in self.group_damaged_blocks() {
+            for (epoch, height) in blocks {
+                self.stop.sleep(Duration::ZERO)?;
+                if !ledger.tiers().is_evicted(file)
+                    || self.archive.damaged_files.lock().contains_key(&file)
+                    || ledger.recheck_damage(PendingRepair::Block(epoch, height))?
+                {
+                    break;
+                }
+                ledger.damaged_blocks.lock().remove(&(epoch, height));
+            }
+        }
+        Ok(())
     }
 
     fn list_incomplete_files(&self, archived: &[(FileId, u64)]) -> IncompleteFiles {
-        let ledger = &self.ledger;
-        let empty = archived.iter().filter(|(_, bytes)| *bytes <= LogOffset::START.byte.into());
-        let mut files: IncompleteFiles = empty.map(|(file, _)| (*file, Vec::new())).collect();
+        let (ledger, mut files) = (&self.ledger, self.group_damaged_blocks());
+        for (file, _) in archived.iter().filter(|(_, bytes)| *bytes <= LogOffset::START.byte.into())
+        {
+            files.entry(*file).or_default();
+        }
         for &(id, page) in ledger.damaged_pages.lock().iter() {
             files.entry(FileId::from_page(id, page)).or_default();
         }
+        files.retain(|file, _| self.archive.contains(*file) && !ledger.tiers().is_evicted(*file));
+        files
+    }
+
+    fn group_damaged_blocks(&self) -> IncompleteFiles {
+        let (ledger, mut files) = (&self.ledger, IncompleteFiles::new());
         let blocks = ledger.damaged_blocks.lock().clone();
         for (epoch, height) in blocks {
             let row = ledger.index.read().first_block_rows[epoch.0 as usize] + height.0 - 1;
@@ -77,7 +107,6 @@ impl Archiver {
             };
             files.entry(FileId::Segment(extent.offset.segment)).or_default().push((epoch, height));
         }
-        files.retain(|file, _| self.archive.contains(*file) && !ledger.tiers().is_evicted(*file));
         files
     }
 

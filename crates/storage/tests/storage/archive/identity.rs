@@ -84,6 +84,28 @@ fn objects_that_return_are_read_again_without_a_peer() {
 }
 
 #[test]
+fn damage_that_is_reported_during_an_eviction_is_withdrawn_without_a_peer() {
+    let tiers = Tiers::with_history();
+    let path = tiers.get_object_path(SEGMENT);
+    fs::rename(&path, path.with_extension("hidden")).unwrap();
+    let node = tiers.open(enable_scrubber(tiers.build_options()));
+    let count_damaged_blocks = || node.storage.ledger.get_status().damaged_block_count;
+    wait_until("the restoration awaits blocks", || count_damaged_blocks() > 0);
+
+    // The state after a check has reported the blocks of a local file that was removed meanwhile.
+    let hidden_archive = tiers.root.path().join("hidden");
+    fs::rename(tiers.get_archive_path(), &hidden_archive).unwrap();
+    wait_until("the archiver stops", || get_status(&node).unreachable_since.is_some());
+    let path = hidden_archive.join(path.strip_prefix(tiers.get_archive_path()).unwrap());
+    fs::rename(path.with_extension("hidden"), path).unwrap();
+    fs::remove_file(tiers.get_data_path(SEGMENT)).unwrap();
+    fs::rename(hidden_archive, tiers.get_archive_path()).unwrap();
+
+    wait_until("no damage is left", || count_damaged_blocks() == 0);
+    HISTORY.assert_matches(&node.storage.ledger);
+}
+
+#[test]
 fn empty_local_files_give_way_to_their_objects() {
     let tiers = Tiers::with_history();
     let names = [SEGMENT, FIRST_TABLE_FILE];
