@@ -1,12 +1,37 @@
-# Mixed backups, and a rebuild that meets a damaged block (open)
+# Mixed backups were not repaired, and a rebuild discarded the log after a damaged block
 
-**Found by** the developers, from reading. Neither gives a wrong answer, and no fix was attempted.
+**Found by** the developers, from reading.
 
-**Segments of two backups are mixed.** The index then locates blocks where the log has other intact records, and they stay damaged until `index/` is deleted. Overwriting those records is
-excluded, because the index may be the wrong side (`a_repair_overwrites_no_intact_record`). The node could delete its index and restart by itself. But that rebuild ends the log at the first
-block that the foreign segment lacks, which must not happen unattended on what may be the last copy. A sound fix first copies the foreign segment to `damaged/`, and fetches all blocks that the index locates in it before it replaces the file.
+## Segments of two backups are mixed
 
-**`index/` is deleted while a block is damaged.** Without that block's leaves there is no Merkle frontier, so no replay can pass it. The start moves the later segments to `damaged/`, and the node fetches
-them again. A fix would keep them, start the node's network to fetch the one block, and then replay again.
+**Symptom.** The blocks of the foreign segment stayed damaged until `index/` was deleted. Its checksums are valid, so the scrubber, `status --verify` and the archiver accepted it.
 
-**Tests.** The expected failures `a_segment_of_another_backup_is_repaired` and `a_rebuild_of_the_index_keeps_the_blocks_after_a_damaged_one`.
+**Cause.** A restored backup keeps its log ID, and gets later blocks at other offsets. Checks did not compare records with the index, and a repair overwrites no intact record.
+
+**Fix.** A check of a sealed segment compares each record with `blocks.table`. After a mismatch the node fills a new file with the blocks that the index locates there, copies the old
+segment to `damaged/`, and renames the new one. The ordinary repair then pads and seals it.
+
+**Rejected.** Removing the segment first, or rebuilding the index: the index may be the wrong side, and the node may have the last copy.
+
+**Cost.** A check reads 32 bytes of the table and hashes one header per block.
+
+**What remains.** No replacement is made of the segment with the newest committed block, or of one that is only in the archive. A check skips the comparison while the table is unreadable.
+
+**Tests.** `a_verification_finds_a_segment_of_another_backup_which_is_then_replaced` and `a_repair_overwrites_no_intact_record`.
+
+## A replay meets a damaged block
+
+**Symptom.** After `index/` was deleted, or with damage after the snapshot, the start moved all later segments to `damaged/`, and the node fetched them again.
+
+**Cause.** Without that block's leaves there is no Merkle frontier, and a repair needed the block's row.
+
+**Fix.** The start opens that part of the log read-only, up to the record that failed. That record names a descendant of the missing blocks, so parent digests identify the peers' copies.
+The node writes them to the damaged bytes and restarts. Its replica is idle until then.
+
+**Rejected.** An empty placeholder store, as for an unreachable archive: nodes with damage at different heights could not repair each other.
+
+**Cost.** One restart per damaged range. If no peer has the block, the node catches up 10 s later than before.
+
+**What remains.** The earlier behavior applies if the range exceeds 512 MiB or includes an epoch's end, whose certificate differs between nodes, and if mixed segments lack blocks without any damaged bytes.
+
+**Tests.** `log_gaps` in the storage tests, and `a_rebuild_of_the_index_fetches_only_the_damaged_blocks` with processes.

@@ -33,6 +33,7 @@ mod identity;
 mod ingress;
 mod join;
 mod listener;
+mod log_gaps;
 mod membership;
 mod metrics;
 mod monitor;

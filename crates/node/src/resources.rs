@@ -228,6 +228,7 @@ impl NodeOptions {
         let options = StorageOptions {
             replay_progress,
             deferrable_parts,
+            repairs_log_gaps: true,
             ..self.settings.get_storage_options(self.node_id)
         };
         Ok(nuvale_storage::open_retaining_lock(

@@ -47,6 +47,7 @@ use crate::join::{
     AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, build_joiner,
     run_deferred_replays,
 };
+use crate::log_gaps::wait_for_missing_blocks;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -127,10 +128,11 @@ pub async fn run_node(
     }));
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
+    let joiner = joiner.filter(|_| !ledger.has_log_gaps());
     let dirty_marker = DirtyMarker::new(&options.data_directory, &recovered, &counter);
     let mut replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
     let min_snapshot_size = deferred_replays.last().and_then(|replay| replay.min_snapshot_size);
-    if min_snapshot_size.is_some() {
+    if min_snapshot_size.is_some() || ledger.has_gap_in_last_part() {
         replica =
             Box::new(IdleReplica { status: replica.get_status(), advanced_at: clock.read_time() });
     }
@@ -379,7 +381,19 @@ impl Wiring {
                 Ok(())
             });
         }
-        if !deferred_replays.is_empty() {
+        if self.ledger.has_log_gaps() {
+            let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
+            let (ledger, peers) = (self.ledger.clone(), self.peers.clone());
+            self.start_worker("history", move || {
+                let _writers = history;
+                wait_for_missing_blocks(&ledger, &peers);
+                ledger.close_log_gaps()?;
+                tracing::info!("restarting to continue the replay of the log");
+                needs_restart.store(true, Ordering::SeqCst);
+                events.send_input(Input::Shutdown);
+                Ok(())
+            });
+        } else if !deferred_replays.is_empty() {
             let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
             self.start_worker("history", move || {
                 run_deferred_replays(&deferred_replays, &history, &needs_restart, &events);

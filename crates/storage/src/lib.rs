@@ -17,6 +17,7 @@ mod join;
 mod layout;
 mod ledger;
 mod log;
+mod log_gap;
 mod options;
 mod recovery;
 mod replay_progress;

@@ -36,6 +36,10 @@ pub struct StorageOptions {
     pub refuses_lost_records: bool,
     /// By default none, because the caller must handle [`crate::Storage::deferred_replays`].
     pub deferrable_parts: DeferrableParts,
+    /// A part of the log whose replay lacks damaged blocks keeps its later records, and is opened read-only
+    /// up to those blocks. It is off because the caller must then append nothing, supply the blocks, call
+    /// [`crate::Ledger::close_log_gaps`] and open the directory again.
+    pub repairs_log_gaps: bool,
 }
 
 impl Default for StorageOptions {
@@ -52,6 +56,7 @@ impl Default for StorageOptions {
             replay_progress: Arc::default(),
             refuses_lost_records: false,
             deferrable_parts: DeferrableParts::None,
+            repairs_log_gaps: false,
         }
     }
 }

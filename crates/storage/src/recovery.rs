@@ -10,6 +10,7 @@ use crate::file::remove_file;
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_end_file};
+use crate::log_gap::LogGap;
 use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
@@ -24,6 +25,8 @@ pub(crate) struct Recovery {
     pub has_lost_records: bool,
     /// Damage that the replay could skip.
     pub damage: Vec<Damage>,
+    /// If set, the files continue after `log_end`.
+    pub gap: Option<LogGap>,
     pub log_end: LogOffset,
     pub catalog: Catalog,
     pub index: Index,
@@ -51,8 +54,8 @@ pub(crate) fn recover(
     options: &StorageOptions,
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
-    let mut has_lost_records = false;
-    let CompleteReplay { replayer, damage, log_end, snapshot_bounds, last_write } = loop {
+    let (mut has_lost_records, mut gap) = (false, None);
+    let CompleteReplay { replayer, mut damage, log_end, snapshot_bounds, last_write } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
         if let Some(loaded) = &snapshot
             && !loaded.matches_log(segments)?
@@ -68,7 +71,8 @@ pub(crate) fn recover(
         let total_bytes = segments.estimate_bytes_from(snapshot.replay_offset)?;
         let (mut share, tip) =
             (options.replay_progress.start_replay(total_bytes), initial_state.tip());
-        let result = replay_log(snapshot, tip, segments, &index_files, options, &mut share);
+        let result =
+            replay_log(snapshot, tip, segments, &index_files, options, &mut share, &mut gap);
         match (result, &mut archive_writer) {
             (Ok(Some(replay)), _) => {
                 share.finish_replay();
@@ -81,13 +85,16 @@ pub(crate) fn recover(
                 };
                 record_loss(segments, options, &format!("cannot replay segment {index}: {error}"))?;
                 truncate_archived_log(index, writer, segments, &index_files, initial_state)?;
+                gap = None;
             }
             (Err(error), _) => return Err(error),
         }
         share.cancel_replay();
         has_lost_records = true;
     };
-    if let Some(cause) = find_truncation(segments, log_end)? {
+    if let Some(gap) = &gap {
+        damage.retain(|damage| !gap.contains_damage(damage));
+    } else if let Some(cause) = find_truncation(segments, log_end)? {
         record_loss(segments, options, &cause)?;
         segments.save_damaged_bytes(log_end, None)?;
         // A log without a recorded end may be a restored backup, which is no survivor either.
@@ -108,6 +115,7 @@ pub(crate) fn recover(
         recovered,
         has_lost_records: has_lost_records || !damage.is_empty(),
         damage,
+        gap,
         log_end,
         catalog,
         index,
@@ -186,7 +194,7 @@ fn clear_index(files: &IndexFiles, state: &CommittedState) -> Result<Snapshot, S
 }
 
 /// Returns `None` after removing what made the replay fail: a segment, the end of the log, or the
-/// snapshot.
+/// snapshot. It may set `gap` instead, at which the next replay ends.
 fn replay_log(
     snapshot: Snapshot,
     initial_tip: BlockRef,
@@ -194,10 +202,14 @@ fn replay_log(
     files: &IndexFiles,
     options: &StorageOptions,
     progress: &mut ReplayShare<'_>,
+    gap: &mut Option<LogGap>,
 ) -> Result<Option<CompleteReplay>, StorageError> {
     let (expected_end, mut snapshot_bounds) = (snapshot.log_end, snapshot.get_bounds());
     let mut snapshot_writer = SnapshotWriter::new(files, segments.log_id);
     let mut scanner = LogScanner::new(segments.clone(), snapshot.replay_offset);
+    if let Some(gap) = gap {
+        scanner = scanner.stop_at(gap.replay_end);
+    }
     let mut replayer = Replayer::new(snapshot, initial_tip);
     let (mut damage, mut last_write) = (Vec::new(), Vec::<RawRecord>::new());
     let mut is_disk_full = false;
@@ -236,8 +248,13 @@ fn replay_log(
                         return Err(StorageError::UnusableArchive(format!("{offset}: {error}")));
                     }
                     record_loss(segments, options, &format!("cannot replay {offset}: {error}"))?;
-                    tracing::error!(%offset, "moving the rest of the log to damaged/");
-                    segments.set_aside_from(offset)?;
+                    *gap = (options.repairs_log_gaps)
+                        .then(|| LogGap::from_failed_replay(replayer, &record, &damage))
+                        .flatten();
+                    if gap.is_none() {
+                        tracing::error!(%offset, "moving the rest of the log to damaged/");
+                        segments.set_aside_from(offset)?;
+                    }
                     return Ok(None);
                 }
                 let get_write_start = |it: &RawRecord| (it.extent.offset.segment, it.write_start);

@@ -86,7 +86,8 @@ impl ReplayedStore {
         if let Some(History { snapshot, .. }) = &history {
             snapshot.add_recent_blocks(&mut recovery.recovered);
         }
-        let (end, is_read_only) = (recovery.log_end, options.refuses_lost_records);
+        let is_read_only = options.refuses_lost_records || recovery.gap.is_some();
+        let end = recovery.log_end;
         let log = Arc::new(Log::open(segments, end, recovery.catalog, space, lock, is_read_only)?);
         let ledger = Arc::new(Ledger::new(
             log.clone(),
@@ -94,6 +95,7 @@ impl ReplayedStore {
             recovery.index,
             recovery.index_files,
             recovery.snapshot_bounds,
+            recovery.gap,
             options.max_queued_repairs,
         ));
         ledger.resume_pending_repairs()?;

@@ -112,6 +112,21 @@ async fn the_scrubber_repairs_a_damaged_entry_and_a_deleted_segment_that_nobody_
 }
 
 #[tokio::test]
+async fn a_rebuild_of_the_index_fetches_only_the_damaged_blocks() {
+    let (mut cluster, mut receipts) = start_filled_cluster(NO_SCRUBBER).await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    damage_entry(&cluster, 550);
+    fs::remove_file(&list_segments(&cluster)[1]).unwrap();
+    fs::remove_dir_all(cluster.get_state_path(NODE, StatePart::Data).join("index")).unwrap();
+    cluster.start_and_wait().await;
+    let log = fs::read_to_string(cluster.get_log_file(NODE)).unwrap();
+    assert!(!log.contains("moving the rest of the log"), "{log}");
+    receipts.extend(cluster.append_lines(3, "after the repair").await);
+    wait_until_intact(&cluster, receipts.len()).await;
+    cluster.assert_ledger_equals(&receipts).await;
+}
+
+#[tokio::test]
 async fn a_node_votes_again_after_the_repair_of_the_tip_of_its_snapshot() {
     let settings = format!("{NO_SCRUBBER}\n[join]\nenabled = false");
     let (mut cluster, mut receipts) = start_filled_cluster(&settings).await;

@@ -3,6 +3,7 @@
 use std::fs::File;
 
 use super::pacer::{BACKGROUND_READ_BYTES, Interruption};
+use super::replacement::RowComparison;
 use super::{Ledger, PendingRepair};
 use crate::archive::FileSet;
 use crate::file::{PAGE_BYTES, discard_cached_pages};
@@ -11,6 +12,14 @@ use crate::index::TableId;
 use crate::{LogItem, LogOffset, LogScanner, StorageError};
 
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
+
+/// A segment's checksums can be checked while the blocks table is damaged, or its archive is unreachable.
+fn skip_unreadable_rows<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
 
 impl Ledger {
     /// The end of the records that are both committed and durable.
@@ -104,9 +113,21 @@ impl Ledger {
             self.restore_last_segment()?;
         }
         accept(&self.log.segments.encode_header(index))?;
+        let rows = self.is_replaceable(index).then(|| self.find_segment_rows(index));
+        let rows = rows.map_or(Ok(None), skip_unreadable_rows)?;
+        let mut comparison = RowComparison::new(self, rows.unwrap_or_default());
         for item in self.scan_segment(index, end) {
             match item? {
-                LogItem::Record(record) => accept(&record.encoded)?,
+                LogItem::Record(record) => {
+                    match skip_unreadable_rows(comparison.matches_record(&record))? {
+                        Some(false) => {
+                            return Ok(self.replace_segment(index, None).map(|()| false)?);
+                        }
+                        Some(true) => {}
+                        None => comparison = RowComparison::new(self, 0..0),
+                    }
+                    accept(&record.encoded)?
+                }
                 LogItem::Damage(mut damage) => {
                     // What follows `end` may still commit, and the segment may not be complete.
                     if index == end.segment {

@@ -9,6 +9,7 @@ mod challenge;
 mod check;
 mod durable_size;
 mod entries;
+mod gap_repair;
 mod history;
 mod missing_positions;
 mod pacer;
@@ -20,6 +21,7 @@ mod rebuild;
 mod recent_batches;
 mod repair;
 mod repairer;
+mod replacement;
 mod scrubber;
 mod splitter;
 mod status;
@@ -30,7 +32,7 @@ mod verifier;
 mod vote_chain;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -49,6 +51,7 @@ pub use missing_positions::{HistoryScan, MissingHistory};
 use pending_repairs::{PendingRepair, RepairList};
 pub use reader::LedgerReader;
 use recent_batches::RecentBatches;
+use replacement::SegmentReplacement;
 pub use status::StorageStatus;
 use time_index::TimeIndex;
 pub use times::BlockSpan;
@@ -60,6 +63,7 @@ use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles, TableId};
 use crate::layout::LogPart;
 use crate::log::{Log, LogOffset};
+use crate::log_gap::LogGap;
 use crate::snapshot::SnapshotBounds;
 use crate::tiers::Tiers;
 use crate::{DiskSpace, StorageError};
@@ -93,6 +97,9 @@ pub struct Ledger {
     /// Of each of those two queues.
     max_queued_repairs: usize,
     block_summaries: Mutex<BlockSummaries>,
+    log_gap: Option<Mutex<LogGap>>,
+    /// By segment.
+    replacements: Mutex<BTreeMap<u32, SegmentReplacement>>,
     /// Never held during I/O.
     repair_list: Mutex<RepairList>,
     /// Orders the writes of `repair_list`.
@@ -109,6 +116,7 @@ impl Ledger {
         index: Index,
         files: IndexFiles,
         snapshot_bounds: SnapshotBounds,
+        log_gap: Option<LogGap>,
         max_queued_repairs: usize,
     ) -> Self {
         log.segments.tiers.archive.iter().for_each(|archive| archive.disable_read_retries());
@@ -133,6 +141,8 @@ impl Ledger {
             damaged_pages: Mutex::default(),
             max_queued_repairs,
             block_summaries: Mutex::default(),
+            log_gap: log_gap.map(Mutex::new),
+            replacements: Mutex::default(),
             repair_list: Mutex::default(),
             pending_repairs_lock: Mutex::default(),
             evidence_files: EvidenceFiles::default(),

@@ -20,10 +20,15 @@ impl Ledger {
         after: Option<(Epoch, Height)>,
         max_count: usize,
     ) -> Vec<(Epoch, Height)> {
+        let missing: Vec<_> = (self.log_gap.as_ref())
+            .map(|gap| gap.lock().iter_missing_blocks().take(max_count).collect())
+            .unwrap_or_default();
         let blocks = self.damaged_blocks.lock();
         let above =
             blocks.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let own = above.chain(&*blocks).take(max_count.min(blocks.len())).copied();
+        let own: Vec<_> = own.chain(missing).collect();
+        drop(blocks);
         let history = self.history.iter();
         let mut listed: Vec<_> = history
             .flat_map(|it| it.ledger.list_damaged_blocks(after, max_count))
@@ -72,11 +77,17 @@ impl Ledger {
                 return Ok(is_intact);
             }
         }
-        let Some(row) = self.find_row_index(header.epoch, header.height) else { return Ok(false) };
-        if self.block_summaries.lock().is_awaited(row) {
-            return Ok(self.verify_block(block).is_ok() && self.accept_block_summary(row, block));
+        let Some(row_index) = self.find_row_index(header.epoch, header.height) else {
+            let gap = self.log_gap.as_ref().filter(|_| self.verify_block(block).is_ok());
+            return Ok(gap.is_some_and(|gap| gap.lock().accept_block(block)));
+        };
+        if self.block_summaries.lock().is_awaited(row_index) {
+            return Ok(
+                self.verify_block(block).is_ok() && self.accept_block_summary(row_index, block)
+            );
         }
-        let row @ BlockRow { extent, .. } = self.get_reader().read_row(TableId::Blocks, row)?;
+        let row @ BlockRow { extent, .. } =
+            self.get_reader().read_row(TableId::Blocks, row_index)?;
         let content = RecordContent::Record(LogRecord::Block(Arc::new(block.clone())));
         let is_committed = row.matches_header(header)
             && content.get_length() == extent.length as usize
@@ -87,16 +98,26 @@ impl Ledger {
         self.restore_last_segment()?;
         if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
             self.check_adjacent_records(extent)?;
-            self.log.overwrite_record(extent.offset, &content)?;
-            // A disk may accept the write and still fail the read.
-            if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() {
-                return Err(StorageError::DamagedBlock {
-                    epoch: header.epoch,
-                    height: header.height,
-                });
+            let LogOffset { segment, .. } = extent.offset;
+            let result = match self.replacements.lock().contains_key(&segment) {
+                true => Err(StorageError::StaleIndex(extent.offset)),
+                false => self.log.overwrite_record(extent.offset, &content),
+            };
+            match result {
+                Err(StorageError::StaleIndex(_)) if self.is_replaceable(segment) => {
+                    self.replace_segment(segment, Some((row_index, extent.offset, &content)))?
+                }
+                Err(error) => return Err(error),
+                // A disk may accept the write and still fail the read.
+                Ok(_) if self.parse_block(&row, &self.log.read_extent(extent)?).is_none() => {
+                    let (epoch, height) = (header.epoch, header.height);
+                    return Err(StorageError::DamagedBlock { epoch, height });
+                }
+                Ok(_) => {
+                    tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
+                    self.status.lock().repaired_block_total += 1;
+                }
             }
-            tracing::info!(epoch = %header.epoch, height = %header.height, "repaired a block");
-            self.status.lock().repaired_block_total += 1;
         }
         self.damaged_blocks.lock().remove(&(header.epoch, header.height));
         self.remove_completed_repairs().map(|()| true)
@@ -144,7 +165,7 @@ impl Ledger {
     }
 
     /// The rows of the committed blocks in segment `index`.
-    fn find_segment_rows(&self, index: u32) -> Result<Range<u64>, StorageError> {
+    pub(super) fn find_segment_rows(&self, index: u32) -> Result<Range<u64>, StorageError> {
         let count_blocks = |index| self.count_blocks_before(LogOffset::from_segment(index));
         Ok(count_blocks(index)?..count_blocks(index + 1)?)
     }

@@ -38,7 +38,8 @@ impl Ledger {
         let totals = *self.status.lock();
         let damaged_block_count = self.damaged_blocks.lock().len() as u64;
         let damaged_page_count = self.damaged_pages.lock().len() as u64;
-        let damaged_file_count = self.repair_list.lock().iter_files().count() as u64;
+        let damaged_file_count =
+            self.repair_list.lock().iter_files().count() as u64 + u64::from(self.log_gap.is_some());
         let status = StorageStatus {
             damaged_block_count,
             damaged_page_count,

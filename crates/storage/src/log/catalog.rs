@@ -1,6 +1,8 @@
 use std::collections::BTreeMap;
 
-use nuvale_execution::{Commit, CommittedState, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT};
+use nuvale_execution::{
+    Commit, CommittedState, FullBlock, LogRecord, LoggedVotes, RECENT_BLOCK_COUNT,
+};
 use nuvale_types::{Digest, Epoch, Height};
 
 use super::{Extent, LogOffset};
@@ -33,9 +35,8 @@ impl Catalog {
     /// Returns the extent of each block of `commit`, which gave `state`, and forgets old blocks.
     pub fn apply_commit(&mut self, commit: &Commit, state: &CommittedState) -> Vec<Extent> {
         let extents = commit.blocks.iter().map(|executed| {
-            let block = &executed.full_block;
-            let key = (block.block.header.epoch, block.id.height, block.id.digest);
-            *self.blocks.get(&key).expect("a block is appended to the log before it is committed")
+            self.find_extent(&executed.full_block)
+                .expect("a block is appended to the log before it is committed")
         });
         let extents = extents.collect();
         let lowest_height = Height(state.tip().height.0.saturating_sub(RECENT_BLOCK_COUNT));
@@ -45,6 +46,10 @@ impl Catalog {
             entry.remove();
         }
         extents
+    }
+
+    pub fn find_extent(&self, block: &FullBlock) -> Option<Extent> {
+        self.blocks.get(&(block.block.header.epoch, block.id.height, block.id.digest)).copied()
     }
 
     pub fn is_after_segment(&self, segment: u32) -> bool {

@@ -46,7 +46,7 @@ impl LogWriter {
     /// Queues `records` without waiting for the disk. The caller bounds the queue, by appending
     /// only a limited amount beyond what `on_durable` has reported.
     pub fn append(&mut self, records: Vec<LogRecord>) {
-        assert!(!self.log.is_read_only, "a log with refuses_lost_records takes no appends");
+        assert!(!self.log.is_read_only, "a read-only log takes no appends");
         let mut append = Append::with_capacity(records.len());
         for record in records {
             self.assign_extent(RecordContent::Record(record), &mut append);

@@ -3,7 +3,8 @@
 
 use std::fs;
 
-use nuvale_storage::{StorageError, StorageOptions};
+use nuvale_storage::{CopyVerifier, StorageOptions};
+use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::*;
@@ -42,9 +43,44 @@ fn a_repair_overwrites_no_intact_record() {
     let directories = write_continuations(&history);
     let [source, target] = directories.each_ref().map(|it| get_segment_path(it.path(), 1));
     let node = TestNode::open(directories[1].path(), build_options());
-    fs::copy(&source, &target).unwrap();
-    let results = history.iter_blocks().map(|block| node.storage.ledger.repair_block(block));
-    let refused_count = results.filter(|it| matches!(it, Err(StorageError::StaleIndex(_)))).count();
-    assert!(fs::read(source).unwrap() == fs::read(target).unwrap());
-    assert!(refused_count > 10, "{refused_count}");
+    let (ledger, foreign_bytes) = (&node.storage.ledger, fs::read(source).unwrap());
+    fs::write(&target, &foreign_bytes).unwrap();
+    let unreadable: Vec<_> = (history.iter_blocks())
+        .filter(|block| ledger.read_blocks(Epoch(0), block.id.height, 0).is_err())
+        .collect();
+    assert!(unreadable.len() > 10, "{}", unreadable.len());
+    for block in unreadable {
+        assert!(fs::read(&target).unwrap() == foreign_bytes);
+        assert!(ledger.repair_block(block).unwrap());
+    }
+    let mut saved_files = fs::read_dir(directories[1].path().join("damaged")).unwrap();
+    assert!(saved_files.any(|it| fs::read(it.unwrap().path()).is_ok_and(|it| it == foreign_bytes)));
+    history.assert_matches(ledger);
+}
+
+#[test]
+fn a_verification_finds_a_segment_of_another_backup_which_is_then_replaced() {
+    let history = History::with_blocks(300);
+    let [other, own] = write_continuations(&history);
+    drop(TestNode::open(
+        own.path(),
+        StorageOptions { snapshot_interval_bytes: 0, ..build_options() },
+    ));
+    for index in [0, 1] {
+        let [source, target] = [&other, &own].map(|it| get_segment_path(it.path(), index));
+        fs::copy(source, target).unwrap();
+    }
+    let node = TestNode::open(own.path(), build_options());
+    let verifier = CopyVerifier::new(node.storage.ledger.clone());
+    wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
+    assert!(node.storage.ledger.get_status().has_local_damage());
+    wait_until("the damage is repaired", || {
+        node.repair_from(&history);
+        !node.storage.ledger.get_status().has_local_damage()
+    });
+    history.assert_matches(&node.storage.ledger);
+
+    let copy = copy_directory(own.path());
+    fs::remove_dir_all(copy.path().join("index")).unwrap();
+    history.assert_matches(&TestNode::open(copy.path(), build_options()).storage.ledger);
 }

@@ -13,6 +13,7 @@ mod full_disk;
 mod harness;
 mod join;
 mod known_damage;
+mod log_gaps;
 mod lost_files;
 mod reads;
 mod slow_disk;

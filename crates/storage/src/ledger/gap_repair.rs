@@ -1,0 +1,40 @@
+//! R5: the repair of the parts of the log whose replay has stopped for lack of damaged blocks.
+
+use super::Ledger;
+use crate::StorageError;
+
+impl Ledger {
+    /// Whether the last part of the log takes no appends until the next start. See
+    /// [`crate::StorageOptions::repairs_log_gaps`].
+    pub fn has_gap_in_last_part(&self) -> bool {
+        self.log_gap.is_some()
+    }
+
+    /// The same for any part.
+    pub fn has_log_gaps(&self) -> bool {
+        self.iter_stores().any(Self::has_gap_in_last_part)
+    }
+
+    /// The bytes that [`Ledger::repair_block`] has received for the gaps, or `None` if none awaits more.
+    pub fn find_gap_progress(&self) -> Option<usize> {
+        let iter_gaps = || self.iter_stores().filter_map(|store| store.log_gap.as_ref());
+        let is_awaiting_blocks = iter_gaps().any(|gap| gap.lock().is_awaiting_blocks());
+        is_awaiting_blocks.then(|| iter_gaps().map(|gap| gap.lock().received_bytes).sum())
+    }
+
+    /// Fills each gap whose blocks have all arrived, and moves the log after any other to `damaged/`.
+    /// The next [`crate::open`] continues the replay.
+    pub fn close_log_gaps(&self) -> Result<(), StorageError> {
+        for store in self.iter_stores() {
+            let Some(gap) = store.log_gap.as_ref().map(|gap| gap.lock()) else { continue };
+            let offset = gap.replay_end;
+            if store.space().retry_write(|| gap.write_blocks(&store.log))? {
+                tracing::info!(%offset, "repaired the blocks that the replay lacked");
+            } else {
+                tracing::error!(%offset, "moving the rest of the log to damaged/");
+                store.space().retry_write(|| store.log.segments.set_aside_from(offset))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! A replay that lacks damaged blocks keeps the later records until peers have supplied those blocks.
+
+use std::fs;
+use std::path::Path;
+
+use nuvale_storage::{RecordKind, StorageOptions};
+use nuvale_types::{Epoch, Height};
+use tempfile::{TempDir, tempdir};
+
+use crate::harness::*;
+
+fn open_node(directory: &Path) -> TestNode {
+    TestNode::open(directory, StorageOptions { repairs_log_gaps: true, ..build_options() })
+}
+
+/// A log without an index, in which the blocks of `heights` are damaged.
+fn write_damaged_log(history: &History, heights: &[usize]) -> TempDir {
+    let directory = tempdir().unwrap();
+    history.write_to(directory.path(), 0);
+    let mut blocks = read_records(directory.path());
+    blocks.retain(|record| record.kind == RecordKind::Block);
+    heights.iter().for_each(|height| damage_record(directory.path(), &blocks[height - 1]));
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    directory
+}
+
+#[test]
+fn a_rebuild_of_the_index_keeps_the_blocks_after_damaged_ones() {
+    let history = History::with_blocks(200);
+    let directory = write_damaged_log(&history, &[5, 190]);
+    fs::remove_file(get_segment_path(directory.path(), 2)).unwrap();
+    // A start that ends before any peer has answered changes nothing.
+    drop(open_node(directory.path()));
+    let mut fetched_counts = Vec::new();
+    while let node = open_node(directory.path())
+        && node.storage.ledger.has_log_gaps()
+    {
+        assert!(node.storage.ledger.get_status().has_local_damage());
+        fetched_counts.push(node.repair_from(&history));
+        assert_eq!(node.storage.ledger.find_gap_progress(), None);
+        node.storage.ledger.close_log_gaps().unwrap();
+    }
+    history.assert_matches(&open_node(directory.path()).storage.ledger);
+    assert!(matches!(fetched_counts[..], [1, 2..50, 1]), "{fetched_counts:?}");
+    read_records(directory.path());
+}
+
+#[test]
+fn the_log_ends_before_a_block_of_which_peers_supply_only_a_fork() {
+    let (history, mut fork) = (History::with_blocks(20), History::with_blocks(4));
+    fork.add_entries(build_stream(0, 0), &["fork"]);
+    let directory = write_damaged_log(&history, &[5]);
+    let node = open_node(directory.path());
+    assert!(!node.storage.ledger.repair_block(fork.get_block(Epoch(0), Height(5))).unwrap());
+    assert_eq!(node.storage.ledger.find_gap_progress(), Some(0));
+    node.storage.ledger.close_log_gaps().unwrap();
+    drop(node);
+
+    let mut node = open_node(directory.path());
+    assert!(node.storage.has_lost_records);
+    assert_eq!(node.storage.recovered.state.tip().height, Height(4));
+    node.commit(node.get_missing(&history));
+    history.assert_matches(&node.storage.ledger);
+}
