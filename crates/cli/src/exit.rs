@@ -26,6 +26,19 @@ impl<T, E: Into<anyhow::Error>> ClassifyError<T> for Result<T, E> {
     }
 }
 
+/// A lack of threads, descriptors or memory says nothing about the ledger, so it never gives code 1.
+pub fn classify_resource_limit(error: anyhow::Error) -> anyhow::Error {
+    let is_limit = |cause: &(dyn std::error::Error + 'static)| {
+        let code = cause.downcast_ref().and_then(std::io::Error::raw_os_error);
+        matches!(code, Some(libc::EAGAIN | libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+    };
+    match get_exit_code(&error) == 1 && error.chain().any(is_limit) {
+        true => UnavailableError(error.context("the process lacks threads, descriptors or memory"))
+            .into(),
+        false => error,
+    }
+}
+
 /// Prints the error of `outcome` with its causes, and returns the exit code.
 pub fn report_outcome(outcome: anyhow::Result<()>) -> u8 {
     let Err(error) = outcome else { return 0 };

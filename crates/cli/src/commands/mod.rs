@@ -26,6 +26,7 @@ mod recovery;
 mod status;
 mod verify;
 
+use crate::exit::classify_resource_limit;
 use crate::runtime::block_on;
 
 #[derive(clap::Subcommand)]
@@ -60,7 +61,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        match self {
+        let outcome = match self {
             Self::Demo(demo::Arguments) => block_on(demo::run()),
             Self::Init(arguments) => init::run(&arguments),
             Self::Dev(arguments) => block_on(dev::run(arguments)),
@@ -70,8 +71,8 @@ impl Command {
             Self::List(arguments) => block_on(list::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Prove(arguments) => block_on(prove::run(arguments)),
-            Self::Node(arguments) => node::run(arguments),
-            Self::Enclave(arguments) => enclave::run(arguments),
+            Self::Node(arguments) => return node::run(arguments),
+            Self::Enclave(arguments) => return enclave::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Epochs(arguments) => block_on(epochs::run(arguments)),
             Self::Gateway(arguments) => block_on(gateway::run(arguments)),
@@ -87,6 +88,7 @@ impl Command {
             Self::Configuration(arguments) => configuration::run(arguments),
             Self::Recovery(arguments) => recovery::run(arguments),
             Self::Fault(arguments) => block_on(fault::run(arguments)),
-        }
+        };
+        outcome.map_err(classify_resource_limit)
     }
 }

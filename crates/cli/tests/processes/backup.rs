@@ -220,3 +220,16 @@ fn the_audit_of_an_archive_does_not_panic_without_descriptors() {
     };
     assert!((10..200).any(run_audit));
 }
+
+#[test]
+fn an_audit_that_lacks_descriptors_or_threads_gives_no_verdict() {
+    let root = copy_fixture();
+    for limit in ["ulimit -n 5", "export RUST_MIN_STACK=1000000000000000"] {
+        let script =
+            format!(r#"{limit} && exec "$0" audit --cluster . --archive "file://$PWD/archive""#);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_nuvale")]).current_dir(root.path());
+        let output = shell.output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "{limit}: {output:?}");
+    }
+}
