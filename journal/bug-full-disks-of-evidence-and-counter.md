@@ -1,10 +1,23 @@
-# Evidence on a full disk stalls a node, and `status` does not name a full counter disk
+# Evidence on a full disk stalled a node, and `status` did not name a full counter disk
 
-**Found by** reading, and by a review of the tests. Both are open, and no fix was attempted.
+**Found by** the developers, from reading and from a review of the tests.
 
-**Evidence.** `Output::StoreEvidence` retries its write on the consensus thread until the disk has space, so the node follows no commit meanwhile.
-The write would have to move to another thread.
+## Evidence
 
-**Counter.** A node without a counter file starts on a full counter disk, and cannot vote. `status` says only that it has not voted since it started.
+**Cause.** `Output::StoreEvidence` retried its write on the consensus thread until the disk had space, so the node followed no commit meanwhile.
 
-**Tests.** Both tests of `python/tests/known_issues/test_full_disks.py` are expected to fail.
+**Fix.** That thread makes one attempt. After a lack of space the evidence is served from memory, and the `repair-files` thread repeats the write.
+
+**Cost.** A node that restarts before its disk has space forgets that evidence. It has sent it to its peers, which a stalled node did not.
+
+## Counter
+
+**Symptom.** A node without a counter started on a full counter disk, and `status` said only that it had not voted since its start.
+
+**Cause.** The health probe only read the counter, which succeeds in that state so that the node can serve reads.
+
+**Fix.** After a start with lost state, the probe sends `CheckWrite` until one succeeds. An enclave that has no counter and cannot reserve its space refuses that with `FullDisk`.
+
+**Rejected.** A new request would change the enclave's protocol version.
+
+**Tests.** Both of `python/tests/operations/test_full_disks.py`.

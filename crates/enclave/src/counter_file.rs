@@ -96,6 +96,17 @@ pub fn adopt_counter(
     file.replace_owner(Counter::from_lost_state(), key).map(|()| true)
 }
 
+/// Reserves the slots' space, so that a full disk delays no vote. Not every file system can. Returns false
+/// if the disk is full.
+fn reserve_slots(file: &File) -> bool {
+    let ranges =
+        [(0, RING_START), (SLOTS_START, SLOT_COUNT * SLOT_BYTES), (MIRROR_START, PAGE_BYTES)];
+    let results = ranges.map(|(offset, length)| {
+        fallocate(file, FallocateFlags::KEEP_SIZE, offset as u64, length as u64)
+    });
+    !results.iter().any(|it| it.is_err_and(|errno| is_out_of_space(&errno.into())))
+}
+
 pub(crate) struct CounterFile {
     writer: PageWriter,
     mirror: MirrorWriter,
@@ -105,8 +116,8 @@ pub(crate) struct CounterFile {
     pub stored: Option<(Counter, Owner)>,
     /// When the last write of this process succeeded.
     pub written_at: Option<Instant>,
-    /// Whether the disk had no space for the slots when the file was opened.
-    pub lacks_space: bool,
+    /// Whether the disk had no space for the slots at the last attempt to reserve it.
+    lacks_space: bool,
     secret: Digest,
     write_count: u64,
     next_slot_index: usize,
@@ -138,14 +149,7 @@ impl CounterFile {
             Err(error) => return Self::replace_unreadable(directory, lock, error),
         };
         sync_result?;
-        // Reserves the slots' space, so that a full disk delays no vote. Not every file system can.
-        let ranges =
-            [(0, RING_START), (SLOTS_START, SLOT_COUNT * SLOT_BYTES), (MIRROR_START, PAGE_BYTES)];
-        let results = ranges.map(|(offset, length)| {
-            fallocate(&lock, FallocateFlags::KEEP_SIZE, offset as u64, length as u64)
-        });
-        let lacks_space =
-            results.iter().any(|it| it.is_err_and(|errno| is_out_of_space(&errno.into())));
+        let lacks_space = !reserve_slots(&lock);
         for directory in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(directory)?.sync_all()?;
         }
@@ -180,6 +184,12 @@ impl CounterFile {
         let mut file = Self::open(directory)?;
         file.locks.push(lock);
         Ok(file)
+    }
+
+    /// Returns false if the disk still has no space for the slots.
+    pub(crate) fn reserve_space(&mut self) -> bool {
+        self.lacks_space = self.lacks_space && !reserve_slots(&self.locks[0]);
+        !self.lacks_space
     }
 
     /// Later writes go through the page cache, and stay synchronous.

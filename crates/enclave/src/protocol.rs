@@ -121,6 +121,9 @@ pub enum Refusal {
     LostState,
     #[error("the test switch exists only on a test ledger")]
     NotTestLedger,
+    /// Answers only [`Request::CheckWrite`].
+    #[error("the disk has no space for a new counter file")]
+    FullDisk,
 }
 
 /// Writes `value` after its length (`u32`).

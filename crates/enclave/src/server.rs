@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::counter_file::{CounterFile, FILE_NAME};
 use crate::counter_record::Owner;
-use crate::{Counter, Request, Response, Signer, read_frame, write_frame};
+use crate::{Counter, Refusal, Request, Response, Signer, read_frame, write_frame};
 
 /// Connections may be served concurrently, so that a proposal never waits for a vote's fsync.
 pub struct Enclave {
@@ -85,11 +85,12 @@ impl Enclave {
         let (response, counter) = (signer.handle_request(request), *signer.counter());
         drop(signer);
         // R2: a file without a counter already means lost state, so a start need not wait for space.
-        if file.stored.is_none()
-            && file.lacks_space
-            && matches!(request, Request::GetCounter | Request::DeclareLostState)
-        {
-            return Ok(response);
+        if file.stored.is_none() && !file.reserve_space() {
+            match request {
+                Request::GetCounter | Request::DeclareLostState => return Ok(response),
+                Request::CheckWrite { .. } => return Ok(Response::Refused(Refusal::FullDisk)),
+                _ => {}
+            }
         }
         let write_age = file.written_at.map_or(Duration::MAX, |time| time.elapsed());
         let needs_write = match *request {

@@ -24,6 +24,8 @@ pub struct Measurements {
     /// The age of the oldest write that is not durable yet.
     pub write_age: Duration,
     pub is_disk_full: bool,
+    /// The enclave has no counter, and no space to write one.
+    pub is_counter_disk_full: bool,
     pub disk_error: Option<String>,
     pub is_enclave_connected: bool,
     pub enclave_request_age: Duration,
@@ -63,6 +65,7 @@ impl Measurements {
             step_age: Duration::ZERO,
             write_age: Duration::ZERO,
             is_disk_full: false,
+            is_counter_disk_full: false,
             disk_error: None,
             is_enclave_connected: true,
             enclave_request_age: Duration::ZERO,
@@ -109,6 +112,9 @@ impl Measurements {
                 Removed.with_message(format!("epoch {epoch} does not list this node's keys"))
             }),
             self.is_disk_full.then(|| DiskFull.with_message("writes wait for disk space")),
+            (self.is_counter_disk_full).then(|| {
+                EnclaveUnavailable.with_message("the enclave's counter waits for disk space")
+            }),
             check_age(self.write_age, DiskUnavailable, "a disk write has been blocked"),
             (self.disk_error.as_ref())
                 .map(|error| DiskUnavailable.with_message(format!("a disk write failed: {error}"))),

@@ -14,7 +14,7 @@ use nuvale_api::files::generate_key;
 use nuvale_consensus::{
     Input, Joiner, NodeState, Replica, ReplicaOptions, SnapshotRecorder, StateMachine, StoreRequest,
 };
-use nuvale_enclave::{Counter, Request};
+use nuvale_enclave::{Counter, Refusal, Request, Response};
 use nuvale_execution::Recovered;
 use nuvale_flow::limits::MAX_QUEUED_COMMITS;
 use nuvale_flow::peer::Channel;
@@ -165,7 +165,7 @@ pub async fn run_node(
     let health = wiring.health.clone();
     let store_requests = wiring.start_statement_writer(statement_writer);
     let commits = wiring.start_committer(ledger_writer, committee);
-    wiring.start_health(&monitor, &enclave)?;
+    wiring.start_health(&monitor, &enclave, has_lost_state)?;
     let (driver, intake) = (driver_loop.get_mailbox(), intake_loop.get_mailbox());
     let driver_thread = Driver {
         event_loop: driver_loop,
@@ -474,9 +474,15 @@ impl Wiring {
         Ok(())
     }
 
-    fn start_health(&mut self, monitor: &Monitor, enclave: &EnclaveClient) -> anyhow::Result<()> {
+    fn start_health(
+        &mut self,
+        monitor: &Monitor,
+        enclave: &EnclaveClient,
+        mut may_lack_counter: bool,
+    ) -> anyhow::Result<()> {
         let (call_enclave, status) = (enclave.build_caller(), self.status.clone());
         let mut disk = DiskCheck::new(self.options.data_directory.clone(), self.ledger.clone());
+        let is_counter_disk_full = Arc::<AtomicBool>::default();
         let sampler = monitor.attach_node(HealthSources {
             clock: self.clock,
             settings: self.settings.clone(),
@@ -488,14 +494,20 @@ impl Wiring {
             evidence: self.evidence.clone(),
             peers: self.peers.clone(),
             enclave_connected: self.metrics.enclave_connected.clone(),
+            is_counter_disk_full: is_counter_disk_full.clone(),
             // Either request waits for any write of the counter that is in progress.
             enclave_probe: Probe::start("enclave-probe", move |is_triggered| {
                 let request = match status.get_status().state {
+                    _ if !is_triggered && may_lack_counter => {
+                        Request::CheckWrite { max_age_ms: u32::MAX }
+                    }
                     _ if !is_triggered => Request::GetCounter,
                     NodeState::Standby => Request::CheckWrite { max_age_ms: 0 },
                     _ => Request::CheckWrite { max_age_ms: MAX_VOTER_WRITE_AGE_MS },
                 };
-                call_enclave(&request).map(drop)
+                may_lack_counter = call_enclave(&request)? == Response::Refused(Refusal::FullDisk);
+                is_counter_disk_full.store(may_lack_counter, Ordering::Relaxed);
+                (!may_lack_counter).then_some(())
             })?,
             disk_probe: Probe::start("disk-probe", move |_| Some(disk.check_disk()))?,
         });

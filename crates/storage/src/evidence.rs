@@ -23,6 +23,7 @@ pub struct EvidenceStore {
     directory: PathBuf,
     stored: Vec<VerifiedEvidence>,
     files: EvidenceFiles,
+    unwritten_files: EvidenceFiles,
 }
 
 impl EvidenceStore {
@@ -30,6 +31,7 @@ impl EvidenceStore {
         data_directory: &Path,
         epochs: &EpochChain,
         files: EvidenceFiles,
+        unwritten_files: EvidenceFiles,
     ) -> Result<Self, StorageError> {
         let directory = data_directory.join(EVIDENCE_DIRECTORY);
         file::create_directory(&directory)?;
@@ -47,10 +49,11 @@ impl EvidenceStore {
                 None => tracing::warn!(?path, "ignoring evidence: damaged or of an unknown epoch"),
             }
         }
-        Ok(Self { directory, stored, files })
+        Ok(Self { directory, stored, files, unwritten_files })
     }
 
-    /// Stores `evidence` durably. Returns false if its epoch, node and kind are already stored.
+    /// Stores `evidence` durably, or on a full disk leaves that to a background thread. Returns false if
+    /// its epoch, node and kind are already stored.
     pub fn insert(&mut self, evidence: &VerifiedEvidence) -> Result<bool, StorageError> {
         let get_key = |evidence: &Evidence| (evidence.epoch, evidence.node_id, evidence.kind);
         let key @ (epoch, node_id, kind) = get_key(evidence);
@@ -60,8 +63,14 @@ impl EvidenceStore {
         let name = format!("epoch-{epoch}-node-{node_id}-kind-{}.{EVIDENCE_EXTENSION}", kind as u8);
         let bytes = file::encode_envelope(EVIDENCE_MAGIC, &**evidence);
         let path = self.directory.join(name);
-        file::write_atomically(&path, &bytes)?;
-        self.files.lock().insert(path, bytes);
+        let files = match file::write_atomically(&path, &bytes) {
+            Err(error) if error.is_out_of_space() => {
+                tracing::error!(%error, "the disk is full: evidence stays in memory until it has space");
+                &self.unwritten_files
+            }
+            result => result.map(|()| &self.files)?,
+        };
+        files.lock().insert(path, bytes);
         self.stored.push(evidence.clone());
         Ok(true)
     }
@@ -69,6 +78,20 @@ impl EvidenceStore {
     pub fn list(&self) -> &[VerifiedEvidence] {
         &self.stored
     }
+}
+
+/// Writes each of `unwritten_files`, and moves it to `files`.
+pub(crate) fn flush_evidence(
+    unwritten_files: &EvidenceFiles,
+    files: &EvidenceFiles,
+) -> Result<(), StorageError> {
+    let contents = unwritten_files.lock().clone();
+    for (path, bytes) in contents {
+        file::write_atomically(&path, &bytes)?;
+        unwritten_files.lock().remove(&path);
+        files.lock().insert(path, bytes);
+    }
+    Ok(())
 }
 
 /// Reads the evidence of a data directory, without verifying it or changing any file. Damage is an error.

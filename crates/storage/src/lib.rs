@@ -122,8 +122,12 @@ pub fn open_retaining_lock(
     let (store, history, deferred_replays) =
         join::open_stores(directory, lock, genesis, options, on_durable)?;
     let Store { recovered, has_lost_records, log, ledger_writer, ledger } = store;
-    let evidence =
-        EvidenceStore::open(directory, recovered.state.epochs(), ledger.evidence_files.clone())?;
+    let evidence = EvidenceStore::open(
+        directory,
+        recovered.state.epochs(),
+        ledger.evidence_files.clone(),
+        ledger.unwritten_evidence_files.clone(),
+    )?;
     Ok(Storage {
         recovered,
         has_lost_records,

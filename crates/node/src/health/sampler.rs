@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nuvale_consensus::{Status, Timestamp, VoteRouting};
@@ -38,6 +39,7 @@ pub struct HealthSources {
     pub peers: Arc<Peers>,
     pub enclave_connected: Gauge,
     pub enclave_probe: Probe<()>,
+    pub is_counter_disk_full: Arc<AtomicBool>,
     pub disk_probe: Probe<DiskState>,
 }
 
@@ -136,6 +138,7 @@ impl Sampler {
             step_age: get_age(activity.stepped_at),
             write_age: activity.write_age.max(sources.disk_probe.get_call_age()),
             is_disk_full: sources.ledger.space().is_exhausted(),
+            is_counter_disk_full: sources.is_counter_disk_full.load(Ordering::Relaxed),
             disk_error: sources.disk_probe.get_last_result().write_error,
             is_enclave_connected: sources.enclave_connected.get() == 1,
             enclave_request_age: sources.enclave_probe.get_call_age(),

@@ -105,6 +105,8 @@ pub struct Ledger {
     /// Orders the writes of `repair_list`.
     pending_repairs_lock: Mutex<()>,
     pub(crate) evidence_files: EvidenceFiles,
+    /// Those whose write has lacked space.
+    pub(crate) unwritten_evidence_files: EvidenceFiles,
     /// Without the fields that `get_status` takes from elsewhere.
     status: Mutex<StorageStatus>,
 }
@@ -146,6 +148,7 @@ impl Ledger {
             repair_list: Mutex::default(),
             pending_repairs_lock: Mutex::default(),
             evidence_files: EvidenceFiles::default(),
+            unwritten_evidence_files: EvidenceFiles::default(),
             status: Mutex::default(),
         }
     }

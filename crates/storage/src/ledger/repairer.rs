@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use super::pacer::{Interruption, Pacer, StopSignal};
 use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
 use super::{Ledger, PendingRepair};
+use crate::evidence::flush_evidence;
 use crate::file::PAGE_BYTES;
 use crate::file_id::{FileId, get_file_pages};
 use crate::worker::Worker;
@@ -29,6 +30,9 @@ pub(super) fn start_repairer(stores: Vec<Arc<Ledger>>) -> Result<Worker<Infallib
         }
         for error in stores.iter().filter_map(|store| store.store_truncated_segments().err()) {
             tracing::error!(%error, "cannot list a truncated segment for the next start");
+        }
+        for error in stores.iter().filter_map(|store| store.flush_evidence().err()) {
+            tracing::error!(%error, "cannot store evidence for the next start");
         }
     })
 }
@@ -68,6 +72,7 @@ struct Repairer {
     is_rebuilding_rows: bool,
     restore_backoff: Backoff,
     list_backoff: Backoff,
+    evidence_backoff: Backoff,
     rebuild_backoff: Backoff,
     check_backoffs: HashMap<FileId, Backoff>,
 }
@@ -75,6 +80,7 @@ struct Repairer {
 impl Repairer {
     fn run_round(&mut self, ledger: &Ledger, stop: &StopSignal) {
         self.restore_backoff.run_step(|| Ok(ledger.restore_last_segment().map(|()| true)?));
+        self.evidence_backoff.run_step(|| Ok(ledger.flush_evidence().map(|()| true)?));
         self.continue_search(ledger, stop);
         self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
         self.check_listed_files(ledger, stop);
@@ -188,6 +194,10 @@ impl Repairer {
 }
 
 impl Ledger {
+    fn flush_evidence(&self) -> Result<(), StorageError> {
+        flush_evidence(&self.unwritten_evidence_files, &self.evidence_files)
+    }
+
     /// Whether damage of `file` is queued already, or its queue is full.
     fn is_awaiting_queue(&self, file: FileId) -> Result<bool, StorageError> {
         match file {
