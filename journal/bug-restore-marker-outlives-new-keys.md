@@ -6,10 +6,10 @@
 
 **Cause.** The file declares the loss of the old key's state. `keygen activate` left it, so the first start declared that loss for the new key.
 
-**Fix.** `activate` deletes the file if it is older than the next key. With the systemd layout it does not know the data directory, so the runbook has the step.
+**Fix.** `activate` deletes the file if it is older than the next key. With the systemd layout, `--state-dir` names `S-enclave`, which has no data directory, so it looks under `S`.
 
 **Rejected.** Always deleting it, or ignoring it beside a fresh counter, is unsafe: a machine's snapshot can hold a next key or a fresh counter that has signed since.
 
-**Test.** `an_activation_removes_only_a_restore_marker_that_is_older_than_the_next_key`.
+**Test.** `an_activation_removes_only_a_restore_marker_that_is_older_than_the_next_key` and `an_activation_finds_the_restore_marker_of_the_systemd_layout`.
 
 The same tester saw that `recovery export --ignore-counter` accepted a log beside that file. Every export now refuses it (`a_restore_marker_applies_to_one_start`).

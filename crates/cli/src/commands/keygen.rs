@@ -184,7 +184,9 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         "the newest known configuration does not list the next keys of node {node_id}; submit the \
          change, then run `nuvale configuration fetch`"
     );
-    remove_outdated_restore_marker(location, &next_enclave_file)?;
+    for data_directory in list_data_directories(location)? {
+        remove_outdated_restore_marker(&data_directory, &next_enclave_file)?;
+    }
     let counter_directory = std::path::absolute(location.get_counter_directory()?)?;
     let existing_directory = counter_directory.ancestors().find(|path| path.exists());
     let replace_keys = || {
@@ -203,13 +205,30 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The systemd units keep the counter under `S-enclave`, and the data directory under `S`.
+fn list_data_directories(location: &NodeLocation) -> anyhow::Result<Vec<PathBuf>> {
+    let mut directories = vec![location.get_data_directory()?];
+    if let Some(path) = &location.state_directory
+        && let Some(name) = path.file_name().and_then(|it| it.to_str()?.strip_suffix("-enclave"))
+        && !check_exists(&directories[0])?
+    {
+        let state_directory = path.with_file_name(name);
+        directories.push(
+            location
+                .get_directory()
+                .get_data_directory(location.node_id, Some(&state_directory))?,
+        );
+    }
+    Ok(directories)
+}
+
 /// R2: a restore that precedes the creation of the next key has lost no state of that key. An older key
 /// may have signed between the snapshot and the restore, so its marker stays.
 fn remove_outdated_restore_marker(
-    location: &NodeLocation,
+    data_directory: &Path,
     next_key_file: &Path,
 ) -> anyhow::Result<()> {
-    let marker_file = get_restore_marker_file(&location.get_data_directory()?);
+    let marker_file = get_restore_marker_file(data_directory);
     if !check_exists(&marker_file)? {
         return Ok(());
     }

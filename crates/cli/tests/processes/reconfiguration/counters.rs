@@ -115,3 +115,15 @@ async fn a_rotation_can_be_repeated_after_a_failed_write() {
         .await;
     cluster.run_as_operator(rotate).await;
 }
+
+#[tokio::test]
+async fn an_activation_finds_the_restore_marker_of_the_systemd_layout() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.rotate_keys(NodeId(0)).await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let marker_file = cluster.resolve_path("nuvale/0/data/restored");
+    fs::create_dir_all(marker_file.parent().unwrap()).unwrap();
+    fs::File::create(&marker_file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    cluster.run_as_operator(&format!("{ACTIVATE_COMMAND} --state-dir nuvale-enclave")).await;
+    assert!(!marker_file.exists());
+}
