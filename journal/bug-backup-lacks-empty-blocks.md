@@ -1,4 +1,4 @@
-# A backup with every entry does not complete the history (open)
+# A backup with every entry did not complete the history
 
 **Found by** a model that read the code, and reproduced on four real nodes.
 
@@ -7,6 +7,13 @@ says. The others fetched every entry, and then stayed at "lacks 0 entries of the
 
 **Cause.** The rejoins had committed empty blocks after the backup, which no disk has any longer. A history is complete only with every block.
 
-**Open.** No fix was attempted. A join snapshot has the last 192 blocks without batches, so it could supply a gap of that many empty blocks.
+**Fix.** J7: a gap without entries does not make a copy incomplete once a quorum of the voters lacks its first block. J6 also applies to such a gap without a recovery, so that the restored
+node fetches the entries after it.
 
-**Test.** `a_backup_that_lacks_only_empty_blocks_completes_the_history` is expected to fail.
+**Rejected.** A join snapshot has the last 192 blocks without batches. It cannot supply the gap, because a rejoin record is in a batch.
+
+**Cost.** Each start waits 5 s for those refusals. If the only node with such blocks is down, readiness no longer protects them.
+
+**Open.** An audit exits 3 at the gap. It would have to find the next stored block, and continue if that block's parent has the verified checkpoint. That was not attempted.
+
+**Tests.** `a_backup_that_lacks_only_empty_blocks_completes_the_history`. `an_audit_continues_after_lost_blocks_without_entries` is expected to fail.

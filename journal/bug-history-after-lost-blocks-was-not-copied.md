@@ -24,12 +24,11 @@ Earlier releases ignore the added part. Two stalled parts can buffer a transfer 
 1. *A gap that ends at no join snapshot*, as when a block is damaged on every survivor, or their archives are destroyed. The holder would have to derive the state at its first
    readable block from its tables: the frontier from the tree, and the heads from the submissions. J6 could then transfer that unchanged.
 2. *Blocks between two gaps.* No trusted snapshot confirms their stream heads.
-3. *Readiness, audits and selections by time.* All three need to know that the gap is final, and not merely unfetched. The plan would list the lost ranges of blocks, with the checkpoints
-   and times at both ends, under the operators' signatures, and the recovery proof would carry the list. A copy is then complete if it lacks only those ranges, the time index treats each as one
-   run and refuses only a range of times that overlaps it, and an audit resumes from the snapshot after it and reports the loss. That changes the recovery proof, which
-   every verifier decodes, so it needs a format version. It was not attempted.
-4. *A needless restart.* The trigger is a stall of 5 s before any recovery block, so a slow transfer can add a part although no block is lost. A reviewer saw that, with correct reads and audits.
-5. *A faulty peer can use up the 8 parts* with true snapshots just below the target, while no honest holder is connected (from reading). Items 4 and 5 have no test.
+3. *Audits.* See [the accepted loss](bug-accepted-loss-left-no-node-ready.md), which also repairs readiness and selections by time.
 
-**Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`,
-and for 3 the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.
+**Two defects of the first fix.** A model reviewer saw a needless restart: any stall of 5 s before a recovery block started the search, so a slow transfer added a part. The search now needs a
+signed loss at the stalled block, or the answer of every other voter that it lacks that block. From reading, a faulty peer could also use up the 8 parts with true snapshots just below the target.
+A snapshot at the end of a signed loss is now exempt from that limit, and each gap has only one. Without a signed loss, a faulty voter can still prevent the search, and the node then stays incomplete.
+
+**Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, `a_slow_transfer_after_a_recovery_adds_no_part`, the unit test
+`a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`.

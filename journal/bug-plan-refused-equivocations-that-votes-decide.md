@@ -50,3 +50,4 @@ It then checks that a receipt of either branch gives a plan with all that the br
 
 **Tests.** The exhaustive test, and `crates/cli/tests/processes/reconfiguration/equivocation.rs`. The open part is
 `a_plan_accepts_an_equivocation_that_the_votes_of_the_survivors_decide` in `crates/cli/tests/processes/known_issues/operations.rs`, which is expected to fail.
+So is `three_survivors_of_seven_that_have_logged_both_blocks_of_a_fork_give_a_plan` in `crates/consensus/tests/rebuild/known_issues.rs`.

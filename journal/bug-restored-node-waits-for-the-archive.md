@@ -11,7 +11,7 @@ state machine replaces the replica, and the node joins from a snapshot. A thread
 
 **Argument.** Only a node with lost state defers its last part, so J3 already lets it join, and no report or vote depends on that log. It logs and signs nothing
 before the join, so deleting the placeholder loses nothing. After the join it is like any joined node with missing history. J3's minimum size comes from the
-headers of the last three local segments. That size matters only for a survivor's report, which the node can give only after its rejoin record has committed (R1),
+certificates of the last three local segments. That size matters only for a survivor's report, which the node can give only after its rejoin record has committed (R1),
 and by then its log has every earlier commit. No rule that the model covers has changed.
 
 **Rejected.** Ending the log at segment 0, or moving it aside, discards what may be the only copy for a short outage. Letting the node catch up into the placeholder

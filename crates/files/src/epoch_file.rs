@@ -38,6 +38,11 @@ pub fn get_planned_snapshot_file(cluster_file: &Path, epoch: Epoch) -> PathBuf {
     cluster_file.with_extension(format!("recovery-{epoch}.snapshot.json"))
 }
 
+/// Holds the `AcceptedLoss` of the recovery plan that ends `epoch`.
+pub fn get_accepted_loss_file(cluster_file: &Path, epoch: Epoch) -> PathBuf {
+    cluster_file.with_extension(format!("recovery-{epoch}.loss.json"))
+}
+
 /// Reads the genesis configuration, and verifies the epoch file if there is one.
 pub fn read_epochs(cluster_file: impl AsRef<Path>) -> Result<EpochChain, FileError> {
     let mut epochs = read_genesis(cluster_file.as_ref())?;

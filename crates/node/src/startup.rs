@@ -44,7 +44,7 @@ use crate::full_disk::retry_while_disk_is_full;
 use crate::health::{DiskCheck, HealthSources, Probe, SharedHealth};
 use crate::ingress::Ingress;
 use crate::join::{
-    AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, build_joiner,
+    AcceptedLosses, AdoptedSnapshot, Adoption, Backfill, IdleReplica, JoinService, build_joiner,
     run_deferred_replays,
 };
 use crate::log_gaps::wait_for_missing_blocks;
@@ -175,7 +175,7 @@ pub async fn run_node(
         host: wiring.build_host(log, dirty_marker, evidence, enclave, commits, store_requests),
     };
     wiring.outcomes.push(spawn_thread("consensus", || driver_thread.run()).boxed());
-    let joins = wiring.start_join(joiner, min_snapshot_size, history, deferred_replays);
+    let joins = wiring.start_join(&epochs, joiner, min_snapshot_size, history, deferred_replays);
     let fail_after_panic = |name| Err(anyhow::anyhow!("the {name} thread panicked"));
     wiring.outcomes.push(nuvale_storage::wait_for_worker_panic().map(fail_after_panic).boxed());
     wiring.start_peers(listeners.peers, listeners.limits, epochs, joins, driver)?;
@@ -349,14 +349,26 @@ impl Wiring {
 
     fn start_join(
         &mut self,
+        epochs: &EpochChain,
         joiner: Option<Joiner>,
         min_snapshot_size: Option<u64>,
         history: Vec<HistoryWriter>,
         deferred_replays: Vec<DeferredReplay>,
     ) -> Arc<JoinService> {
         let recorder = self.snapshot_recorder.clone();
-        let (service, [client, history_client, repair_client]) =
-            JoinService::start(self.clock, self.ledger.clone(), self.peers.clone(), recorder);
+        let NodeOptions { directory, data_directory, .. } = &*self.options;
+        let losses = Arc::new(AcceptedLosses::load_files(
+            &directory.get_cluster_file(),
+            data_directory,
+            epochs,
+        ));
+        let (service, [client, history_client, repair_client]) = JoinService::start(
+            self.clock,
+            self.ledger.clone(),
+            self.peers.clone(),
+            recorder,
+            losses.clone(),
+        );
         let repairer = Repairer {
             client: repair_client,
             events: self.events.clone(),
@@ -402,6 +414,8 @@ impl Wiring {
         } else if !history.is_empty() {
             let backfill = Backfill {
                 client: history_client,
+                losses,
+                node_id: self.options.node_id,
                 ledger: self.ledger.clone(),
                 data_directory: self.options.data_directory.clone(),
                 events: self.events.clone(),

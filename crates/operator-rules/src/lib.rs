@@ -16,7 +16,7 @@ pub use self::readiness::{
 };
 #[cfg(feature = "recovery")]
 pub use self::recovery::{
-    PlanError, ReportKind, SurvivorError, check_counter, check_known_epochs,
+    PlanError, ReportKind, SurvivorError, check_counter, check_known_epochs, check_logged_votes,
     check_promoted_counters, check_retired_keys,
 };
 pub use self::removal::{HistoryChallenge, TooFewCopiesError};

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_consensus::lacks_last_vote;
+use nuvale_consensus::{get_min_survivor_count, lacks_last_vote};
 use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
-use nuvale_types::{Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, View};
+use nuvale_types::{
+    Committee, Configuration, Epoch, EpochChain, Height, NodeId, RecoveryPlan, VerifiedCertificate,
+    View,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -56,6 +59,41 @@ pub fn check_counter(counter: &Counter, recovered: &Recovered) -> Result<(), Sur
     (counter_epoch <= epoch && !lacks_last_vote(recovered, counter))
         .then_some(())
         .ok_or(SurvivorError::IncompleteLog { epoch, height, counter_epoch, counter_view })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the logs of nodes {0:?} lack blocks for which a certificate has their votes, so too few survivors \
+     have complete logs; export their newest data directories, or add the reports of other nodes"
+)]
+pub struct UnloggedVotesError(Vec<u16>);
+
+/// S3: a node logs a block before it votes, so its vote in a certificate shows an earlier copy of its log
+/// even without its counter. Such a report does not count toward the survivors of `committee`.
+pub fn check_logged_votes(
+    committee: &Committee,
+    reports: &BTreeMap<NodeId, Recovered>,
+    other_certificates: &[VerifiedCertificate],
+) -> Result<(), UnloggedVotesError> {
+    let lacks_vote = |&(node_id, report): &(&NodeId, &Recovered)| {
+        let blocks =
+            report.uncommitted_blocks.iter().map(|it| (it.block.header.epoch, it.id.height));
+        // C6 has its own rule for a log that has no certificate since its snapshot.
+        if report.state.certificate().is_none() && report.state.tip().height > Height(0) {
+            return false;
+        }
+        let log_end = blocks.fold(report.state.get_epoch_and_height(), Ord::max);
+        let certificates = reports.values().filter_map(|it| it.state.certificate());
+        certificates.chain(other_certificates).any(|certificate| {
+            certificate.header.epoch == committee.epoch()
+                && !certificate.header.is_recovery()
+                && (committee.epoch(), certificate.committed_block().height) > log_end
+                && certificate.votes.iter().any(|vote| vote.node_id == *node_id)
+        })
+    };
+    let node_ids = Vec::from_iter(reports.iter().filter(lacks_vote).map(|(id, _)| id.0));
+    let has_enough = reports.len() - node_ids.len() >= get_min_survivor_count(committee);
+    has_enough.then_some(()).ok_or(UnloggedVotesError(node_ids))
 }
 
 /// `next` may keep the keys of a voting node only if `kinds` has an ordinary report of it.

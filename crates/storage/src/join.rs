@@ -11,6 +11,7 @@ mod snapshot_file;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use crossbeam_channel::Receiver;
@@ -69,13 +70,19 @@ pub(crate) fn open_stores(
         };
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
         let target = snapshot.state().compute_snapshot_id();
-        history = Some(History { ledger: store.ledger.clone(), snapshot });
+        let is_gap_accepted = Arc::<AtomicBool>::default();
+        history = Some(History {
+            ledger: store.ledger.clone(),
+            snapshot,
+            is_gap_accepted: is_gap_accepted.clone(),
+        });
         let record_count = 0;
         writers.push(HistoryWriter {
             store,
             part,
             next_part,
             target,
+            is_gap_accepted,
             durable_counts,
             record_count,
         });
@@ -164,6 +171,7 @@ pub struct HistoryWriter {
     /// The part that continues `target`.
     next_part: LogPart,
     target: SnapshotId,
+    is_gap_accepted: Arc<AtomicBool>,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
 }
@@ -192,6 +200,21 @@ impl HistoryWriter {
     /// Of the part's last committed block.
     pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
         self.store.ledger_writer.get_epoch_and_height()
+    }
+
+    /// The ledger's size after the part's last committed block.
+    pub fn get_size(&self) -> u64 {
+        self.store.ledger.get_indexed_size()
+    }
+
+    /// J7: until the directory is closed, the blocks between this part and its target count as lost, and no
+    /// longer as missing. The part can still grow.
+    pub fn accept_gap(&self) {
+        self.is_gap_accepted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_gap_accepted(&self) -> bool {
+        self.is_gap_accepted.load(Ordering::Relaxed)
     }
 
     /// J6: makes the next [`crate::open`] add a part that continues `snapshot`, which must lie between

@@ -55,7 +55,7 @@ pub use leaf::{Entry, Salt, StreamKey};
 pub use quorum::Quorums;
 pub use random::generate_random_bytes;
 pub use receipt::Receipt;
-pub use recovery::{PlannedSnapshot, RecoveryPlan};
+pub use recovery::{AcceptedLoss, PlannedSnapshot, RecoveryPlan};
 pub use signature::{PublicKey, Signature, SignatureBatch, SigningKey};
 pub use statement::{SignedStatement, Statement, Timeout};
 pub use submission::{StreamHead, Submission, SubmissionHeader, VerifiedSubmission};

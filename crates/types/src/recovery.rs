@@ -4,13 +4,15 @@
 //! batch holds the configuration record, and operators sign its certificate. The result is an
 //! ordinary [`EpochProof`], so storage, clients and the audit need no second way to end an epoch.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, BatchHeader, Block, BlockRef, Certificate, Checkpoint, Committee, ConfigurationRecord,
-    ControlRecord, Digest, Domain, Epoch, EpochProof, FORMAT_VERSION, Header, NodeId,
+    ControlRecord, Digest, Domain, Epoch, EpochProof, FORMAT_VERSION, Header, Height, NodeId,
     NodeSignature, OperatorId, OperatorSignature, Signature, SigningKey, VerifyError, View,
 };
 
@@ -138,6 +140,21 @@ impl PlannedSnapshot {
     /// `header` is the plan's.
     pub fn encode_signed_bytes(&self, header: &Header) -> Vec<u8> {
         Domain::RecoverySnapshot.encode(&(header, self.digest))
+    }
+}
+
+/// J7: the blocks that no node of a plan's new epoch holds. The operators sign it with the plan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptedLoss {
+    pub blocks: Vec<Range<(Epoch, Height)>>,
+    pub signatures: Vec<OperatorSignature>,
+}
+
+impl AcceptedLoss {
+    /// `header` is the plan's.
+    pub fn encode_signed_bytes(&self, header: &Header) -> Vec<u8> {
+        Domain::RecoveryLoss.encode(&(header, &self.blocks))
     }
 }
 

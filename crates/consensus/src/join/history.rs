@@ -46,6 +46,11 @@ impl HistoryFetcher {
         self.state.get_epoch_and_height() >= (self.target.epoch, self.target.height)
     }
 
+    /// The epoch and height of the first block that no peer has sent.
+    pub fn get_next_block(&self) -> (Epoch, u64) {
+        (self.state.committee().epoch(), self.blocks.transfer.get_next_index())
+    }
+
     /// Call it after each page, and about 20 times a second. `peers` are connected.
     pub fn poll_requests(
         &mut self,

@@ -5,6 +5,7 @@ mod certificates;
 mod exhaustive;
 mod false_reports;
 mod install;
+mod known_issues;
 mod plans;
 mod stream_heads;
 

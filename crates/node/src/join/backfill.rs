@@ -1,16 +1,19 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply};
+use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply, PageContent};
 use nuvale_storage::{HistoryWriter, Ledger};
 use nuvale_types::{Epoch, NodeId};
 use prometheus_client::metrics::counter::Counter;
 
+use super::AcceptedLosses;
+use super::gap::{Gap, Refusals};
 use super::lost_blocks::SnapshotSearch;
 use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
@@ -20,12 +23,12 @@ const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// J6: the interval between searches starts at `STALL_TIMEOUT`, and doubles up to this.
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
-/// J6: bounds the restarts that a faulty peer can cause.
-const MAX_INSERTED_PARTS: usize = 8;
 
 pub struct Backfill {
     pub client: JoinClient,
     pub ledger: Arc<Ledger>,
+    pub losses: Arc<AcceptedLosses>,
+    pub node_id: NodeId,
     pub data_directory: PathBuf,
     pub events: EventSender,
     pub needs_restart: Arc<AtomicBool>,
@@ -38,11 +41,13 @@ struct PartFetch<'writer> {
     writer: &'writer mut HistoryWriter,
     fetcher: HistoryFetcher,
     progressed_at: Instant,
+    /// The peers whose last answer since `progressed_at` is that they lack the next block.
+    refusing_ids: BTreeSet<NodeId>,
 }
 
 impl PartFetch<'_> {
     fn is_stalled(&self) -> bool {
-        self.progressed_at.elapsed() >= STALL_TIMEOUT
+        self.writer.is_gap_accepted() || self.progressed_at.elapsed() >= STALL_TIMEOUT
     }
 }
 
@@ -67,6 +72,7 @@ impl Backfill {
         let (mut waiting, mut fetches) = (writers.iter_mut(), Vec::new());
         let (mut search_interval, mut next_search_time) = (STALL_TIMEOUT, Instant::now());
         loop {
+            fetches.iter().for_each(|fetch| self.accept_lost_gap(fetch, inserted_count));
             if fetches.iter().all(PartFetch::is_stalled) {
                 if let Some(writer) = waiting.next() {
                     fetches.extend(start_fetch(writer)?);
@@ -75,8 +81,10 @@ impl Backfill {
                 if fetches.is_empty() {
                     return Ok(());
                 }
-                if inserted_count < MAX_INSERTED_PARTS && Instant::now() >= next_search_time {
-                    if self.insert_part(&fetches, search_interval)? {
+                if fetches.iter().any(|it| !it.writer.is_gap_accepted())
+                    && Instant::now() >= next_search_time
+                {
+                    if self.insert_part(&fetches, inserted_count, search_interval)? {
                         self.needs_restart.store(true, Ordering::SeqCst);
                         self.events.send_input(Input::Shutdown);
                         return Ok(());
@@ -97,6 +105,33 @@ impl Backfill {
                     }
                 }
             }
+        }
+    }
+
+    fn describe_gap(&self, fetch: &PartFetch<'_>, inserted_part_count: usize) -> Gap {
+        let (epochs, last_block) = (self.ledger.get_epochs(), fetch.writer.get_epoch_and_height());
+        let voters = &epochs.current().configuration().nodes;
+        let lacks_block = |id| id == self.node_id || fetch.refusing_ids.contains(&id);
+        let refusals = match voters.iter().filter(|voter| lacks_block(voter.id)).count() {
+            _ if !fetch.is_stalled() => Refusals::Few,
+            count if count == voters.len() => Refusals::All,
+            count if count >= epochs.current().quorums().quorum => Refusals::Quorum,
+            _ => Refusals::Few,
+        };
+        let (size, last_lost_block) =
+            (fetch.writer.get_size(), self.losses.skip_lost_blocks(last_block));
+        Gap { last_block, size, last_lost_block, refusals, inserted_part_count }
+    }
+
+    /// J7. The transfer continues, because a restored backup may have the blocks.
+    fn accept_lost_gap(&self, fetch: &PartFetch<'_>, inserted_count: usize) {
+        let (writer, target) = (&fetch.writer, fetch.writer.target());
+        if !writer.is_gap_accepted()
+            && self.describe_gap(fetch, inserted_count).is_lost_until(target)
+        {
+            let positions = writer.get_size()..target.size;
+            tracing::warn!(?positions, "the copy counts as complete without lost blocks");
+            writer.accept_gap();
         }
     }
 
@@ -127,6 +162,12 @@ impl Backfill {
         epoch: Epoch,
         page: BlockPage,
     ) -> anyhow::Result<bool> {
+        if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
+            match page.page.content {
+                PageContent::Unavailable => fetch.refusing_ids.insert(sender),
+                _ => fetch.refusing_ids.remove(&sender),
+            };
+        }
         let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
         // J6: one faulty peer may have sent that snapshot, and must not stop this node.
         if result.is_err() && fetch.writer.is_target_inserted() {
@@ -142,6 +183,7 @@ impl Backfill {
             let block = &executed.full_block;
             let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
             self.fetched_bytes.inc_by(bytes as u64);
+            fetch.refusing_ids.clear();
             fetch.progressed_at = Instant::now();
         }
         if fetch.fetcher.is_complete() {
@@ -151,13 +193,31 @@ impl Backfill {
     }
 
     /// J6: returns whether it has added a part after one of the `stalled` ones.
-    fn insert_part(&self, stalled: &[PartFetch<'_>], timeout: Duration) -> anyhow::Result<bool> {
+    fn insert_part(
+        &self,
+        stalled: &[PartFetch<'_>],
+        inserted_count: usize,
+        timeout: Duration,
+    ) -> anyhow::Result<bool> {
         let (epochs, bytes_per_second) = (self.ledger.get_epochs(), self.bytes_per_second);
         let search =
             SnapshotSearch { client: &self.client, epochs: &epochs, bytes_per_second, timeout };
-        for PartFetch { writer, .. } in stalled {
-            let last_block = writer.get_epoch_and_height();
-            let Some(snapshot) = search.find_snapshot(last_block, writer.target()) else {
+        if stalled.iter().any(|it| search.has_recovery_since(it.writer.get_epoch_and_height().0)) {
+            search.fetch_losses(&self.losses);
+        }
+        for fetch @ PartFetch { writer, .. } in stalled {
+            let gap = self.describe_gap(fetch, inserted_count);
+            if !gap.needs_search() {
+                tracing::info!(
+                    size = gap.size,
+                    "the history is stalled, and no block is known to be lost"
+                );
+                continue;
+            }
+            if gap.is_lost_until(writer.target()) {
+                continue;
+            }
+            let Some(snapshot) = search.find_snapshot(gap, writer.target()) else {
                 continue;
             };
             match writer.insert_part(&self.data_directory, &snapshot) {
@@ -183,5 +243,10 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         return Ok(None);
     }
     tracing::info!(size = writer.target().size, "fetching the history before the snapshot");
-    Ok(Some(PartFetch { writer, fetcher, progressed_at: Instant::now() }))
+    Ok(Some(PartFetch {
+        writer,
+        fetcher,
+        progressed_at: Instant::now(),
+        refusing_ids: BTreeSet::new(),
+    }))
 }

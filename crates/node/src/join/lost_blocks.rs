@@ -1,17 +1,23 @@
 //! J6: finds a snapshot from which the history continues after blocks that a disaster has destroyed.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use nuvale_consensus::{
     HistoryFetcher, JoinReply, JoinRequest, SnapshotReply, SnapshotRequest, Transfer, TransferGoal,
 };
 use nuvale_execution::{JoinSnapshot, Replay, SnapshotId};
-use nuvale_types::{Committee, Epoch, EpochChain, Height, NodeId};
+use nuvale_types::encoding::decode;
+use nuvale_types::{Committee, Digest, Epoch, EpochChain, NodeId};
 
-use super::service::{JoinClient, ReceivedReply, STORED_SNAPSHOTS_DIGEST};
+use super::AcceptedLosses;
+use super::gap::Gap;
+use super::service::{ACCEPTED_LOSSES_DIGEST, JoinClient, ReceivedReply, STORED_SNAPSHOTS_DIGEST};
 
 /// As for an attested snapshot.
 const MAX_SNAPSHOT_BYTES: usize = 512 << 20;
+/// About 500,000 ranges of lost blocks.
+const MAX_LOSS_BYTES: usize = 16 << 20;
 
 pub struct SnapshotSearch<'search> {
     pub client: &'search JoinClient,
@@ -22,49 +28,84 @@ pub struct SnapshotSearch<'search> {
 }
 
 impl SnapshotSearch<'_> {
-    /// Returns the lowest of the peers' snapshots above `last_block` from which their blocks give `target`.
-    pub fn find_snapshot(
-        &self,
-        last_block: (Epoch, Height),
-        target: SnapshotId,
-    ) -> Option<JoinSnapshot> {
-        // Only a recovery accepts the loss of blocks.
-        let mut later_epochs = (last_block.0.0..self.epochs.current().epoch().0).map(Epoch);
-        later_epochs.find_map(|epoch| self.epochs.find_recovery_proof(epoch))?;
+    /// Returns the lowest of the peers' snapshots in `gap` from which their blocks give `target`.
+    pub fn find_snapshot(&self, gap: Gap, target: SnapshotId) -> Option<JoinSnapshot> {
         let peers = self.client.peers.list_connected().into_iter();
         let mut snapshots: Vec<_> = peers
             .filter_map(|peer| self.fetch_snapshot_below(peer, target))
-            .filter(|snapshot| snapshot.state().get_epoch_and_height() > last_block)
+            .filter(|snapshot| gap.accepts_snapshot(snapshot.state().compute_snapshot_id()))
             .collect();
+        // Only a recovery accepts the loss of entries.
+        if !self.has_recovery_since(gap.last_block.0) {
+            snapshots.retain(|snapshot| snapshot.state().frontier().size() == gap.size);
+        }
         snapshots.sort_by_key(|snapshot| snapshot.state().get_epoch_and_height());
         snapshots.into_iter().find(|snapshot| self.verify_snapshot(snapshot, target))
     }
 
-    /// Returns the newest of the stored snapshots of `peer` that precede `target`.
-    fn fetch_snapshot_below(&self, peer: NodeId, target: SnapshotId) -> Option<JoinSnapshot> {
-        let (client, deadline) = (self.client, Instant::now() + self.timeout);
-        let genesis = self.epochs.get_committee(Epoch(0)).ok()?;
-        let mut transfer = Transfer::<Vec<u8>>::new(0..u64::MAX, MAX_SNAPSHOT_BYTES);
-        while transfer.is_serving(peer) && Instant::now() < deadline {
-            let end_index = transfer.get_next_index() + 1;
-            let goal =
-                TransferGoal { peers: &[peer], max_faulty: 0, end_index, bytes_per_second: None };
-            for (_, request) in transfer.poll_requests(client.clock.read_time(), goal) {
-                let request = SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, request };
-                client.send_request(peer, JoinRequest::Snapshot(request));
-            }
-            if let Some(ReceivedReply { sender, reply, .. }) = client.wait_for_reply()
-                && let JoinReply::Snapshot(SnapshotReply::Page { page, .. }) = reply
-            {
-                transfer.handle_page(client.clock.read_time(), sender, page);
-            }
-            let Some((_, bytes)) = transfer.take_item() else { continue };
-            let snapshot = JoinSnapshot::decode(Committee::clone(genesis), &bytes).ok()?;
-            if snapshot.state().get_epoch_and_height() < (target.epoch, target.height) {
-                return Some(snapshot);
+    pub fn has_recovery_since(&self, epoch: Epoch) -> bool {
+        (epoch.0..self.epochs.current().epoch().0)
+            .any(|it| self.epochs.find_recovery_proof(Epoch(it)).is_some())
+    }
+
+    /// J7: adds the peers' signed losses to `losses`.
+    pub fn fetch_losses(&self, losses: &AcceptedLosses) {
+        for peer in self.client.peers.list_connected() {
+            let bytes = self.iter_items(peer, ACCEPTED_LOSSES_DIGEST, MAX_LOSS_BYTES).next();
+            let received: BTreeMap<_, _> =
+                bytes.and_then(|it| decode(&it).ok()).unwrap_or_default();
+            let insert_loss = |(epoch, loss)| losses.insert_loss(self.epochs, epoch, loss);
+            if let Err(error) = received.into_iter().try_for_each(insert_loss) {
+                tracing::warn!(%peer, %error, "cannot store a peer's list of lost blocks");
             }
         }
-        None
+    }
+
+    /// Returns the newest of the stored snapshots of `peer` that precede `target`.
+    fn fetch_snapshot_below(&self, peer: NodeId, target: SnapshotId) -> Option<JoinSnapshot> {
+        let genesis = self.epochs.get_committee(Epoch(0)).ok()?;
+        self.iter_items(peer, STORED_SNAPSHOTS_DIGEST, MAX_SNAPSHOT_BYTES)
+            .map_while(|bytes| JoinSnapshot::decode(Committee::clone(genesis), &bytes).ok())
+            .find(|snapshot| {
+                snapshot.state().get_epoch_and_height() < (target.epoch, target.height)
+            })
+    }
+
+    /// Transfers the items of `digest` from `peer`, until the timeout.
+    fn iter_items(
+        &self,
+        peer: NodeId,
+        digest: Digest,
+        max_item_bytes: usize,
+    ) -> impl Iterator<Item = Vec<u8>> {
+        let (client, deadline) = (self.client, Instant::now() + self.timeout);
+        let mut transfer = Transfer::<Vec<u8>>::new(0..u64::MAX, max_item_bytes);
+        std::iter::from_fn(move || {
+            while transfer.is_serving(peer) && Instant::now() < deadline {
+                let end_index = transfer.get_next_index() + 1;
+                let goal = TransferGoal {
+                    peers: &[peer],
+                    max_faulty: 0,
+                    end_index,
+                    bytes_per_second: None,
+                };
+                for (_, request) in transfer.poll_requests(client.clock.read_time(), goal) {
+                    let request = SnapshotRequest::Page { digest, request };
+                    client.send_request(peer, JoinRequest::Snapshot(request));
+                }
+                if let Some(ReceivedReply { sender, reply, .. }) = client.wait_for_reply()
+                    && let JoinReply::Snapshot(SnapshotReply::Page { digest: page_digest, page }) =
+                        reply
+                    && page_digest == digest
+                {
+                    transfer.handle_page(client.clock.read_time(), sender, page);
+                }
+                if let Some((_, bytes)) = transfer.take_item() {
+                    return Some(bytes);
+                }
+            }
+            None
+        })
     }
 
     /// Executes the committed blocks after `snapshot` without storing them. Returns whether they give `target`.

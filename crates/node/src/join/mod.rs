@@ -1,9 +1,11 @@
 //! Joining from a snapshot (J1 to J4): `service` answers peers, the `join` thread runs `adoption`, and
 //! the `history` thread runs `backfill` and `lost_blocks`.
 
+mod accepted_losses;
 mod adoption;
 mod backfill;
 mod deferred_replay;
+mod gap;
 mod lost_blocks;
 mod service;
 
@@ -12,6 +14,7 @@ use nuvale_enclave::Counter;
 use nuvale_execution::Recovered;
 use nuvale_types::EpochChain;
 
+pub use self::accepted_losses::AcceptedLosses;
 pub use self::adoption::{AdoptedSnapshot, Adoption};
 pub use self::backfill::Backfill;
 pub use self::deferred_replay::{IdleReplica, run_deferred_replays};

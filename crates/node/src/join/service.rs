@@ -17,6 +17,7 @@ use nuvale_types::{Digest, NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::AcceptedLosses;
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
@@ -24,6 +25,8 @@ use crate::stored_blocks::{PageCertificates, StoredBlocks};
 /// The items of this digest are [`Ledger::iter_snapshots_after_gaps`]. Earlier releases answer that it
 /// is unavailable, as for any unknown digest.
 pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
+/// The only item of this digest is [`AcceptedLosses::list_losses`].
+pub const ACCEPTED_LOSSES_DIGEST: Digest = Digest([1; 32]);
 /// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
 const MAX_MESSAGES_PER_PEER: usize = MAX_READS_PER_PEER;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -57,6 +60,7 @@ pub struct JoinService {
     peers: Arc<Peers>,
     recorder: Arc<Mutex<SnapshotRecorder>>,
     provider: Mutex<SnapshotProvider>,
+    losses: Arc<AcceptedLosses>,
     permits: PeerPermits,
     snapshot_replies: ReplyQueue,
     history_replies: ReplyQueue,
@@ -92,6 +96,7 @@ impl JoinService {
         ledger: Arc<Ledger>,
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
+        losses: Arc<AcceptedLosses>,
     ) -> (Arc<Self>, [JoinClient; 3]) {
         let [snapshot, history, repair] = [(); 3].map(|()| {
             let (sender, replies) = crossbeam_channel::unbounded();
@@ -103,6 +108,7 @@ impl JoinService {
             stored_blocks: StoredBlocks::new(ledger, peers.clone()),
             peers,
             recorder,
+            losses,
             provider: Mutex::default(),
             permits: PeerPermits::default(),
             snapshot_replies: snapshot.0,
@@ -153,6 +159,14 @@ impl JoinHandler for Arc<JoinService> {
                         SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, request } => {
                             read_snapshot_page(&service.stored_blocks.ledger, request)
                         }
+                        SnapshotRequest::Page { digest: ACCEPTED_LOSSES_DIGEST, request } => {
+                            let item = (request.first_index == 0)
+                                .then(|| encode(&service.losses.list_losses()));
+                            SnapshotReply::Page {
+                                digest: ACCEPTED_LOSSES_DIGEST,
+                                page: Page::from_items(request, item),
+                            }
+                        }
                         _ => {
                             provider.handle_request(now, peer, request, || service.recorder.lock())
                         }
@@ -168,7 +182,8 @@ impl JoinHandler for Arc<JoinService> {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
             JoinReply::Snapshot(SnapshotReply::Page {
-                digest: STORED_SNAPSHOTS_DIGEST, ..
+                digest: STORED_SNAPSHOTS_DIGEST | ACCEPTED_LOSSES_DIGEST,
+                ..
             })
             | JoinReply::History { .. } => &self.history_replies,
             JoinReply::Snapshot(_) => &self.snapshot_replies,

@@ -22,7 +22,12 @@ pub fn register_storage(registry: &mut Registry, status: &StorageStatus) {
             "Entries that the node has yet to fetch",
             missing_entry_count as f64,
         ),
-        ("history_complete", "1 if the node has every block since genesis", is_complete.into()),
+        (
+            "history_lost_entries",
+            "Entries that a recovery has accepted as lost",
+            status.history.map_or(0, |it| it.lost_entry_count) as f64,
+        ),
+        ("history_complete", "1 if the node has every block that is not lost", is_complete.into()),
         (
             "storage_damaged_blocks",
             "Blocks that await a copy from a peer",

@@ -6,14 +6,14 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nuvale_execution::CommittedState;
+use nuvale_execution::{CommittedState, LogRecord};
 
 use crate::file::{self, DirectoryLock};
 use crate::layout::LogPart;
 use crate::log::SegmentDirectory;
 use crate::options::MIN_SEGMENT_BYTES;
 use crate::store::ReplayedStore;
-use crate::{LogOffset, LogScanner, StorageError, StorageOptions};
+use crate::{LogItem, LogOffset, LogScanner, RecordKind, StorageError, StorageOptions};
 
 const PLACEHOLDER_DIRECTORY: &str = "placeholder";
 /// The last segment may be preallocated, and the one before it may have no block yet.
@@ -31,7 +31,7 @@ pub enum DeferrableParts {
 
 /// The replay of a part that a placeholder replaces.
 pub struct DeferredReplay {
-    /// Set for the last part: the highest ledger size in its newest block headers. The node must then
+    /// Set for the last part: a ledger size that its newest certificates commit. The node must then
     /// neither log nor vote until it has joined from a snapshot of at least that size (J3).
     pub min_snapshot_size: Option<u64>,
     data_directory: PathBuf,
@@ -85,7 +85,8 @@ pub(super) fn replay_or_defer(
     file::create_directory(&placeholder_directory)?;
     let placeholder_options = StorageOptions {
         segment_bytes: MIN_SEGMENT_BYTES,
-        scrub_bytes_per_second: Some(0),
+        // The scrubber of the history's last part also reads the earlier parts.
+        scrub_bytes_per_second: if is_last { Some(0) } else { options.scrub_bytes_per_second },
         archive: None,
         ..options.clone()
     };
@@ -101,13 +102,18 @@ pub(super) fn replay_or_defer(
     Ok((placeholder, Some(deferred)))
 }
 
-/// Reads only local segments.
+/// Reads only local segments. S4: a certificate of either path commits its header's `prepared` block.
 fn read_logged_size(segments: &SegmentDirectory) -> Result<u64, StorageError> {
     let mut logged_size = 0;
     for index in segments.list_segments()?.into_iter().rev().take(SCANNED_SEGMENT_COUNT) {
         let scanner = LogScanner::new(segments.clone(), LogOffset::from_segment(index));
-        for item in scanner.stop_at(LogOffset::from_segment(index + 1)).into_headers() {
-            logged_size = logged_size.max(item?.1.checkpoint.size);
+        for item in scanner.stop_at(LogOffset::from_segment(index + 1)) {
+            if let LogItem::Record(record) = item?
+                && record.kind == RecordKind::Certificate
+                && let Ok(Some(LogRecord::Certificate(certificate))) = record.decode()
+            {
+                logged_size = logged_size.max(certificate.header.prepared.checkpoint.size);
+            }
         }
     }
     Ok(logged_size)

@@ -24,7 +24,15 @@ impl LedgerReader<'_> {
         let mut digest = nonce;
         for _ in 0..SAMPLE_COUNT.min(size) {
             let position = u64::from_le_bytes(digest.0.as_chunks().0[0]) % size;
-            let content = match self.read_leaves(position..position + 1, 0, |_, _| true)?.pop() {
+            let leaf = match self
+                .ledger
+                .iter_lost_gaps()
+                .any(|it| it.get_gap_positions().contains(&position))
+            {
+                true => None,
+                false => self.read_leaves(position..position + 1, 0, |_, _| true)?.pop(),
+            };
+            let content = match leaf {
                 Some(Leaf::Entry(entry)) => Some((entry.salt, entry.payload.to_vec())),
                 _ => None,
             };

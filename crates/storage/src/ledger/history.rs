@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nuvale_execution::{CommittedState, JoinSnapshot};
 use nuvale_types::merkle::{Subtree, SubtreeSource};
@@ -17,6 +18,8 @@ pub(crate) struct History {
     /// The previous part of the log, with any history of its own. It ends a few blocks above the snapshot once it is complete.
     pub ledger: Arc<Ledger>,
     pub snapshot: JoinSnapshot,
+    /// See [`crate::HistoryWriter::accept_gap`].
+    pub is_gap_accepted: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +28,9 @@ pub struct HistoryStatus {
     pub snapshot_size: u64,
     /// Those that the node has yet to fetch.
     pub missing_entry_count: u64,
-    /// Whether it has every block, and has confirmed the snapshot by executing them.
+    /// Those that a recovery has accepted as lost (J7).
+    pub lost_entry_count: u64,
+    /// Whether it has executed every block that is not lost.
     pub is_complete: bool,
 }
 
@@ -39,6 +44,15 @@ impl Ledger {
     pub fn iter_snapshots_after_gaps(&self) -> impl Iterator<Item = &JoinSnapshot> {
         let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
         histories.filter(|history| history.has_gap()).map(|history| &history.snapshot)
+    }
+
+    pub(crate) fn get_indexed_size(&self) -> u64 {
+        self.index.read().size()
+    }
+
+    /// J7: the histories whose snapshots follow lost blocks, newest first.
+    pub(super) fn iter_lost_gaps(&self) -> impl Iterator<Item = &History> {
+        self.iter_stores().filter_map(|store| store.history.as_ref()).filter(|it| it.is_gap_lost())
     }
 
     /// This store, and then each earlier one.
@@ -93,14 +107,40 @@ impl History {
 
     fn get_status(&self) -> HistoryStatus {
         let earlier = self.ledger.find_history_status();
-        let missing_entry_count =
-            self.count_gap_entries() + earlier.map_or(0, |it| it.missing_entry_count);
-        let is_complete = !self.has_gap() && earlier.is_none_or(|it| it.is_complete);
-        HistoryStatus { snapshot_size: self.get_size(), missing_entry_count, is_complete }
+        let (is_lost, gap_entry_count) = (self.is_gap_lost(), self.count_gap_entries());
+        let lost_count = if is_lost { gap_entry_count } else { 0 };
+        HistoryStatus {
+            snapshot_size: self.get_size(),
+            missing_entry_count: gap_entry_count - lost_count
+                + earlier.map_or(0, |it| it.missing_entry_count),
+            lost_entry_count: lost_count + earlier.map_or(0, |it| it.lost_entry_count),
+            is_complete: (is_lost || !self.has_gap()) && earlier.is_none_or(|it| it.is_complete),
+        }
     }
 
     fn has_gap(&self) -> bool {
         self.ledger.index.read().get_epoch_and_height() < self.state().get_epoch_and_height()
+    }
+
+    fn is_gap_lost(&self) -> bool {
+        self.is_gap_accepted.load(Ordering::Relaxed) && self.has_gap()
+    }
+
+    /// The heights of `epoch` between the previous part and the snapshot. They may exceed the epoch's end.
+    pub(super) fn get_gap_heights(&self, epoch: Epoch) -> Range<u64> {
+        let get_next_height =
+            |(last_epoch, Height(height)): (Epoch, Height)| match last_epoch.cmp(&epoch) {
+                std::cmp::Ordering::Less => 1,
+                std::cmp::Ordering::Equal => height + 1,
+                std::cmp::Ordering::Greater => u64::MAX,
+            };
+        get_next_height(self.ledger.index.read().get_epoch_and_height())
+            ..get_next_height(self.state().get_epoch_and_height())
+    }
+
+    /// Between the previous part and the snapshot.
+    pub(super) fn get_gap_positions(&self) -> Range<u64> {
+        self.ledger.index.read().size()..self.get_size()
     }
 
     /// Between the previous part and the snapshot.

@@ -11,6 +11,7 @@ mod durable_size;
 mod entries;
 mod gap_repair;
 mod history;
+mod lost_times;
 mod missing_positions;
 mod pacer;
 mod payloads;

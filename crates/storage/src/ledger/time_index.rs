@@ -55,6 +55,24 @@ impl TimeIndex {
         }
     }
 
+    /// Adds the blocks of `lost_runs` that no run covers. Only the first blocks of a gap can be covered,
+    /// unless a part of the log has become shorter.
+    fn insert_lost_runs(&mut self, lost_runs: Vec<Run>) {
+        for mut lost in lost_runs {
+            while !lost.heights.is_empty() {
+                let start = (lost.epoch, lost.heights.start);
+                let index = self.0.partition_point(|run| (run.epoch, run.heights.end) <= start);
+                let next = self.0.get(index).filter(|run| run.epoch == lost.epoch);
+                let covered = next.map_or(u64::MAX..u64::MAX, |run| run.heights.clone());
+                let heights = lost.heights.start..lost.heights.end.min(covered.start);
+                if !heights.is_empty() {
+                    self.0.insert(index, Run { heights, ..lost });
+                }
+                lost.heights.start = covered.end;
+            }
+        }
+    }
+
     /// Removes the blocks above `last_heights`, which has one item per epoch.
     fn truncate_runs(&mut self, last_heights: &[u64]) {
         self.0.retain_mut(|run| {
@@ -87,6 +105,7 @@ impl Ledger {
         let (last_heights, mut index) = (self.list_last_heights(), self.time_index.lock().clone());
         // A commit adds its headers before its blocks are readable.
         index.truncate_runs(&last_heights);
+        index.insert_lost_runs(self.list_lost_runs(&last_heights));
         if index.find_gap(&last_heights).is_none() {
             return Ok(index.0);
         }
@@ -159,7 +178,9 @@ fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
     let deadline = Instant::now() + SAVE_INTERVAL;
     while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
         let last_heights = ledger.list_last_heights();
-        let gap = ledger.time_index.lock().find_gap(&last_heights);
+        let mut index = ledger.time_index.lock().clone();
+        index.insert_lost_runs(ledger.list_lost_runs(&last_heights));
+        let gap = index.find_gap(&last_heights);
         // The first commit of a joined part reveals the blocks of the history as a gap.
         if gap.is_none() && last_heights.last() == Some(&0) {
             stop.sleep(remaining.min(SAVE_INTERVAL / 20))?;

@@ -101,7 +101,10 @@ impl LedgerReader<'_> {
         runs: &[Run],
         time_ms: u64,
     ) -> Result<u64, StorageError> {
-        if time_ms <= runs[0].first_ms || time_ms <= self.get_start_time_ms(ended_runs, time_ms)? {
+        if time_ms <= runs[0].first_ms
+            || self.ledger.precedes_lost_leaf(ended_runs, time_ms)
+            || time_ms <= self.get_start_time_ms(ended_runs, time_ms)?
+        {
             return Ok(1);
         }
         for run in runs.iter().filter(|run| time_ms <= run.last_ms) {
@@ -222,7 +225,7 @@ impl LedgerReader<'_> {
         heights: Range<u64>,
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
-        search_range(heights, |it| Ok(is_reached(&self.get_first_header(epoch, it..it + 1)?)))
+        search_range(heights, |height| self.probe_header(epoch, height, &is_reached))
     }
 
     /// The size after the last block that a leader proposed before `epoch`. Any later leaf before `epoch`
@@ -235,6 +238,9 @@ impl LedgerReader<'_> {
     }
 
     fn get_size_before(self, epoch: Epoch, height: u64) -> Result<u64, StorageError> {
+        if let Some(size) = self.ledger.find_lost_size(epoch, height - 1) {
+            return Ok(size);
+        }
         if height > 1 {
             return Ok(self.get_first_header(epoch, height - 1..height)?.checkpoint.size);
         }
@@ -254,6 +260,9 @@ impl LedgerReader<'_> {
         heights: Range<u64>,
     ) -> Result<Header, StorageError> {
         if let Some(header) = self.ledger.header_cache.get(&(epoch, heights.start)) {
+            return Ok(header);
+        }
+        if let Some(header) = self.ledger.find_lost_header(epoch, heights.start) {
             return Ok(header);
         }
         self.check_disk_access()?;

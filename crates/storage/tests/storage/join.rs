@@ -42,7 +42,7 @@ fn join(
     join_and_commit(history, commit_count..history.commits.len(), directory, options)
 }
 
-fn build_snapshot(history: &History, commit_count: usize) -> JoinSnapshot {
+pub fn build_snapshot(history: &History, commit_count: usize) -> JoinSnapshot {
     let mut state = CommittedState::new(build_genesis());
     history.commits[..commit_count].iter().for_each(|commit| state.apply_commit(commit));
     let chain: Vec<_> =
@@ -506,5 +506,42 @@ fn an_incomplete_history_has_the_certificate_of_its_last_block() {
         let header = &commit.blocks[0].full_block.block.header;
         let expected = (index == 9).then(|| commit.certificate.as_shared().clone());
         assert_eq!(node.storage.ledger.find_history_end_certificate(header), expected, "{index}");
+    }
+}
+
+#[test]
+fn a_search_by_time_fails_only_within_lost_blocks() {
+    let (mut history, mut leaf_times_ms) = (History::with_blocks(0), Vec::new());
+    for time_ms in 1..=500 {
+        history.builder.timestamp_ms = time_ms;
+        if [50, 450].contains(&time_ms) {
+            history.end_epoch()
+        } else {
+            history.add_blocks(1)
+        }
+        leaf_times_ms.resize(history.leaves.len(), time_ms);
+    }
+    let get_position = |time_ms| leaf_times_ms.partition_point(|it| *it < time_ms) as u64;
+    for gap in [0..400, 20..400, 100..400, 20..50] {
+        let directory = tempdir().unwrap();
+        let mut node = join(&history, gap.end as usize, directory.path(), build_options());
+        fill_history(&mut node, &history, gap.start as usize);
+        node.storage.history[0].accept_gap();
+        let (reader, size) = (node.storage.ledger.get_reader(), get_position(u64::MAX));
+        wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
+        for time_ms in 1..500 {
+            let position = get_position(time_ms);
+            match reader.find_positions(time_ms..u64::MAX, size) {
+                Ok(ranges) => {
+                    assert!(ranges.into_iter().flatten().eq(position..size), "{gap:?} {time_ms}")
+                }
+                Err(error) => assert!(gap.contains(&(time_ms - 1)), "{gap:?} {time_ms}: {error}"),
+            }
+            if time_ms > gap.end {
+                let spans = reader.list_block_spans([position]).unwrap();
+                assert_eq!(spans[0].timestamp_ms, leaf_times_ms[position as usize]);
+            }
+        }
+        reader.answer_challenge(Digest::ZERO, size).unwrap();
     }
 }

@@ -1,16 +1,18 @@
 //! The file that carries a change or a recovery plan from operator to operator.
 
 use std::fmt;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use nuvale_api::files::{create_file, read_json_file, replace_file_with_mode};
 use nuvale_execution::FullBlock;
+use nuvale_types::encoding::encode;
 use nuvale_types::{
-    ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch, EpochChain,
-    EpochProof, FORMAT_VERSION, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
-    VerifyError,
+    AcceptedLoss, ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch,
+    EpochChain, EpochProof, FORMAT_VERSION, Height, OperatorSignature, PlannedSnapshot,
+    RecoveryPlan, SigningKey, VerifyError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +80,8 @@ struct ProposalFile {
     blocks: CarriedBlocks,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     snapshot: Option<PlannedSnapshot>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    loss: Option<AcceptedLoss>,
 }
 
 /// A valid action with valid signatures, which may be fewer than a quorum.
@@ -105,6 +109,7 @@ impl Proposal {
             epoch_proofs: epochs.proofs().to_vec(),
             blocks: CarriedBlocks(blocks),
             snapshot: None,
+            loss: None,
         };
         let proposal = Self { file, epochs: epochs.clone(), identity_error };
         proposal.check_identities().map(|()| proposal)
@@ -113,6 +118,24 @@ impl Proposal {
     pub fn with_snapshot(mut self, digest: Digest) -> Self {
         self.file.snapshot = Some(PlannedSnapshot { digest, signatures: Vec::new() });
         self
+    }
+
+    pub fn with_lost_blocks(mut self, blocks: Vec<Range<(Epoch, Height)>>) -> Self {
+        self.file.loss =
+            (!blocks.is_empty()).then_some(AcceptedLoss { blocks, signatures: Vec::new() });
+        self
+    }
+
+    /// The lost blocks of a recovery plan, if it has any. Fails unless a quorum has signed them.
+    pub fn find_signed_loss(&self) -> anyhow::Result<Option<&AcceptedLoss>> {
+        let Some(loss) = &self.file.loss else { return Ok(None) };
+        let (count, required) =
+            (loss.signatures.len(), self.committee().configuration().get_operator_quorum());
+        ensure!(
+            count >= required,
+            "the plan's lost blocks are signed by {count} of the {required} operators that they need"
+        );
+        Ok(Some(loss))
     }
 
     /// The snapshot of a recovery plan, if a quorum has signed it.
@@ -148,9 +171,14 @@ impl Proposal {
                     let signed_bytes = snapshot.encode_signed_bytes(&plan.header);
                     committee.verify_operator_signatures(&signed_bytes, &snapshot.signatures)?;
                 }
+                if let Some(loss) = &file.loss {
+                    let signed_bytes = loss.encode_signed_bytes(&plan.header);
+                    committee.verify_operator_signatures(&signed_bytes, &loss.signatures)?;
+                }
             }
             Action::Change(_) => {
                 VerifyError::check_limit("the snapshot count", file.snapshot.iter().len(), 0)?;
+                VerifyError::check_limit("the loss count", file.loss.iter().len(), 0)?;
                 VerifyError::check_limit("the block count", file.blocks.0.len(), 0)?
             }
         }
@@ -199,8 +227,10 @@ impl Proposal {
     /// Identifies what operators sign.
     fn compute_digest(&self) -> Digest {
         let digest = self.action().compute_digest();
-        (self.file.snapshot.as_ref())
-            .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &it.digest.0]))
+        let digest = (self.file.snapshot.as_ref())
+            .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &it.digest.0]));
+        (self.file.loss.as_ref())
+            .map_or(digest, |it| Digest::hash_parts(&[&digest.0, &encode(&it.blocks)]))
     }
 
     pub fn sign(&mut self, key: &SigningKey) -> anyhow::Result<()> {
@@ -223,6 +253,10 @@ impl Proposal {
                 &[OperatorSignature { operator_id, signature }],
             );
         }
+        if let (Action::Recovery(plan), Some(loss)) = (&self.file.action, &mut self.file.loss) {
+            let signature = key.sign(&loss.encode_signed_bytes(&plan.header));
+            add_signatures(&mut loss.signatures, &[OperatorSignature { operator_id, signature }]);
+        }
         Ok(())
     }
 
@@ -238,6 +272,11 @@ impl Proposal {
         if let Some(added) = &other.file.snapshot {
             let snapshot = self.file.snapshot.get_or_insert_with(|| added.clone());
             add_signatures(&mut snapshot.signatures, &added.signatures);
+        }
+        if let Some(added) = &other.file.loss {
+            let loss = self.file.loss.get_or_insert_with(|| added.clone());
+            ensure!(loss.blocks == added.blocks, "it accepts the loss of other blocks");
+            add_signatures(&mut loss.signatures, &added.signatures);
         }
         if other.carried_blocks().len() > self.carried_blocks().len() {
             self.file.blocks = other.file.blocks.clone();
@@ -282,6 +321,13 @@ impl fmt::Display for Proposal {
                 checkpoint.size, checkpoint.root
             )?;
             writeln!(formatter, "carries the last {} blocks", self.carried_blocks().len())?;
+            for Range { start, end } in self.file.loss.iter().flat_map(|loss| &loss.blocks) {
+                writeln!(
+                    formatter,
+                    "LOST HISTORY: from block {} of epoch {} until before block {} of epoch {}",
+                    start.1, start.0, end.1, end.0
+                )?;
+            }
         }
         for line in diff_configurations(self.committee().configuration(), &change.configuration) {
             writeln!(formatter, "{line}")?;

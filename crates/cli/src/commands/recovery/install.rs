@@ -6,7 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use nuvale_api::epoch_file::{get_epoch_file, get_planned_snapshot_file, get_recovery_block_file};
+use nuvale_api::epoch_file::{
+    get_accepted_loss_file, get_epoch_file, get_planned_snapshot_file, get_recovery_block_file,
+};
 use nuvale_api::files::{ClusterDirectory, replace_file_with_mode, replace_public_json_file};
 use nuvale_execution::FullBlock;
 use nuvale_types::encoding::encode;
@@ -37,6 +39,9 @@ pub fn install_plan(options: &ProposalOptions) -> anyhow::Result<()> {
         get_epoch_file(&cluster_file),
         plan.header.epoch
     );
+    if let Some(loss) = proposal.find_signed_loss()? {
+        replace_public_json_file(&get_accepted_loss_file(&cluster_file, plan.header.epoch), loss)?;
+    }
     if !proposal.carried_blocks().is_empty() {
         let next = &plan.record.change;
         save_blocks(

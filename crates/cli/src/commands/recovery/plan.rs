@@ -1,6 +1,7 @@
 //! `nuvale recovery plan`: rebuilds the chain (C6), and writes the proposal that ends its epoch.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -11,7 +12,7 @@ use nuvale_consensus::{
 };
 use nuvale_execution::{CommittedState, Recovered};
 use nuvale_operator_rules::{
-    ReportKind, check_known_epochs, check_promoted_counters, check_retired_keys,
+    ReportKind, check_known_epochs, check_logged_votes, check_promoted_counters, check_retired_keys,
 };
 use nuvale_storage::MissingHistory;
 use nuvale_types::{
@@ -82,6 +83,11 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let (next, is_started) =
         select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
     survivors.check_certificates(&chain)?;
+    check_logged_votes(
+        &reported_committee,
+        &survivors.reports,
+        &survivors.list_other_certificates(),
+    )?;
     let (committee, plan) = (chain.epochs().current(), chain.build_plan(next.clone()));
     if let Some(Equivocation { leader_id, view, height }) = chain.find_resolved_equivocation() {
         print_progress(format_args!(
@@ -112,8 +118,10 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let snapshot_id = chain.compute_snapshot_id(&next_committee);
     let size = plan.header.prepared.checkpoint.size;
     let tip = (plan.header.epoch, plan.header.prepared.height);
+    let mut lost_blocks = survivors.find_lost_blocks(&next, &lagging_survivors, tip);
+    lost_blocks.retain(|_| is_started);
     let loss = (survivors.describe_lost_history(&next, &lagging_survivors, size))
-        .or_else(|| survivors.describe_lost_blocks(&next, &lagging_survivors, tip));
+        .or_else(|| describe_lost_blocks(&lost_blocks));
     if let Some(loss) = loss.filter(|_| is_started) {
         ensure!(
             arguments.accept_lost_history,
@@ -123,7 +131,8 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
         print_progress(format_args!("warning: {loss}"));
     }
     let proposal = Proposal::new(chain.epochs(), Action::Recovery(Box::new(plan)), blocks)?
-        .with_snapshot(snapshot_id.digest);
+        .with_snapshot(snapshot_id.digest)
+        .with_lost_blocks(lost_blocks);
     proposal.create(&arguments.output)?;
     print_line(proposal)
 }
@@ -285,12 +294,12 @@ impl<'path> Survivors<'path> {
     }
 
     /// Like [`Self::describe_lost_history`], for the blocks up to `tip`, some of which have no position.
-    fn describe_lost_blocks(
+    fn find_lost_blocks(
         &self,
         next: &Configuration,
         lagging_ids: &[NodeId],
         tip: (Epoch, Height),
-    ) -> Option<String> {
+    ) -> Vec<Range<(Epoch, Height)>> {
         let get_next = |(epoch, height): (Epoch, Height)| (epoch, Height(height.0 + 1));
         let list_gaps = |node_id| {
             let voter_state = self.reports.get(&node_id).map(|report| &report.state);
@@ -299,21 +308,20 @@ impl<'path> Survivors<'path> {
             Some(self.missing_histories.get(&node_id)?.blocks.iter().cloned().chain(tail).collect())
         };
         let gaps = next.iter_all_nodes().filter_map(|node| list_gaps(node.id));
-        let lost = find_common_gaps((Epoch(0), Height(1))..get_next(tip), gaps);
-        let (epoch, height) = lost.first()?.start;
-        Some(format!(
-            "no remaining node holds block {height} of epoch {epoch}, without which no copy is \
-             complete and no audit passes, although no entry is lost"
-        ))
+        find_common_gaps((Epoch(0), Height(1))..get_next(tip), gaps)
     }
 
-    fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
+    /// Of the standby nodes and the receipts.
+    fn list_other_certificates(&self) -> Vec<VerifiedCertificate> {
         let standby_certificates =
             self.standby_states.values().filter_map(CommittedState::certificate);
         let receipt_certificates =
             self.receipt_certificates.iter().map(|(_, certificate)| certificate);
-        let certificates: Vec<_> =
-            standby_certificates.chain(receipt_certificates).cloned().collect();
+        standby_certificates.chain(receipt_certificates).cloned().collect()
+    }
+
+    fn rebuild_chain(&self) -> anyhow::Result<RebuiltChain> {
+        let certificates = self.list_other_certificates();
         let mut chain =
             RebuiltChain::from_certificates(&self.reports, &certificates).map_err(|error| {
                 let context = match error.find_faulty_survivor() {
@@ -334,6 +342,14 @@ impl<'path> Survivors<'path> {
         }
         Ok(chain)
     }
+}
+
+fn describe_lost_blocks(lost: &[Range<(Epoch, Height)>]) -> Option<String> {
+    let (epoch, height) = lost.first()?.start;
+    Some(format!(
+        "no remaining node holds block {height} of epoch {epoch}, without which no copy is \
+             complete and no audit passes, although no entry is lost"
+    ))
 }
 
 /// Advances `chain` by one epoch if an installed plan has completed a change with too few survivors. Also

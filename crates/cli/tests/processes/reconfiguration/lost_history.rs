@@ -1,4 +1,4 @@
-//! J6: the history after blocks that a recovery has accepted as lost.
+//! J6 and J7: the history after blocks that a recovery has accepted as lost.
 
 use std::fs;
 
@@ -6,13 +6,13 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
-use crate::support::{TestCluster, decode_payload, wait_until};
+use crate::support::{TIMEOUT, TestCluster, decode_payload, get_numbers, wait_until};
 
 const LOST_ENTRY_COUNT: usize = 1500;
 const KEPT_PAYLOAD: &str = "after the lost entries";
 
 /// Nodes 0 and 1 survive while they still fetch their history. Nodes 4 and 5 are new.
-pub async fn recover_with_lost_history() -> TestCluster {
+async fn recover_with_lost_history() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(LOST_ENTRY_COUNT)).await;
     let survivor_ids = [0, 1].map(NodeId);
@@ -28,6 +28,7 @@ pub async fn recover_with_lost_history() -> TestCluster {
     cluster.kill_all_nodes();
     for node_id in survivor_ids {
         cluster.run_as_operator(&format_export(node_id)).await;
+        fs::write(cluster.get_directory().get_settings_file(node_id), "").unwrap();
     }
     let edits = cluster.generate_nodes(&[4, 5]).await
         + " --replace 2=4 --replace 3=5 --accept-lost-history";
@@ -56,7 +57,18 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
     let read = format!("read --from {lost_position} --count 1 --node 4 --timeout 1s");
     cluster.invoke_as_auditor(&read).run().await.expect_exit_code(3);
 
-    // Only the new nodes have the entry from here on.
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(
+        cluster.read_metric(NodeId(1), "nuvale_history_lost_entries").await,
+        LOST_ENTRY_COUNT as f64
+    );
+    cluster.run_as_operator("status --verify").await;
+    cluster.invoke_as_auditor("audit --timeout 1s").run().await.expect_exit_code(3);
+    assert_selection_by_time(&cluster).await;
+
+    // Only the new nodes have the entry and the signed loss from here on.
+    fs::remove_file(cluster.resolve_path("cluster.recovery-0.loss.json")).unwrap();
     for node_id in [0, 1].map(NodeId) {
         cluster.kill_nodes(&[node_id]).unwrap();
         cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
@@ -65,4 +77,101 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
         cluster.start_and_wait().await;
     }
     wait_for_kept_entry(&cluster, NodeId(0)).await;
+    wait_for_complete_copies(&cluster, &[0, 1]).await;
+}
+
+async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
+    wait_until("the nodes lack only lost blocks", async || {
+        let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
+        let is_complete = |node: &&serde_json::Value| {
+            node_ids.iter().any(|id| node["node_id"] == *id)
+                && node["state"] == "active"
+                && node["missing_entry_count"].is_null()
+        };
+        status[0]["nodes"].as_array().unwrap().iter().filter(is_complete).count() == node_ids.len()
+    })
+    .await;
+}
+
+async fn assert_selection_by_time(cluster: &TestCluster) {
+    cluster.append_lines(1, "earlier").await;
+    let time = &cluster.append_lines(1, "selected").await[0]["recorded_at"];
+    let read = format!("read --timeout 60s --since {}", time.as_str().unwrap());
+    let entries = cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0).parse_lines();
+    assert_eq!(decode_payload(&entries[entries.len() - 2]), b"selected");
+    let export = read.replace("read", "export");
+    cluster.invoke_as_auditor(&export).run().await.expect_exit_code(0);
+}
+
+/// Every disk is wiped before any node has fetched the history, which the runbooks forbid.
+pub async fn restore_backup_without_empty_blocks() -> TestCluster {
+    let mut cluster = TestCluster::start(4).await;
+    let restart_node = async |cluster: &mut TestCluster, node_id, rate: u64| {
+        let settings = format!("[join]\nmin_lag_entries = 1\nhistory_bytes_per_second = {rate}");
+        fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_until_active(TIMEOUT).await.unwrap();
+    };
+    for _ in 0..12 {
+        cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(100)).await;
+    }
+    cluster
+        .invoke_as_auditor("read --node 0 --count 0 --min-size 1200 --timeout 60s")
+        .read_json()
+        .await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let backup = cluster.back_up_state(NodeId(0), &[StatePart::Data]).unwrap();
+    for node_id in cluster.list_nodes() {
+        if node_id != NodeId(0) {
+            cluster.kill_nodes(&[node_id]).unwrap();
+        }
+        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        restart_node(&mut cluster, node_id, 1).await;
+    }
+    // The restored node can join only from a longer ledger.
+    cluster.append_lines(0, "later").await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.roll_back_state(&backup).unwrap();
+    restart_node(&mut cluster, NodeId(0), 100_000_000).await;
+    for node_id in [1, 2, 3].map(NodeId) {
+        cluster.kill_nodes(&[node_id]).unwrap();
+        restart_node(&mut cluster, node_id, 100_000_000).await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 2, 3]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_backup_that_lacks_only_empty_blocks_completes_the_history() {
+    let mut cluster = restore_backup_without_empty_blocks().await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_selection_by_time(&cluster).await;
+    let read =
+        cluster.invoke_as_auditor("read --node 0 --timeout 60s --since 2020-01-01T00:00:00Z");
+    assert_eq!(
+        get_numbers(&read.run().await.expect_exit_code(0).parse_lines(), "position"),
+        Vec::from_iter(0..1203)
+    );
+}
+
+/// Node 0 has a snapshot after a gap, and node 1 has every block.
+#[tokio::test]
+async fn a_slow_transfer_after_a_recovery_adds_no_part() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    cluster.wipe_state(NodeId(0), &[StatePart::Data]).unwrap();
+    let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 10000";
+    fs::write(cluster.get_directory().get_settings_file(NodeId(0)), settings).unwrap();
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, KEPT_PAYLOAD).await;
+    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
+    for node_id in [0, 1].map(NodeId) {
+        cluster.run_as_operator(&format_export(node_id)).await;
+    }
+    let edits = cluster.generate_nodes(&[4, 5]).await + " --replace 2=4 --replace 3=5";
+    install_plan(&cluster, &["0.report".into(), "1.report".into()], &edits).await;
+    fs::write(cluster.get_directory().get_settings_file(NodeId(4)), settings).unwrap();
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(NodeId(4), "no block is known to be lost").await;
 }

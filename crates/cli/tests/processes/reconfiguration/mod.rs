@@ -12,6 +12,7 @@ pub mod lost_history;
 mod lost_state;
 mod nodes;
 mod operators;
+pub mod outdated_logs;
 mod plans;
 mod proposals;
 mod replacement;

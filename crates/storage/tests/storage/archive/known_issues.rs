@@ -52,23 +52,3 @@ fn an_object_that_a_rebuild_finds_lost_is_restored() {
         tiers.get_object_path(SEGMENT).exists()
     });
 }
-
-/// J3: the node stays idle until the ledger has `min_snapshot_size` entries.
-#[test]
-fn a_deferred_replay_does_not_wait_for_entries_that_never_committed() {
-    expect_failure(|| {
-        let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
-        history.add_entries(build_stream(0, 7), &["uncommitted"; 100]);
-        let block = history.iter_blocks().last().unwrap().clone();
-        let mut node = tiers.open(tiers.build_options());
-        let committed_size = node.get_size();
-        node.append(vec![nuvale_execution::LogRecord::Block(block)]).unwrap();
-        drop(node);
-        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
-        tiers.store.set_hook(|_, _| Response::Error("connection refused"));
-        let options = tiers.change_options(|archive| archive.timeout = Duration::from_millis(200));
-        let deferrable_parts = nuvale_storage::DeferrableParts::All;
-        let node = tiers.open(StorageOptions { deferrable_parts, ..options });
-        node.storage.deferred_replays[0].min_snapshot_size.unwrap() <= committed_size
-    });
-}

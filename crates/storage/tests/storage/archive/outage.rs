@@ -127,3 +127,40 @@ fn a_prefix_with_only_empty_directories_is_no_archive() {
     let first_item = logs[0].scan_segment(0).next().unwrap().unwrap();
     assert!(matches!(first_item, nuvale_storage::LogItem::Record(_)), "{first_item:?}");
 }
+
+/// J3: the node stays idle until the ledger has `min_snapshot_size` entries.
+#[test]
+fn a_deferred_replay_does_not_wait_for_entries_that_never_committed() {
+    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
+    history.add_entries(build_stream(0, 7), &["uncommitted"; 100]);
+    let block = history.iter_blocks().last().unwrap().clone();
+    let mut node = tiers.open(tiers.build_options());
+    let committed_size = node.get_size();
+    node.append(vec![nuvale_execution::LogRecord::Block(block)]).unwrap();
+    drop(node);
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    let options = tiers.change_options(|archive| archive.timeout = Duration::from_millis(200));
+    let deferrable_parts = nuvale_storage::DeferrableParts::All;
+    let node = tiers.open(StorageOptions { deferrable_parts, ..options });
+    let min_size = node.storage.deferred_replays[0].min_snapshot_size.unwrap();
+    assert!((1..=committed_size).contains(&min_size), "{min_size} of {committed_size}");
+}
+
+#[test]
+fn a_placeholder_in_the_history_has_the_scrubber_of_the_history() {
+    let tiers = Tiers::with_history();
+    let snapshot = crate::join::build_snapshot(&HISTORY, HISTORY.commits.len());
+    nuvale_storage::install_join_snapshot(&tiers.get_data_path(""), &snapshot).unwrap();
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    let options = tiers.change_options(|archive| archive.timeout = Duration::from_millis(200));
+    let deferrable_parts = nuvale_storage::DeferrableParts::History;
+    let node = tiers.open(StorageOptions {
+        deferrable_parts,
+        scrub_bytes_per_second: Some(1 << 30),
+        ..options
+    });
+    assert_eq!(node.storage.deferred_replays.len(), 1);
+    wait_until("every part is scrubbed", || node.storage.ledger.get_status().scrub_pass_total > 0);
+}

@@ -1,0 +1,82 @@
+//! J6 and J7: what a node concludes about the blocks between a part of its history and that part's target.
+
+use nuvale_execution::SnapshotId;
+use nuvale_types::{Epoch, Height};
+
+/// J6: bounds the restarts that a faulty peer can cause.
+const MAX_INSERTED_PARTS: usize = 8;
+
+/// The voters that lack the gap's first block, this node included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Refusals {
+    Few,
+    Quorum,
+    All,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    /// The part's last block, and the ledger's size after it.
+    pub last_block: (Epoch, Height),
+    pub size: u64,
+    /// The blocks after `last_block` up to this one are in signed losses.
+    pub last_lost_block: (Epoch, Height),
+    pub refusals: Refusals,
+    /// Of the whole log.
+    pub inserted_part_count: usize,
+}
+
+impl Gap {
+    /// J7: whether the copy is complete without the blocks up to `target`.
+    pub fn is_lost_until(&self, target: SnapshotId) -> bool {
+        (target.epoch, target.height) <= self.last_lost_block
+            || self.refusals >= Refusals::Quorum && target.size == self.size
+    }
+
+    /// J6: a slow transfer, or one whose only source is down, needs no search.
+    pub fn needs_search(&self) -> bool {
+        self.last_lost_block > self.last_block || self.refusals == Refusals::All
+    }
+
+    /// J6: a snapshot that leaves only lost blocks in the gap ends its search, so no limit applies to it.
+    pub fn accepts_snapshot(&self, id: SnapshotId) -> bool {
+        (id.epoch, id.height) > self.last_block
+            && (self.inserted_part_count < MAX_INSERTED_PARTS
+                || (id.epoch, id.height) == self.last_lost_block)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::Digest;
+
+    use super::*;
+
+    const GAP: Gap = Gap {
+        last_block: (Epoch(0), Height(10)),
+        size: 100,
+        last_lost_block: (Epoch(0), Height(20)),
+        refusals: Refusals::Few,
+        inserted_part_count: MAX_INSERTED_PARTS,
+    };
+
+    fn build_id(height: u64, size: u64) -> SnapshotId {
+        SnapshotId { epoch: Epoch(0), height: Height(height), size, digest: Digest::ZERO }
+    }
+
+    #[test]
+    fn a_peer_that_has_used_up_the_parts_does_not_end_the_search() {
+        assert!(GAP.needs_search());
+        let heights = (0..30).filter(|height| GAP.accepts_snapshot(build_id(*height, 200)));
+        assert_eq!(Vec::from_iter(heights), [20]);
+    }
+
+    #[test]
+    fn refusals_never_make_an_entry_count_as_lost() {
+        let refused = Gap { refusals: Refusals::All, ..GAP };
+        assert!(GAP.is_lost_until(build_id(20, 200)));
+        assert!(!refused.is_lost_until(build_id(21, 101)));
+        assert!(refused.is_lost_until(build_id(21, 100)));
+        assert!(!GAP.is_lost_until(build_id(21, 100)));
+    }
+}
