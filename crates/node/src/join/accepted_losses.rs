@@ -59,11 +59,12 @@ impl AcceptedLosses {
         epoch: Epoch,
         loss: AcceptedLoss,
     ) -> anyhow::Result<()> {
-        if !self.losses.lock().contains_key(&epoch) {
-            verify_loss(epochs, epoch, &loss)?;
-            self.losses.lock().insert(epoch, loss.clone());
-            replace_public_json_file(&get_received_file(&self.data_directory, epoch), &loss)?;
+        if self.losses.lock().contains_key(&epoch) {
+            return Ok(());
         }
+        verify_loss(epochs, epoch, &loss)?;
+        self.losses.lock().insert(epoch, loss.clone());
+        replace_public_json_file(&get_received_file(&self.data_directory, epoch), &loss)?;
         Ok(())
     }
 
