@@ -4,13 +4,13 @@
 //! offline verification. It also tells a node or client where the ledger is once the nodes of the genesis
 //! have moved or changed their keys.
 
-use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use nuvale_types::{Epoch, EpochChain, EpochProof};
+use nuvale_types::{Epoch, EpochChain, EpochProof, generate_random_bytes};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::json::parse_json;
@@ -19,9 +19,9 @@ use crate::{
     replace_public_json_file, resolve_symbolic_links,
 };
 
-/// How long a writer waits for another, which may be paused.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The random delay between two attempts to replace the file doubles from at most 1 ms.
+const MAX_REPLACE_ATTEMPTS: u32 = 12;
+const CANDIDATE_EXTENSION: &str = "candidate";
 
 /// `cluster.epochs.json` for `cluster.toml`.
 pub fn get_epoch_file(cluster_file: &Path) -> PathBuf {
@@ -63,13 +63,31 @@ pub fn extend_from_file(epochs: &mut EpochChain, path: &Path) -> Result<(), File
 }
 
 /// Adds to the file at `path` the proofs of `epochs` that it lacks. Fails if the two conflict.
+///
+/// It takes no lock, so a paused writer delays nobody. Each writer creates a candidate file, deletes the
+/// candidates with another number of proofs, reads the file again, and renames its candidate. Of two
+/// concurrent writers, one therefore loses its candidate or sees the other's result: the file never shrinks.
 pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileError> {
-    if merge_proofs(path, epochs)?.is_none() {
-        return Ok(());
+    let convert_error = |error: io::Error| FileError::new(path, error);
+    let target = &resolve_symbolic_links(path).map_err(convert_error)?;
+    for attempt_index in 0..MAX_REPLACE_ATTEMPTS {
+        let Some(proofs) = merge_proofs(path, epochs)? else { return Ok(()) };
+        let candidate = CandidateFile::create(target, &proofs)
+            .map_err(|error| FileError::new(path, error.cause))?;
+        remove_other_candidates(target, proofs.len()).map_err(convert_error)?;
+        if merge_proofs(path, epochs)?.is_none() {
+            return Ok(());
+        }
+        match candidate.rename_to(target) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => return result.map_err(convert_error),
+        }
+        let delay_us = u64::from_le_bytes(generate_random_bytes()) % (1000 << attempt_index);
+        std::thread::sleep(Duration::from_micros(delay_us));
     }
-    // Without it, a concurrent writer with fewer epochs could replace the file last.
-    let _lock = DirectoryLock::acquire(path);
-    merge_proofs(path, epochs)?.map_or(Ok(()), |proofs| replace_public_json_file(path, &proofs))
+    Err(convert_error(io::Error::other(format!(
+        "concurrent writers interrupted {MAX_REPLACE_ATTEMPTS} attempts to replace the file"
+    ))))
 }
 
 /// The new content of the file at `path`, or `None` if it has all of `epochs`.
@@ -85,32 +103,44 @@ fn merge_proofs(path: &Path, epochs: &EpochChain) -> Result<Option<Vec<Box<RawVa
     Ok(Some(proofs))
 }
 
-/// Locks a file's directory, because the file itself may be absent, and each update replaces it.
-struct DirectoryLock(File);
+/// `TARGET.PROOF_COUNT.RANDOM.candidate`: the next content of an epoch file. Dropping it deletes it.
+struct CandidateFile(PathBuf);
 
-impl DirectoryLock {
-    /// Returns `None` after `LOCK_TIMEOUT`, or if the file system has no such locks.
-    fn acquire(path: &Path) -> Option<Self> {
-        let path = resolve_symbolic_links(path).ok()?;
-        let directory = get_parent_directory(&path).and_then(File::open).ok()?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match directory.try_lock() {
-                Ok(()) => return Some(Self(directory)),
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                    std::thread::sleep(LOCK_POLL_INTERVAL);
-                }
-                Err(_) => return None,
-            }
-        }
+impl CandidateFile {
+    fn create(target: &Path, proofs: &[Box<RawValue>]) -> Result<Self, FileError> {
+        let (proof_count, id) = (proofs.len(), const_hex::encode(generate_random_bytes::<4>()));
+        let file =
+            Self(target.with_added_extension(format!("{proof_count}.{id}.{CANDIDATE_EXTENSION}")));
+        replace_public_json_file(&file.0, &proofs).map(|()| file)
+    }
+
+    fn rename_to(self, target: &Path) -> io::Result<()> {
+        fs::rename(&self.0, target)?;
+        File::open(get_parent_directory(target)?)?.sync_all()
     }
 }
 
-impl Drop for DirectoryLock {
-    /// Closing is not enough if a forked child shares the descriptor.
+impl Drop for CandidateFile {
     fn drop(&mut self) {
-        self.0.unlock().ok();
+        fs::remove_file(&self.0).ok();
     }
+}
+
+/// Keeps those with `proof_count` proofs, so that the many writers of one new epoch do not interrupt each other.
+fn remove_other_candidates(target: &Path, proof_count: usize) -> io::Result<()> {
+    for entry in fs::read_dir(get_parent_directory(target)?)? {
+        let path = entry?.path();
+        let prefix = path.with_extension("").with_extension("");
+        if path.extension() == Some(CANDIDATE_EXTENSION.as_ref())
+            && prefix.file_stem() == target.file_name()
+            && prefix.extension() != Some(proof_count.to_string().as_ref())
+            && let Err(error) = fs::remove_file(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            return Err(io::Error::new(error.kind(), format!("cannot delete {path:?}: {error}")));
+        }
+    }
+    Ok(())
 }
 
 fn read_genesis(cluster_file: &Path) -> Result<EpochChain, FileError> {

@@ -9,7 +9,20 @@ use crate::mock::MockCluster;
 
 #[tokio::test]
 async fn concurrent_writers_leave_the_newest_epoch_in_the_file() {
-    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    check_concurrent_writers(&tempfile::tempdir().unwrap()).await;
+}
+
+/// A node locks its data directory.
+#[tokio::test]
+async fn concurrent_writers_need_no_lock_on_the_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock = std::fs::File::open(directory.path()).unwrap();
+    lock.lock().unwrap();
+    check_concurrent_writers(&directory).await;
+}
+
+async fn check_concurrent_writers(directory: &tempfile::TempDir) {
+    let mock = MockCluster::start().await;
     let chains = [1000, 2000, 3000].map(|max_entry_bytes| {
         let (mut configuration, mut ledger) = (mock.genesis.clone(), mock.lock_ledger());
         configuration.limits.max_entry_bytes = max_entry_bytes;
@@ -30,5 +43,6 @@ async fn concurrent_writers_leave_the_newest_epoch_in_the_file() {
         let mut saved = EpochChain::new(mock.genesis.clone()).unwrap();
         extend_from_file(&mut saved, &path).unwrap();
         assert_eq!(saved.proofs().len(), chains.len(), "round {round_index}");
+        assert_eq!(directory.path().read_dir().unwrap().count(), round_index + 1);
     }
 }
