@@ -7,7 +7,12 @@ has grown, `read --node` and `list --node` exit 3 and accuse an honest node of h
 
 **Cause:** A file in that directory has a sequence number and a position, and no hash that ties it to a checkpoint.
 
-**Open.** A marker in the checkpoint file would not survive a write by 0.4.0. A leaf hash in the file's name, checked with an inclusion proof before
-the client reports a hidden entry, should work, and is untried.
+**Fix:** Every command removes the entries beyond the checkpoint that it has loaded, before it can save a higher one. Before, only pinned commands
+looked at them, and ignored them until the checkpoint had grown.
 
-**Test:** `test_a_restored_checkpoint_file_forgets_later_entries`, which is expected to fail.
+**What remains:** Version 0.4.0 removes none, and a checkpoint file that is copied from another client can cover them at once. A marker in the checkpoint file
+would not survive a write by 0.4.0. A leaf hash in the file's name would cover both, and is untried.
+
+**Cost:** Each command lists the directory.
+
+**Test:** `test_a_restored_checkpoint_file_forgets_later_entries`.

@@ -91,7 +91,10 @@ impl Session {
         let (key, epoch_in_file) = (options.load_key()?, epochs.current().epoch());
         let mut checkpoint_file =
             CheckpointFile::new(&options.get_checkpoint_path(), epochs.ledger_id())?;
-        let own_entries = options.node.map(|_| checkpoint_file.list_own_entries()).transpose()?;
+        let own_entries = match checkpoint_file.list_own_entries() {
+            Err(_) if options.node.is_none() => Vec::new(),
+            result => result?,
+        };
         let saved = checkpoint_file.load(&mut epochs)?;
         let (uncertified, saved_epoch) =
             (saved.iter().find(|it| it.certificate.is_none()), epochs.current().epoch());
@@ -108,12 +111,9 @@ impl Session {
         }
         let client = Client::new(cluster, key, client_options);
         record_certificates(&client, &saved)?;
-        // Other entries are from before the checkpoint file was deleted or restored.
         let size = client.get_highest_checkpoint().size;
-        for (stream, location) in own_entries.into_iter().flatten() {
-            if location.position.0 < size {
-                client.record_own_entry(stream, location);
-            }
+        for (stream, location) in checkpoint_file.remove_stale_entries(own_entries, size) {
+            client.record_own_entry(stream, location);
         }
         // With several checkpoints, the first save must run even if the client has learned nothing.
         let lowest = saved.iter().map(|it| it.checkpoint).min_by_key(|checkpoint| checkpoint.size);

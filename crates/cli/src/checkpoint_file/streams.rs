@@ -35,6 +35,26 @@ impl CheckpointFile {
         Ok(names.filter_map(|name| parse_file_name(name.to_str()?)).collect())
     }
 
+    /// Returns those of `entries` that the loaded checkpoint of `size` includes. The others are from before the
+    /// checkpoint file was deleted or restored, and the ledger may have lost them. Their files are removed
+    /// now, because any later checkpoint would seem to include them.
+    pub fn remove_stale_entries(
+        &self,
+        entries: Vec<(StreamKey, EntryLocation)>,
+        size: u64,
+    ) -> Vec<(StreamKey, EntryLocation)> {
+        let (included, stale): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|(_, location)| location.position.0 < size);
+        // A command that saves no checkpoint needs no writable directory.
+        for &(stream, location) in &stale {
+            fs::remove_file(self.get_entry_file(stream, location)).ok();
+        }
+        if !stale.is_empty() {
+            self.sync_own_entries().ok();
+        }
+        included
+    }
+
     /// A saved checkpoint must include the entry.
     pub fn save_own_entry(&self, stream: StreamKey, location: EntryLocation) -> anyhow::Result<()> {
         self.write_own_entry(stream, location, None)?;
