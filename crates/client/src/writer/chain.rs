@@ -28,6 +28,8 @@ pub struct AppendChain {
     /// Assigned with the turn.
     chain_id: Option<u64>,
     is_entry_limit_confirmed: bool,
+    /// Whether dropping the chain cancels a call of [`super::StreamWriter::append_when_ready`].
+    has_waiting_entry: bool,
     /// Why an entry was not queued. Every later one is rejected too.
     failure: Option<Error>,
 }
@@ -47,6 +49,7 @@ impl AppendChain {
             call_index,
             chain_id: None,
             is_entry_limit_confirmed: false,
+            has_waiting_entry: false,
             failure: None,
         }
     }
@@ -77,7 +80,9 @@ impl AppendChain {
     }
 
     pub(super) async fn append_single_entry(mut self, payload: Bytes) -> PendingAppend {
+        self.has_waiting_entry = true;
         let deadline = self.wait_for_admission(Some(payload.len()), true).await;
+        self.has_waiting_entry = false;
         self.queue_entry(payload, deadline, None)
     }
 
@@ -162,6 +167,9 @@ impl AppendChain {
 
 impl Drop for AppendChain {
     fn drop(&mut self) {
+        if self.has_waiting_entry {
+            self.inbox.record_cancellation(self.call_index);
+        }
         self.inbox.close_chain();
     }
 }

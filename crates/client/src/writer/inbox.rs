@@ -181,6 +181,14 @@ impl Inbox {
         state.start_call()
     }
 
+    /// With fixed sequence numbers, a later call that has started must not take the cancelled entry's number.
+    pub fn record_cancellation(&self, call_index: u64) {
+        let mut state = self.state.lock();
+        if state.call_count > call_index {
+            state.rejected_call_index = state.rejected_call_index.min(call_index);
+        }
+    }
+
     pub fn close_chain(&self) {
         let mut state = self.state.lock();
         state.open_chain_count -= 1;

@@ -140,3 +140,34 @@ async fn a_repeat_that_times_out_is_not_rejected() {
         assert!(matches!(result, Err(AppendError::Unknown(_))), "{result:?}");
     }
 }
+
+/// Expected to fail: each commit restarts the timeout of a call that waits for space.
+#[tokio::test]
+async fn known_issue_a_waiting_call_ends_within_its_timeout() {
+    let mock = MockCluster::start().await;
+    mock.set_all_behaviors(&Behavior::DelayReceipts(SHORT_TIMEOUT / 20));
+    let client =
+        mock.build_client_with(ClientOptions { timeout: SHORT_TIMEOUT, ..Default::default() });
+    let options = StreamOptions { max_queued_bytes: 1, ..Default::default() };
+    let mut outcome = "SETUP FAILED";
+    if let Ok(writer) = client.open_stream(STREAM.stream_id, options).await {
+        let append = async |payload| writer.append_when_ready(payload).await.await;
+        let calls = join_all(build_payloads("entry", 200).into_iter().map(append));
+        outcome = timeout(SHORT_TIMEOUT * 2, calls).await.map_or("XFAIL", |_| "XPASS");
+    }
+    let line = format!("{outcome} known_issue_a_waiting_call_ends_within_its_timeout\n");
+    // The test harness would capture the output of `eprintln!`.
+    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+}
+
+#[tokio::test]
+async fn a_cancelled_call_does_not_shift_later_sequence_numbers() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, Some(0), TEST_TIMEOUT).await;
+    let chain = writer.start_chain();
+    let mut cancelled = Box::pin(writer.append_when_ready("first".into()));
+    assert!(poll!(&mut cancelled).is_pending());
+    let second = writer.append("second".into());
+    drop((cancelled, chain));
+    assert!(matches!(second.await, Err(AppendError::Rejected(Rejection::EarlierEntryRejected))));
+}
