@@ -32,3 +32,6 @@ whose leaves need their page's checkpoint.
 **A remainder:** The next tester found that receipts 0, 5 and 6 of a list still failed: the first was carried over the gap, and the other two then
 confirmed it as a list. Only a confirmed list now continues over a gap. The cost is that a truncated list passes if a time range excludes the entry directly
 after its first receipt, because it has the bytes of that selection. `test_a_truncated_list_verifies_only_with_its_rest` has the case.
+
+**No fix is possible for the rest.** Callers parse every line as a receipt, and a receipt must verify alone. A list that is truncated after its first line is
+byte for byte that receipt, so any verifier gives both one verdict. `test_verify_tells_a_truncated_list_from_selected_receipts` is expected to fail for one line, and for a selection of two.

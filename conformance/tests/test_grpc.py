@@ -142,7 +142,19 @@ def test_a_submission_that_is_signed_again_with_a_new_key_commits_once(
         assert json.loads(receipt)["salt"] == hashlib.sha256(salt + U64(0)).hexdigest()[:32]
 
 
-def test_a_revoked_key_fails_its_calls_and_its_next_handshake(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "expected_code",
+    [
+        grpc.StatusCode.UNAVAILABLE,
+        pytest.param(
+            grpc.StatusCode.PERMISSION_DENIED,
+            marks=pytest.mark.xfail(reason="a refused handshake carries no status"),
+        ),
+    ],
+)
+def test_a_revoked_key_fails_its_calls_and_its_next_handshake(
+    tmp_path: Path, expected_code: grpc.StatusCode
+) -> None:
     def get_failure_code(channel: grpc.Channel) -> grpc.StatusCode:
         with pytest.raises(grpc.RpcError) as failure:
             services.LedgerStub(channel).Read(messages.ReadRequest(), timeout=TIMEOUT_S)
@@ -155,7 +167,7 @@ def test_a_revoked_key_fails_its_calls_and_its_next_handshake(tmp_path: Path) ->
             change_configuration(cli, "--revoke", "member:0")
             assert get_failure_code(channel) == grpc.StatusCode.PERMISSION_DENIED
         with connect_with_saved_certificates(tmp_path, address) as channel:
-            assert get_failure_code(channel) == grpc.StatusCode.UNAVAILABLE
+            assert get_failure_code(channel) == expected_code
 
 
 def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> None:

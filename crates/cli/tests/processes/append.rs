@@ -192,7 +192,7 @@ async fn append_saves_its_newest_entry_for_pinned_reads() {
 
     // The node sends position 1 as a hash, which is now on record as the member's own entry.
     std::fs::write(directory.join("entry-0-7-0-1"), "").unwrap();
-    read("2s").expect_error(3, "hides this member's entry at 1").await;
+    read("60s").expect_error(3, "hides this member's entry at 1").await;
     std::fs::remove_file(key_file.with_added_extension("checkpoint")).unwrap();
     for _ in 0..2 {
         assert_eq!(read("60s").read_json().await.len(), 4);

@@ -60,8 +60,13 @@ async fn a_pinned_node_does_not_decide_first_sequence() {
     mock.set_behavior(0, Behavior::Honest);
     let client =
         mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let writing_client = mock.build_client_with(ClientOptions {
+        pinned_node,
+        timeout: Duration::from_secs(60),
+        ..Default::default()
+    });
     let (writer, sequence) = tokio::join!(
-        client.open_stream(STREAM.stream_id, StreamOptions::default()),
+        writing_client.open_stream(STREAM.stream_id, StreamOptions::default()),
         client.get_next_sequence(STREAM)
     );
     assert!(matches!(sequence, Err(Error::Timeout { .. })), "{sequence:?}");

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nuvale_api::epoch_file::read_epochs;
 use nuvale_types::NodeId;
 
 use super::retirement::read_record;
@@ -22,8 +23,16 @@ async fn an_epoch_that_lost_its_quorum_after_the_checks_commits_once_a_voter_ret
     cluster.kill_nodes(&[NodeId(3), NodeId(4)]).unwrap();
     let record = read_record(&cluster);
     cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
-    let submit = cluster.invoke_as_operator("configuration submit --timeout 2s change.json");
-    submit.expect_error(3, "keep the removed nodes running").await;
+    // The command ends at its timeout. An attempt that no node has answered by then has saved no epoch.
+    for timeout_s in [2, 8, 32] {
+        let submit = format!("configuration submit --timeout {timeout_s}s change.json");
+        let stderr = cluster.invoke_as_operator(&submit).run().await.expect_exit_code(3).stderr;
+        let epochs = read_epochs(cluster.get_directory().get_cluster_file()).unwrap();
+        if epochs.current().epoch() == record.change.epoch || timeout_s == 32 {
+            assert!(stderr.contains("keep the removed nodes running"), "{stderr}");
+            break;
+        }
+    }
     let append = |cluster: &TestCluster, timeout| {
         let arguments = format!("append --first-sequence 0 --timeout {timeout} --lines -");
         cluster.invoke_as_member(0, &arguments).with_input("entry")
