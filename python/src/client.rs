@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 
 use crate::checkpoint::CheckpointTuple;
 use crate::cluster::Cluster;
-use crate::errors::{ConfigurationError, convert_error};
+use crate::errors::{convert_error, convert_file_error};
 use crate::executor::ProcessLocal;
 use crate::operation::Operation;
 use crate::reader::{Reader, ReceiptQuery, ReceiptReader};
@@ -40,8 +40,7 @@ impl Client {
             timeout: convert_timeout(timeout)?,
             known_checkpoint: known_checkpoint.map(|checkpoint| checkpoint.0),
         };
-        let key = read_key_file(key_file)
-            .map_err(|error| ConfigurationError::new_err(error.to_string()))?;
+        let key = read_key_file(key_file).map_err(convert_file_error)?;
         let client = nuvale_client::Client::new(cluster.inner.get()?.clone(), key, options);
         Ok(Self { client: ProcessLocal::new(client)? })
     }

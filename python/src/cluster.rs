@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::types::{PyBytes, PyString};
 
-use crate::errors::{ConfigurationError, VerificationError};
+use crate::errors::{VerificationError, convert_file_error};
 use crate::executor::ProcessLocal;
 use crate::receipt::Receipt;
 
@@ -25,8 +25,7 @@ pub struct Cluster {
 impl Cluster {
     #[new]
     fn new(cluster_file: PathBuf) -> PyResult<Self> {
-        let inner = nuvale_client::Cluster::open(cluster_file)
-            .map_err(|error| ConfigurationError::new_err(error.to_string()))?;
+        let inner = nuvale_client::Cluster::open(cluster_file).map_err(convert_file_error)?;
         Ok(Self { ledger_id: inner.ledger_id().to_string(), inner: ProcessLocal::new(inner)? })
     }
 
@@ -80,7 +79,7 @@ impl Cluster {
     ) -> PyResult<T> {
         let (cluster, pool) = (self.inner.get()?, self.inner.executor.get_thread_pool()?);
         py.detach(|| {
-            cluster.reload_epoch_file();
+            cluster.try_reload_epoch_file().map_err(convert_file_error)?;
             let mut epochs = EpochChain::clone(&cluster.get_epochs());
             let known_count = epochs.proofs().len();
             let result = pool.install(|| verify(&mut epochs));

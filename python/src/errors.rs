@@ -1,6 +1,7 @@
 //! Converts the SDK's errors to the exceptions of `nuvale.errors`.
 
-use nuvale_client::{AppendError, Error, Fork, Rejection, TrustedCheckpoint};
+use nuvale_client::{AppendError, Error, FileError, Fork, Rejection, TrustedCheckpoint};
+use pyo3::exceptions::PyOSError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
 use serde_json::json;
@@ -14,6 +15,14 @@ import_exception!(nuvale.errors, RefusedError);
 import_exception!(nuvale.errors, RejectedError);
 import_exception!(nuvale.errors, UnavailableError);
 import_exception!(nuvale.errors, VerificationError);
+
+/// A lack of descriptors or memory is no mistake in the configuration.
+pub fn convert_file_error(error: FileError) -> PyErr {
+    match error.is_resource_exhaustion() {
+        true => PyOSError::new_err(error.to_string()),
+        false => ConfigurationError::new_err(error.to_string()),
+    }
+}
 
 pub fn convert_error(error: Error) -> PyErr {
     let message = error.to_string();

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
 use nuvale_api::files::json::parse_json;
-use nuvale_api::files::{read_json_file, replace_json_file, resolve_symbolic_links};
+use nuvale_api::files::{FileError, read_json_file, replace_json_file, resolve_symbolic_links};
 use nuvale_client::TrustedCheckpoint;
 use nuvale_types::{Certificate, Checkpoint, Epoch, EpochChain, EpochProof, LedgerId};
 use serde::{Deserialize, Serialize};
@@ -168,7 +168,7 @@ impl CheckpointFile {
                 {
                     let record = match read_json_file(&path) {
                         Err(_) if !path.is_symlink() && !path.try_exists()? => continue 'listing,
-                        result => result.with_context(|| describe_damage(&path))?,
+                        result => result.map_err(describe_read_error)?,
                     };
                     records.insert(path, record);
                 }
@@ -310,7 +310,7 @@ impl CheckpointFile {
             return Ok(BTreeMap::new());
         }
         let records: BTreeMap<LedgerId, LedgerRecord> =
-            read_json_file(&self.path).with_context(|| describe_damage(&self.path))?;
+            read_json_file(&self.path).map_err(describe_read_error)?;
         for (ledger_id, record) in &records {
             let mut certificates = record.certificate.iter();
             let has_id = certificates.all(|certificate| certificate.header.ledger_id == *ledger_id);
@@ -318,6 +318,15 @@ impl CheckpointFile {
         }
         Ok(records)
     }
+}
+
+/// A lack of descriptors must not make the user delete an intact file.
+fn describe_read_error(error: FileError) -> anyhow::Error {
+    if error.is_resource_exhaustion() {
+        return error.into();
+    }
+    let description = describe_damage(&error.path);
+    anyhow::Error::new(error).context(description)
 }
 
 fn describe_damage(path: &Path) -> String {

@@ -1,5 +1,6 @@
 //! Maps errors to exit codes. An error without a class is a failed check or a rejection: code 1.
 
+use nuvale_api::files::{FileError, is_resource_exhaustion};
 use nuvale_client::{Error as ClientError, NodeError};
 use nuvale_types::VerifyError;
 
@@ -55,13 +56,24 @@ pub fn exit_without_handlers(exit_code: u8) -> ! {
 }
 
 fn get_exit_code(error: &anyhow::Error) -> u8 {
-    if error.is::<UsageError>() {
+    if has_exhausted_resource(error) {
+        3
+    } else if error.is::<UsageError>() {
         2
     } else if error.is::<UnavailableError>() {
         3
     } else {
         error.downcast_ref().map_or(1, get_client_exit_code)
     }
+}
+
+/// A lack of descriptors, threads or memory is no verdict on the input.
+fn has_exhausted_resource(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.downcast_ref().is_some_and(is_resource_exhaustion)
+            || cause.downcast_ref().is_some_and(FileError::is_resource_exhaustion)
+            || cause.downcast_ref().is_some_and(|UsageError(inner)| has_exhausted_resource(inner))
+    })
 }
 
 fn get_client_exit_code(error: &ClientError) -> u8 {

@@ -10,7 +10,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use nuvale_client::{has_thread_pool, run_on_new_thread};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use serde::Serialize;
@@ -31,8 +33,8 @@ pub fn is_stdout_closed() -> bool {
 pub async fn wait_until_stdout_closes() {
     // Without requested events, `poll` reports only an error or a hang-up.
     let wait_for_error = || poll(&mut [PollFd::new(&stdout(), PollFlags::empty())], None);
-    let result = tokio::task::spawn_blocking(move || retry_on_intr(wait_for_error)).await;
-    if !matches!(result, Ok(Ok(_))) {
+    let task = run_on_new_thread("stdout", move || retry_on_intr(wait_for_error));
+    if !matches!(OptionFuture::from(task.ok()).await, Some(Ok(Ok(_)))) {
         std::future::pending().await
     }
 }
@@ -72,8 +74,8 @@ pub fn print_in_parallel<T: Sync>(
         let mut buffer = Vec::new();
         format(items, &mut buffer).map(|()| buffer)
     };
-    if items.len() <= LINES_PER_JOB {
-        return print_bytes(&format_job(items)?);
+    if items.len() <= LINES_PER_JOB || !has_thread_pool() {
+        return items.chunks(LINES_PER_JOB).try_for_each(|items| print_bytes(&format_job(items)?));
     }
     rayon::in_place_scope_fifo(|scope| {
         let spawn_job = |items| {
@@ -108,7 +110,19 @@ fn start_progress(label: &'static str, template: &str) -> ProgressBar {
         .with_message(label)
         .with_finish(ProgressFinish::AndClear);
     if !counter.is_hidden() {
-        counter.enable_steady_tick(Duration::from_millis(200));
+        // `enable_steady_tick` panics without a thread. Each increment redraws the counter too.
+        let weak_counter = counter.downgrade();
+        let run_ticks = move || {
+            while weak_counter
+                .upgrade()
+                .filter(|it| !it.is_finished())
+                .map(|it| it.tick())
+                .is_some()
+            {
+                std::thread::sleep(Duration::from_millis(200));
+            }
+        };
+        std::thread::Builder::new().spawn(run_ticks).ok();
     }
     counter
 }

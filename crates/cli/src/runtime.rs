@@ -1,14 +1,23 @@
 //! The async runtime of short-lived subcommands.
 
+use anyhow::anyhow;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::exit::UnavailableError;
 
 /// These threads only serve connections. Bulk work runs on the main thread or on Rayon's.
 const WORKER_THREAD_COUNT: usize = 4;
 
 /// Runs `command` on the calling thread, which it may block, for example with a write to stdout.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let build_runtime = || {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(WORKER_THREAD_COUNT).enable_all().build()
+    };
+    // Tokio panics if it gets no thread, or no descriptor for its signal handling.
+    let runtime = std::panic::catch_unwind(build_runtime).map_err(|_| {
+        UnavailableError(anyhow!("the process is at its limit of threads or open files"))
+    })??;
     let outcome = runtime.block_on(command);
     // A blocking read of stdin cannot be cancelled.
     runtime.shutdown_background();

@@ -1,5 +1,6 @@
 //! What all clients of one ledger in one process share.
 
+use std::io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file, get_epoch_file, read_epochs};
-use nuvale_api::files::FileError;
+use nuvale_api::files::{FileError, FileErrorCause};
 use nuvale_flow::ClusterHealth;
 use nuvale_types::encoding::decode;
 use nuvale_types::{
@@ -18,13 +19,14 @@ use nuvale_types::{
     VerifyError,
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::oneshot;
 
 use crate::certificate_cache::CertificateCache;
+use crate::parallel::run_on_new_thread;
 use crate::quorum_rounds::QuorumRounds;
 
 /// How often a cluster in use checks whether its epoch file has changed.
 const EPOCH_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const THREAD_NAME: &str = "nuvale-epochs";
 
 /// The verified epochs, recently verified certificates and the health of each node. Cheap to clone.
 #[derive(Clone)]
@@ -44,6 +46,8 @@ struct EpochFile {
     next_poll_time: Mutex<Instant>,
     /// The inode, length and change time at the last read.
     loaded_version: Mutex<Option<(u64, u64, i64, i64)>>,
+    /// Their save has failed with a transient error. The next reload repeats it.
+    unsaved_epochs: Mutex<Option<EpochChain>>,
 }
 
 impl Cluster {
@@ -83,6 +87,7 @@ impl Cluster {
                 path,
                 next_poll_time: Mutex::new(Instant::now()),
                 loaded_version: Mutex::default(),
+                unsaved_epochs: Mutex::default(),
             }),
             quorum_rounds: QuorumRounds::default(),
             verification_error_count: AtomicU64::new(0),
@@ -136,6 +141,27 @@ impl Cluster {
         first_epoch: Epoch,
         encoded: &[Bytes],
     ) -> Result<Vec<Arc<EpochProof>>, VerifyError> {
+        let first_index = first_epoch.0 as usize;
+        if let Some(known) =
+            self.get_epochs().proofs().get(first_index..first_index + encoded.len())
+        {
+            return Ok(known.to_vec());
+        }
+        // In a task, because a caller that stops polling would keep the lock from all other clients.
+        let (cluster, copy) = (self.clone(), encoded.to_vec());
+        match tokio::spawn(async move { cluster.add_encoded_proofs(first_epoch, &copy).await })
+            .await
+        {
+            Ok(result) => result,
+            Err(_) => self.add_encoded_proofs(first_epoch, encoded).await,
+        }
+    }
+
+    async fn add_encoded_proofs(
+        &self,
+        first_epoch: Epoch,
+        encoded: &[Bytes],
+    ) -> Result<Vec<Arc<EpochProof>>, VerifyError> {
         let _turn = self.0.epoch_verification.lock().await;
         let mut epochs = EpochChain::clone(&self.get_epochs());
         let mut proofs = Vec::new();
@@ -153,7 +179,7 @@ impl Cluster {
                 cluster.save_epochs(&epochs);
                 cluster.adopt_epochs(epochs);
             };
-            match run_on_new_thread(save_and_adopt.clone()) {
+            match run_on_new_thread(THREAD_NAME, save_and_adopt.clone()) {
                 Ok(completion) => drop(completion.await),
                 Err(_) => save_and_adopt(),
             }
@@ -163,17 +189,32 @@ impl Cluster {
 
     /// Verifies and adopts the epochs that the epoch file has gained. Blocks on the disk.
     pub fn reload_epoch_file(&self) {
-        let Some(file) = &self.0.epoch_file else { return };
+        self.try_reload_epoch_file().ok();
+    }
+
+    /// Like [`Cluster::reload_epoch_file`], and fails if the process lacks a descriptor or memory for it.
+    pub fn try_reload_epoch_file(&self) -> Result<(), FileError> {
+        let Some(file) = &self.0.epoch_file else { return Ok(()) };
         let mut loaded_version = file.loaded_version.lock();
-        let Ok(metadata) = file.path.metadata() else { return };
+        let unsaved_epochs = file.unsaved_epochs.lock().take();
+        if let Some(epochs) = unsaved_epochs {
+            self.adopt_epochs(epochs);
+            self.update_epoch_file();
+        }
+        let Ok(metadata) = file.path.metadata() else { return Ok(()) };
         let version = (metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec());
         if loaded_version.replace(version) != Some(version) {
             let mut epochs = EpochChain::clone(&self.get_epochs());
             if let Err(error) = extend_from_file(&mut epochs, &file.path) {
                 tracing::warn!(%error, "cannot load the epoch proofs");
+                loaded_version.take_if(|_| is_transient(&error));
+                if error.is_resource_exhaustion() {
+                    return Err(error);
+                }
             }
             self.adopt_epochs(epochs);
         }
+        Ok(())
     }
 
     /// Reloads the epoch file in the background. Every attempt on a node calls it, because no node can
@@ -192,7 +233,7 @@ impl Cluster {
     /// Without a thread, it leaves the file to a later poll.
     pub(crate) fn start_epoch_file_reload(&self) -> impl Future<Output = ()> + use<> {
         let cluster = self.clone();
-        let completion = run_on_new_thread(move || cluster.reload_epoch_file());
+        let completion = run_on_new_thread(THREAD_NAME, move || cluster.reload_epoch_file());
         OptionFuture::from(completion.ok()).map(drop)
     }
 
@@ -203,9 +244,12 @@ impl Cluster {
 
     /// Any node supplies the proofs again, so a read-only directory must not stop appends.
     fn save_epochs(&self, epochs: &EpochChain) {
-        if let Some(EpochFile { path, .. }) = &self.0.epoch_file
+        if let Some(EpochFile { path, unsaved_epochs, .. }) = &self.0.epoch_file
             && let Err(error) = extend_epoch_file(path, epochs)
         {
+            if is_transient(&error) {
+                *unsaved_epochs.lock() = Some(epochs.clone());
+            }
             tracing::warn!(
                 %error,
                 "cannot save the epoch proofs; offline verification needs the output of `nuvale epochs`"
@@ -235,14 +279,29 @@ impl Cluster {
     }
 }
 
-/// If the process cannot start a thread, `spawn_blocking` panics or never runs its task.
-fn run_on_new_thread(
-    task: impl FnOnce() + Send + 'static,
-) -> std::io::Result<oneshot::Receiver<()>> {
-    let (sender, completion) = oneshot::channel();
-    std::thread::Builder::new().name("nuvale-epochs".into()).spawn(move || {
-        task();
-        sender.send(()).ok();
-    })?;
-    Ok(completion)
+/// Whether a repetition can succeed without a change of the file, its permissions or its mount.
+fn is_transient(error: &FileError) -> bool {
+    let FileErrorCause::Io(cause) = &error.cause else { return false };
+    let is_permanent =
+        matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem | ResourceBusy);
+    error.is_resource_exhaustion() || cause.raw_os_error().is_some() && !is_permanent
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_types::fixtures::build_configuration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_is_not_polled_does_not_block_epoch_verification() {
+        let cluster = Cluster::new(build_configuration(4, 1)).unwrap();
+        let encoded = [Bytes::from("malformed")];
+        let guard = cluster.0.epoch_verification.lock().await;
+        let mut unpolled = Box::pin(cluster.resolve_epoch_proofs(Epoch(0), &encoded));
+        assert!((&mut unpolled).now_or_never().is_none());
+        drop(guard);
+        let call = cluster.resolve_epoch_proofs(Epoch(0), &encoded);
+        assert!(tokio::time::timeout(Duration::from_secs(60), call).await.unwrap().is_err());
+    }
 }

@@ -77,12 +77,15 @@ pub use line_formatter::{
 };
 pub use line_reader::{LineError, LineReader};
 pub use member_reader::MemberReader;
+pub use nuvale_api::files::FileError;
 pub use nuvale_api::files::read_key_file;
 pub use nuvale_types::{
     self as types, BlockTime, Checkpoint, EpochChain, MemberId, NodeId, Position, Receipt,
     StreamId, StreamKey,
 };
 pub use own_entries::EntryLocation;
+#[doc(hidden)]
+pub use parallel::{has_thread_pool, run_on_new_thread};
 pub use proof_documents::ProofDocument;
 pub use proofs::InclusionProof;
 pub use read::{Leaf, Page, Reader};

@@ -53,6 +53,17 @@ impl FileError {
     pub(crate) fn new(path: &Path, cause: impl Into<FileErrorCause>) -> Self {
         Self { path: path.to_owned(), cause: cause.into() }
     }
+
+    /// See [`is_resource_exhaustion`].
+    pub fn is_resource_exhaustion(&self) -> bool {
+        matches!(&self.cause, FileErrorCause::Io(error) if is_resource_exhaustion(error))
+    }
+}
+
+/// Whether the process lacked a descriptor, a thread or memory. Such an error says nothing about a file.
+pub fn is_resource_exhaustion(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::EAGAIN))
 }
 
 #[derive(Serialize, Deserialize)]

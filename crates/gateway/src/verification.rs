@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use nuvale_client::{
     FileVerifier, InvalidLine, LineError, LineReader, Verdict, VerdictTally, read_document_group,
+    run_on_new_thread,
 };
 use nuvale_types::EpochChain;
 use serde::Serialize;
@@ -38,10 +39,13 @@ pub async fn verify_documents(
     let verify_text = async || {
         let (text, epochs) = (text.clone(), gateway.client.cluster().get_epochs());
         let reservation = reservation.clone();
-        let task = tokio::task::spawn_blocking(move || {
+        let task = run_on_new_thread("nuvale-verify", move || {
             let _reservation = reservation;
             build_report(&text, EpochChain::clone(&epochs))
         });
+        let task = task.map_err(|error| {
+            ErrorCode::Overloaded.with_message(format_args!("cannot start a thread: {error}"))
+        })?;
         let result = task.await.map_err(|error| ErrorCode::Internal.with_message(error))?;
         result.map_err(|error| ErrorCode::InvalidRequest.with_message(error))
     };

@@ -9,6 +9,7 @@ mod tally;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::Context;
 use futures::future::{Either, Ready, ready};
 use futures::{FutureExt, StreamExt};
 use nuvale_client::{AppendError, CommittedEntry, PendingAppend, StreamOptions, StreamWriter};
@@ -81,7 +82,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
     let runtime = Handle::current();
-    std::thread::spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)));
+    std::thread::Builder::new()
+        .spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)))
+        .context("cannot start the input thread; no entry was sent")?;
     print_outcomes(&mut session, queue, tally).await
 }
 
