@@ -1,11 +1,13 @@
-//! Tells one object that gives only server errors from an outage, for a start that waits for the archive.
+//! Tells one object that gives only server errors from an outage.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{Archive, ArchiveError, ArchiveFault};
+use super::sequential::BACKGROUND_PART_BYTES;
+use super::{Archive, ArchiveError, ArchiveFault, CHUNK_BYTES};
 use crate::file_id::FileId;
 
 /// An object counts as lost once it alone has failed for this many times the bucket's timeout.
@@ -26,12 +28,12 @@ impl FailureTracker {
         error: ArchiveError,
     ) -> ArchiveError {
         // A start can do without a segment or a snapshot, but not without a table file.
-        let is_isolated = error.fault == ArchiveFault::Unavailable
+        let is_isolated = error.fault.is_transient()
             && !matches!(file, FileId::Table { .. })
             && archive.can_read_other_segment(file, chunks.end - chunks.start).await;
         let mut start = self.first_isolated_failure_time.lock();
         *start = is_isolated.then(|| start.unwrap_or_else(Instant::now));
-        let max_duration = archive.bucket.timeout.saturating_mul(FAILURE_TIMEOUT_COUNT);
+        let max_duration = archive.get_max_failure_duration();
         if start.is_none_or(|start| start.elapsed() < max_duration) {
             return error;
         }
@@ -41,6 +43,33 @@ impl FailureTracker {
 }
 
 impl Archive {
+    /// Call it after a throttled background read of `file`. Some stores answer 503 for an object that
+    /// they have lost.
+    pub fn record_throttled_read(self: &Arc<Self>, file: FileId) {
+        let (archive, chunk_count) = (self.clone(), (BACKGROUND_PART_BYTES / CHUNK_BYTES) as u64);
+        let request = async move { Ok(archive.can_read_other_segment(file, chunk_count).await) };
+        if self.bucket.spawn_request(request).wait_for_result().unwrap_or(false) {
+            self.throttled_files.lock().entry(file).or_insert_with(Instant::now);
+        } else {
+            self.throttled_files.lock().remove(&file);
+        }
+    }
+
+    /// Returns `error`, as a server error if `file` alone has been throttled for long.
+    pub(super) fn classify_throttling(&self, file: FileId, error: ArchiveError) -> ArchiveError {
+        let duration = self.throttled_files.lock().get(&file).map(Instant::elapsed);
+        match error.fault {
+            ArchiveFault::Throttled if duration >= Some(self.get_max_failure_duration()) => {
+                ArchiveError { fault: ArchiveFault::Unavailable, ..error }
+            }
+            _ => error,
+        }
+    }
+
+    fn get_max_failure_duration(&self) -> Duration {
+        self.bucket.timeout.saturating_mul(FAILURE_TIMEOUT_COUNT)
+    }
+
     /// The read is as long as the failed one, because a proxy may cut off only long responses.
     async fn can_read_other_segment(&self, file: FileId, chunk_count: u64) -> bool {
         let last_index = self.get_files().get_segment_end().saturating_sub(1);

@@ -173,6 +173,8 @@ pub(crate) struct Archive {
     pub min_voter_size: AtomicU64,
     /// With the offset at which a read has failed.
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
+    /// With the time since which each verification of that file alone has been throttled.
+    pub throttled_files: Mutex<BTreeMap<FileId, Instant>>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
     /// Without `damaged_file_count`.
     pub status: Mutex<ArchiveStatus>,
@@ -192,6 +194,7 @@ impl Archive {
             unfinished_uploads: Mutex::default(),
             min_voter_size: AtomicU64::default(),
             damaged_files: Mutex::default(),
+            throttled_files: Mutex::default(),
             stored_damage_list: Mutex::default(),
             status: Mutex::default(),
         }

@@ -113,7 +113,7 @@ impl Archive {
                     Err(error) if max_duration == Duration::MAX => {
                         Err(tracker.classify_failure(&archive, (file, &chunks), error).await)
                     }
-                    result => result,
+                    result => result.map_err(|error| archive.classify_throttling(file, error)),
                 }
             };
             retry_request(max_duration, fetch_chunks, |error| archive.report_retry(error)).await

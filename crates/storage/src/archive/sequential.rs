@@ -14,7 +14,7 @@ use crate::file_id::FileId;
 /// One connection to a cloud store transfers about 100 MB/s.
 const MAX_PENDING_REQUESTS: usize = 16;
 const BACKGROUND_PENDING_REQUESTS: usize = 4;
-const BACKGROUND_PART_BYTES: usize = 4 << 20;
+pub(super) const BACKGROUND_PART_BYTES: usize = 4 << 20;
 
 impl Archive {
     /// For a thread whose rate is limited. It reads a directory's device, and not its page cache.

@@ -28,13 +28,20 @@ pub(in crate::ledger) fn verify_archived_file(
         let offset = damaged_offset.take().unwrap_or(verified_bytes);
         match read_with_retries(&mut reader, offset, stop) {
             Ok(_) if offset != verified_bytes => {}
-            Ok(bytes) if bytes.is_empty() => return Ok(None),
+            Ok(bytes) if bytes.is_empty() => {
+                archive.throttled_files.lock().remove(&file);
+                return Ok(None);
+            }
             Ok(bytes) => {
                 verified_bytes += bytes.len() as u64;
                 limit_rate(bytes.len())?;
             }
             Err(error) if error.fault.is_damage() => return Ok(Some(error.fault)),
-            Err(error) if error.fault == ArchiveFault::Throttled => return Err(error.into()),
+            Err(error) if error.fault == ArchiveFault::Throttled => {
+                stop.sleep(Duration::ZERO)?;
+                archive.record_throttled_read(file);
+                return Err(error.into());
+            }
             Err(error) => {
                 stop.sleep(Duration::ZERO)?;
                 archive.check_marker()?;

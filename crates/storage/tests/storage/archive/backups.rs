@@ -108,7 +108,8 @@ fn a_restored_backup_replaces_no_object_whose_tags_are_lost() {
 #[test]
 fn a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors() {
     let intact = Tiers::with_history();
-    for is_isolated in [true, false] {
+    let messages = ["500 Internal Server Error", "503 Service Unavailable"];
+    for (message, is_isolated) in messages.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let tiers = Tiers { root: copy_directory(intact.root.path()), store: FaultyStore::new() };
         fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
         // An outage of all segments ends after this many attempts, whose delays exceed six timeouts.
@@ -119,7 +120,7 @@ fn a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors()
                 false if is_isolated || !path.ends_with(".segment") => false,
                 false => (1..8).contains(&remaining_attempts.start),
             };
-            if is_failing { Response::Error("500 Internal Server Error") } else { Response::Normal }
+            if is_failing { Response::Error(message) } else { Response::Normal }
         });
         let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_millis(400)));
         assert_eq!(node.storage.has_lost_records, is_isolated);

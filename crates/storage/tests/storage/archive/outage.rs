@@ -164,3 +164,22 @@ fn a_placeholder_in_the_history_has_the_scrubber_of_the_history() {
     assert_eq!(node.storage.deferred_replays.len(), 1);
     wait_until("every part is scrubbed", || node.storage.ledger.get_status().scrub_pass_total > 0);
 }
+
+#[test]
+fn an_object_that_alone_gives_only_status_503_holds_up_no_eviction() {
+    let (tiers, history) = (Tiers::new(), History::with_blocks(600));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    // The second upload replaces the faulty object.
+    let mut upload_count = 0;
+    tiers.store.set_hook(move |request, path| {
+        upload_count += u32::from(request == Request::Write && path.ends_with(SEGMENT));
+        match request != Request::Write && path.ends_with(SEGMENT) && upload_count == 1 {
+            true => Response::Error("503 Service Unavailable"),
+            false => Response::Normal,
+        }
+    });
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(1)));
+    tiers.wait_until_evicted(&[SEGMENT, "log/0000000002.segment"]);
+    drop(node);
+    history.assert_matches(&tiers.open(build_options()).storage.ledger);
+}
