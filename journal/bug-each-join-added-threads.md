@@ -11,7 +11,9 @@ serve the whole history, and all parts share the caches of pages and headers.
 
 **Cost.** A long repair in one part of the history delays those in the others. The history's parts are scrubbed in turn, so `scrub_bytes_per_second` applies to all of them together.
 
-**What remains.** With an archive, each part still has its own archiver, archive scrubber, lister and runtime, because each has its own manifest, prefix and client. Each part
-also keeps its snapshot, and up to 256 pages per table that it has written since the start.
+**With an archive,** each part at first kept its own archiver, archive scrubber, lister and runtime, which are at least 8 threads. The history now has one of each of the first three, and
+the process has one runtime. The history's parts take turns, so the archive's rates apply to all of them together, and a part whose whole prefix is lost holds up the scrubbing of the others.
 
-**Tests.** `test_thread_count_does_not_grow_with_joins`, and the expected failure `test_archive_thread_count_does_not_grow_with_joins`.
+**What remains.** Each part keeps its snapshot, and up to 256 pages per table that it has written since the start.
+
+**Tests.** `test_thread_count_does_not_grow_with_joins`, `test_archive_thread_count_does_not_grow_with_joins`.

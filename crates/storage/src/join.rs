@@ -29,7 +29,7 @@ use crate::layout::LogPart;
 use crate::ledger::History;
 use crate::recovery::Recovery;
 use crate::store::{ReplayedStore, Store, StoreRole};
-use crate::{StorageError, StorageOptions, file};
+use crate::{LedgerWriter, StorageError, StorageOptions, file};
 
 /// The history gets one part in this many of the archive's `max_local_bytes`.
 const HISTORY_SHARE_DIVISOR: u64 = 4;
@@ -88,6 +88,8 @@ pub(crate) fn open_stores(
         });
         part = next_part;
     }
+    let ledger_writers = writers.iter_mut().map(|writer| &mut writer.store.ledger_writer);
+    LedgerWriter::start_archive_threads(&mut Vec::from_iter(ledger_writers))?;
     let store = last_store.start_threads(lock, history, StoreRole::Current, on_durable)?;
     Ok((store, writers, deferred.into_iter().flatten().collect()))
 }
@@ -163,8 +165,8 @@ fn remove_joined_part(data_directory: &Path, part: LogPart) -> Result<(), Storag
     list_snapshot_paths(data_directory, part).iter().try_for_each(|path| file::remove_file(path))
 }
 
-/// Extends one part of the history. Dropping it stops that part's archiver, and dropping the last one
-/// stops the history's scrubber and repairer.
+/// Extends one part of the history. Dropping the last one stops the history's archiver, scrubbers
+/// and repairer.
 pub struct HistoryWriter {
     store: Store,
     part: LogPart,

@@ -16,3 +16,20 @@ def test_thread_count_does_not_grow_with_joins(stopped_cluster):
     for _ in range(JOIN_COUNT):
         join_and_restart(cluster)
         wait_until(lambda: count_threads(cluster, PREFIXES) == expected, f"{expected} threads")
+
+
+def test_archive_thread_count_does_not_grow_with_joins(stopped_cluster, tmp_path):
+    cluster = stopped_cluster
+    # Nothing is written to an empty directory, so file operations take few threads.
+    (tmp_path / "archive").mkdir()
+    url = (tmp_path / "archive").as_uri()
+    settings = f'{JOIN_SETTINGS}[archive]\nurl = "{url}"\nmax_local_bytes = 100_000_000\n'
+    (cluster.directory / f"nodes/{NODE_ID}/node.toml").write_text(settings)
+    cluster.start_all_nodes()
+    # The current part and the whole history each have one of these.
+    names, expected = ("archiver", "archive-scrub", "archive-list"), 6
+    for _ in range(JOIN_COUNT):
+        join_and_restart(cluster)
+        wait_until(lambda: count_threads(cluster, names) == expected, f"{expected} threads")
+    # A runtime has at least 5 threads, and all parts share one.
+    assert count_threads(cluster, "archive-io") < 5 * (JOIN_COUNT + 1)

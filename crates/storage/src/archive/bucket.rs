@@ -5,7 +5,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -52,9 +52,23 @@ pub(crate) struct Bucket {
     pub timeout: Duration,
     /// Built on first use, so that reading local files needs no credentials.
     store: OnceLock<Result<Stores, String>>,
+    runtime: Arc<LazyRuntime>,
+}
+
+#[derive(Default)]
+struct LazyRuntime {
     runtime: OnceLock<Runtime>,
     /// Held while `runtime` is built.
-    runtime_lock: Mutex<()>,
+    build_lock: Mutex<()>,
+}
+
+/// Each part of a joined log has a bucket. They share one runtime, which ends with the last of them.
+fn get_shared_runtime() -> Arc<LazyRuntime> {
+    static SHARED_RUNTIME: Mutex<Weak<LazyRuntime>> = Mutex::new(Weak::new());
+    let mut shared = SHARED_RUNTIME.lock();
+    let runtime = shared.upgrade().unwrap_or_default();
+    *shared = Arc::downgrade(&runtime);
+    runtime
 }
 
 impl Bucket {
@@ -69,15 +83,10 @@ impl Bucket {
             url: "URL".into(),
             detail: "expected s3://bucket/prefix or file:///directory, without credentials".into(),
         })?;
+        // An injected store may block the runtime's threads.
+        let runtime = if store.is_some() { Arc::default() } else { get_shared_runtime() };
         let store = store.map_or_else(OnceLock::new, |store| Ok((store, None)).into());
-        Ok(Arc::new(Self {
-            url,
-            prefix,
-            timeout,
-            store,
-            runtime: OnceLock::new(),
-            runtime_lock: Mutex::default(),
-        }))
+        Ok(Arc::new(Self { url, prefix, timeout, store, runtime }))
     }
 
     pub fn get_url(&self, name: &str) -> String {
@@ -126,15 +135,16 @@ impl Bucket {
 
     /// Fails if the process lacks threads or descriptors. The next call tries again.
     pub fn get_runtime(&self) -> Result<&Runtime, ArchiveError> {
-        let _guard = self.runtime_lock.lock();
-        if let Some(runtime) = self.runtime.get() {
+        let LazyRuntime { runtime: cell, build_lock } = &*self.runtime;
+        let _guard = build_lock.lock();
+        if let Some(runtime) = cell.get() {
             return Ok(runtime);
         }
         let runtime = build_runtime().map_err(|error| {
             let detail = format!("cannot start the archive's threads: {error}");
             self.build_error(ArchiveFault::Unavailable, "", detail)
         })?;
-        Ok(self.runtime.get_or_init(|| runtime))
+        Ok(cell.get_or_init(|| runtime))
     }
 
     pub fn spawn_request<T: Send + 'static>(
@@ -342,7 +352,7 @@ pub(super) async fn retry_request<T, Request: Future<Output = Result<T, ArchiveE
     }
 }
 
-impl Drop for Bucket {
+impl Drop for LazyRuntime {
     /// A plain drop of the runtime panics within an async task.
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {

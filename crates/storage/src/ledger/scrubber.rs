@@ -33,9 +33,8 @@ fn compute_progress(pacer: &Pacer, total_bytes: u64) -> f64 {
     (pacer.total_bytes as f64 / total_bytes as f64).min(1.0)
 }
 
-/// For the archive of `ledger`, and the local files of `local_stores`.
+/// For the local files of `local_stores`.
 pub(super) fn start_scrubbers(
-    ledger: &Ledger,
     local_stores: Vec<Arc<Ledger>>,
     options: &StorageOptions,
 ) -> Result<Vec<Worker<Infallible>>, StorageError> {
@@ -49,30 +48,39 @@ pub(super) fn start_scrubbers(
             {}
         })?);
     }
+    Ok(workers)
+}
+
+/// Each thread serves all `archives`, of which there is at least one.
+pub(super) fn start_archive_scrubbers(
+    archives: Vec<Arc<Archive>>,
+    options: &StorageOptions,
+) -> Result<Vec<Worker<Infallible>>, StorageError> {
+    let (rate, pause, mut workers) = (options.scrub_bytes_per_second, options.scrub_pause, vec![]);
+    if let Some(options) = &options.archive {
+        workers.push(start_archive_listing(archives.clone(), options.min_listing_pause)?);
+    }
     let rate = options.archive.as_ref().and_then(|archive| archive.scrub_bytes_per_second).or(rate);
-    if let Some(archive) = ledger.tiers().archive.clone().filter(|_| rate != Some(0)) {
+    if rate != Some(0) {
         workers.push(Worker::spawn("archive-scrub", crossbeam_channel::bounded(0), move |stop| {
             let stop = StopSignal(stop);
-            while scrub_archive(&archive, rate, pause, &stop).is_ok() {}
+            while scrub_archive(&archives, rate, pause, &stop).is_ok() {}
         })?);
-    }
-    if let Some((archive, options)) = ledger.tiers().archive.clone().zip(options.archive.as_ref()) {
-        workers.push(start_archive_listing(archive, options.min_listing_pause)?);
     }
     Ok(workers)
 }
 
 /// Runs whatever the scrubber's rate is.
 fn start_archive_listing(
-    archive: Arc<Archive>,
+    archives: Vec<Arc<Archive>>,
     min_pause: Duration,
 ) -> Result<Worker<Infallible>, StorageError> {
     Worker::spawn("archive-list", crossbeam_channel::bounded(0), move |stop| {
         let (stop, mut pause) = (StopSignal(stop), min_pause);
         while stop.sleep(pause).is_ok() {
             let start = Instant::now();
-            if let Err(error) = archive.queue_missing_files(|| stop.sleep(Duration::ZERO).is_err())
-            {
+            let is_stopped = || stop.sleep(Duration::ZERO).is_err();
+            for error in archives.iter().filter_map(|it| it.queue_missing_files(is_stopped).err()) {
                 tracing::warn!(%error, "cannot list the archive");
             }
             pause = min_pause.max(LISTING_PAUSE_FACTOR * start.elapsed());
@@ -82,19 +90,24 @@ fn start_archive_listing(
 
 /// Runs one pass. Reading a damaged file queues it for the archiver to restore.
 fn scrub_archive(
-    archive: &Arc<Archive>,
+    archives: &[Arc<Archive>],
     bytes_per_second: Option<u64>,
     pause: Duration,
     stop: &StopSignal,
 ) -> Result<(), Interruption> {
-    let (files, total_bytes) = (archive.get_files(), archive.get_status().archived_bytes);
+    let total_bytes = archives.iter().map(|archive| archive.get_status().archived_bytes).sum();
     let rate = bytes_per_second.unwrap_or(compute_default_rate(total_bytes, ARCHIVE_PASS_DAYS));
     let mut pacer = Pacer::new(rate, Instant::now());
     let mut limit_rate = |byte_count| {
-        archive.status.lock().scrub_progress = compute_progress(&pacer, total_bytes);
+        let progress = compute_progress(&pacer, total_bytes);
+        archives.iter().for_each(|archive| archive.status.lock().scrub_progress = progress);
         pacer.limit_rate(byte_count, stop)
     };
-    for file in files.iter_files_from_random() {
+    let rotated = archives.iter().cycle().skip(rand::random_range(0..archives.len()));
+    let files = rotated.take(archives.len()).flat_map(|archive| {
+        archive.get_files().iter_files_from_random().map(move |file| (archive, file))
+    });
+    for (archive, file) in files {
         // Every object of an unmounted directory would be queued as missing.
         let has_fault =
             |status: crate::ArchiveStatus| status.is_failing || status.damaged_file_count > 0;
@@ -110,9 +123,9 @@ fn scrub_archive(
         }
         stop.sleep(Duration::ZERO)?;
     }
-    let mut status = archive.status.lock();
-    (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
-    drop(status);
+    for mut status in archives.iter().map(|archive| archive.status.lock()) {
+        (status.scrub_pass_total, status.scrub_progress) = (status.scrub_pass_total + 1, 1.0);
+    }
     stop.sleep(pause)
 }
 

@@ -11,9 +11,9 @@ use nuvale_types::{Epoch, Height};
 use parking_lot::Mutex;
 
 use super::Ledger;
-use super::archiver::{Archiver, start_archive_identifier};
+use super::archiver::{ArchivedPart, start_archiver};
 use super::repairer::start_repairer;
-use super::scrubber::start_scrubbers;
+use super::scrubber::{start_archive_scrubbers, start_scrubbers};
 use super::splitter::start_splitter;
 use super::time_index::start_time_indexer;
 use crate::archive::ArchiveWriter;
@@ -45,8 +45,10 @@ pub struct LedgerWriter {
     _repairer: Option<Worker<Infallible>>,
     _splitter: Option<Worker<Infallible>>,
     _time_indexer: Option<Worker<Infallible>>,
-    archiver: Option<Worker<Infallible>>,
-    _archive_identifier: Option<Worker<Infallible>>,
+    is_archiving: bool,
+    /// Set until [`LedgerWriter::start_archive_threads`].
+    archived_part: Option<ArchivedPart>,
+    archive_workers: Vec<Worker<Infallible>>,
 }
 
 impl LedgerWriter {
@@ -76,16 +78,15 @@ impl LedgerWriter {
             StoreRole::EarlierHistory => Vec::new(),
         };
         let mut writer = Self {
-            _scrubbers: start_scrubbers(&ledger, checked_stores.clone(), options)?,
-            _archive_identifier: (ledger.tiers().archive.clone())
-                .filter(|_| archive_writer.is_none())
-                .map(|archive| {
-                    start_archive_identifier(archive, &ledger.space().directory, options)
-                })
-                .transpose()?,
-            archiver: archive_writer
-                .map(|writer| Archiver::start(ledger.clone(), writer, options))
-                .transpose()?,
+            _scrubbers: start_scrubbers(checked_stores.clone(), options)?,
+            is_archiving: archive_writer.is_some(),
+            archived_part: ledger.tiers().archive.clone().map(|archive| ArchivedPart {
+                ledger: ledger.clone(),
+                archive,
+                writer: archive_writer,
+                options: options.clone(),
+            }),
+            archive_workers: Vec::new(),
             _repairer: (!checked_stores.is_empty())
                 .then(|| start_repairer(checked_stores))
                 .transpose()?,
@@ -103,8 +104,21 @@ impl LedgerWriter {
             flusher,
             flusher_error,
         };
+        if role == StoreRole::Current {
+            Self::start_archive_threads(&mut [&mut writer])?;
+        }
         writer.request_flush(false);
         Ok(writer)
+    }
+
+    /// Starts one set of threads for the archives of all `writers`. Dropping the last writer stops them.
+    pub(crate) fn start_archive_threads(writers: &mut [&mut Self]) -> Result<(), StorageError> {
+        let parts = Vec::from_iter(writers.iter_mut().filter_map(|it| it.archived_part.take()));
+        let Some((owner, first)) = writers.last_mut().zip(parts.first()) else { return Ok(()) };
+        let archives = parts.iter().map(|part| part.archive.clone()).collect();
+        owner.archive_workers = start_archive_scrubbers(archives, &first.options)?;
+        owner.archive_workers.push(start_archiver(parts)?);
+        Ok(())
     }
 
     /// Makes `commit` readable, without I/O. Its blocks must have been appended or recovered, and
@@ -186,7 +200,7 @@ impl LedgerWriter {
 
     /// Whether a new snapshot would let the archiver take another segment.
     fn can_release_segment(&self) -> bool {
-        self.archiver.is_some()
+        self.is_archiving
             && self.ledger.index.read().committed_end.segment > self.replay_segment
             && self.ledger.log.catalog.lock().is_after_segment(self.replay_segment)
     }

@@ -4,12 +4,12 @@
 //! between any two steps only repeats one of them.
 
 mod evict;
+mod part;
 mod restore;
 mod unlinked;
 mod verify;
 
 use std::convert::Infallible;
-use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,15 +17,16 @@ use std::time::{Duration, Instant};
 use nuvale_types::Epoch;
 
 use self::evict::Evictor;
+pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
+use crate::StorageError;
 use crate::archive::{Archive, ArchiveWriter};
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotBounds};
 use crate::worker::{Worker, lower_thread_priority};
-use crate::{StorageError, StorageOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_ID_INTERVAL: Duration = Duration::from_secs(10);
@@ -67,6 +68,8 @@ pub(super) struct Archiver {
     pending_snapshot: Option<(FileId, Snapshot)>,
     /// The restoration continues after this file, so that none holds up the others.
     last_checked_file: Option<FileId>,
+    /// The start of the pause before the next round, and the replay segment whose change ends it early.
+    pause: Option<(Instant, Option<u32>)>,
 }
 
 impl Drop for Archiver {
@@ -76,31 +79,59 @@ impl Drop for Archiver {
     }
 }
 
+/// Starts one thread for all `parts`, of which all or none have a writer.
+pub(super) fn start_archiver(parts: Vec<ArchivedPart>) -> Result<Worker<Infallible>, StorageError> {
+    if parts.iter().all(|part| part.writer.is_none()) {
+        return start_archive_identifier(parts);
+    }
+    Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
+        lower_thread_priority();
+        let stop = StopSignal(stop);
+        let mut archivers = Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &stop)));
+        while run_due_rounds(&mut archivers, &stop).is_ok() {}
+    })
+}
+
+/// Sleeps if no round is due. Fails only with [`Interruption::Stopped`].
+fn run_due_rounds(
+    archivers: &mut [(Archiver, Evictor)],
+    stop: &StopSignal,
+) -> Result<(), Interruption> {
+    let mut pause = POLL_INTERVAL;
+    for (archiver, evictor) in archivers.iter_mut().filter(|(it, _)| it.is_round_due()) {
+        archiver.run_and_report_round(evictor)?;
+        pause = Duration::ZERO;
+    }
+    stop.sleep(pause)
+}
+
 /// Takes the place of the archiver on a node that only reads its archive.
-pub(super) fn start_archive_identifier(
-    archive: Arc<Archive>,
-    data_directory: &Path,
-    options: &StorageOptions,
-) -> Result<Worker<Infallible>, StorageError> {
-    // An export needs no status, and its stop must not wait for a request.
-    let mut status_writer = match options.refuses_lost_records {
-        true => None,
-        false => ArchiveWriter::open_for_status(data_directory, &archive)?,
-    };
+fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallible>, StorageError> {
+    let mut archives = Vec::new();
+    for ArchivedPart { ledger, archive, options, .. } in parts {
+        // An export needs no status, and its stop must not wait for a request.
+        let status_writer = match options.refuses_lost_records {
+            true => None,
+            false => ArchiveWriter::open_for_status(&ledger.space().directory, &archive)?,
+        };
+        archives.push((archive, status_writer));
+    }
     Worker::spawn("archive-id", crossbeam_channel::bounded(0), move |stop| {
-        status_writer.iter_mut().for_each(|writer| writer.stop = stop.clone());
+        archives.iter_mut().flat_map(|it| &mut it.1).for_each(|writer| writer.stop = stop.clone());
         let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
         while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
-            if let Err(error) = archive.refresh_archive_id() {
-                tracing::warn!(%error, "cannot identify the archive");
-            }
-            if let Some(Err(error)) =
-                status_writer.as_mut().map(ArchiveWriter::update_outage_status)
-            {
-                tracing::warn!(%error, "cannot save the archive's status");
-            }
-            if let Err(Interruption::Failed(error)) = unlist_intact_files(&archive, &stop) {
-                tracing::warn!(%error, "cannot check the damaged objects again");
+            for (archive, status_writer) in &mut archives {
+                if let Err(error) = archive.refresh_archive_id() {
+                    tracing::warn!(%error, "cannot identify the archive");
+                }
+                if let Some(Err(error)) =
+                    status_writer.as_mut().map(ArchiveWriter::update_outage_status)
+                {
+                    tracing::warn!(%error, "cannot save the archive's status");
+                }
+                if let Err(Interruption::Failed(error)) = unlist_intact_files(archive, &stop) {
+                    tracing::warn!(%error, "cannot check the damaged objects again");
+                }
             }
         }
     })
@@ -121,44 +152,46 @@ fn unlist_intact_files(archive: &Arc<Archive>, stop: &StopSignal) -> Result<(), 
 }
 
 impl Archiver {
-    pub fn start(
-        ledger: Arc<Ledger>,
-        mut writer: ArchiveWriter,
-        options: &StorageOptions,
-    ) -> Result<Worker<Infallible>, StorageError> {
+    fn new(part: ArchivedPart, stop: &StopSignal) -> (Self, Evictor) {
+        let ArchivedPart { ledger, archive, writer, options } = part;
         let segment_bytes = options.segment_bytes.into();
-        let options = options.archive.clone().expect("an archive writer has options");
+        let (mut writer, options) = writer.zip(options.archive).expect("archiving is on");
         let rate_limit =
             RateLimit { max_bytes_per_second: options.max_bytes_per_second, segment_bytes };
         let next_bounds = ledger.snapshot_bounds.lock().clone();
-        Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
-            lower_thread_priority();
-            writer.stop = stop.clone();
-            let (archive, stop) = (writer.archive.clone(), StopSignal(stop));
-            let mut evictor = Evictor::new(archive.clone(), stop.clone(), &options, rate_limit);
-            let mut archiver = Self {
-                ledger,
-                archive,
-                writer,
-                stop,
-                pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
-                rate_limit,
-                retry_interval: options.retry_interval,
-                final_bounds: None,
-                next_bounds,
-                pending_snapshot: None,
-                last_checked_file: None,
-            };
-            // This replaces a damaged copy of the manifest.
-            if let Err(error) = archiver.writer.update_manifest(|_| {}) {
-                tracing::error!(%error, "cannot write the archive's manifest");
-            }
-            while archiver.run_round_and_wait(&mut evictor).is_ok() {}
+        writer.stop = stop.0.clone();
+        let evictor = Evictor::new(archive.clone(), stop.clone(), &options, rate_limit);
+        let mut archiver = Self {
+            ledger,
+            archive,
+            writer,
+            stop: stop.clone(),
+            pacer: Pacer::new(options.max_bytes_per_second, Instant::now()),
+            rate_limit,
+            retry_interval: options.retry_interval,
+            final_bounds: None,
+            next_bounds,
+            pending_snapshot: None,
+            last_checked_file: None,
+            pause: None,
+        };
+        // This replaces a damaged copy of the manifest.
+        if let Err(error) = archiver.writer.update_manifest(|_| {}) {
+            tracing::error!(%error, "cannot write the archive's manifest");
+        }
+        (archiver, evictor)
+    }
+
+    fn is_round_due(&self) -> bool {
+        self.pause.is_none_or(|(start, replay_segment)| {
+            start.elapsed() >= self.retry_interval
+                || replay_segment
+                    .is_some_and(|it| it != self.ledger.snapshot_bounds.lock().replay_segment)
         })
     }
 
     /// Fails only with [`Interruption::Stopped`].
-    fn run_round_and_wait(&mut self, evictor: &mut Evictor) -> Result<(), Interruption> {
+    fn run_and_report_round(&mut self, evictor: &mut Evictor) -> Result<(), Interruption> {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
         let result = self.run_round(&bounds, evictor);
         self.stop.sleep(Duration::ZERO)?;
@@ -166,21 +199,15 @@ impl Archiver {
             tracing::warn!(%error, "cannot save the archive's status");
         }
         self.archive.status.lock().is_failing = result.is_err();
-        match result {
-            Ok(true) => return Ok(()),
-            Ok(false) => {}
+        self.pause = match result {
+            Ok(true) => None,
+            Ok(false) => Some((Instant::now(), Some(bounds.replay_segment))),
             Err(Interruption::Stopped) => return Err(Interruption::Stopped),
             Err(Interruption::Failed(error)) => {
                 tracing::error!(%error, "archiving failed: the files stay local until a retry");
-                return self.stop.sleep(self.retry_interval);
+                Some((Instant::now(), None))
             }
-        }
-        let start = Instant::now();
-        while self.ledger.snapshot_bounds.lock().replay_segment == bounds.replay_segment
-            && start.elapsed() < self.retry_interval
-        {
-            self.stop.sleep(POLL_INTERVAL)?;
-        }
+        };
         Ok(())
     }
 
