@@ -19,5 +19,14 @@ The marker alone would not show that, because a proxy can fail only long respons
 **Open.** The object itself is not restored. Its bytes depend on the offsets, discarded blocks and padding of the old log, which only the lost
 index describes, and other bytes under its name would break the backups that refer to its successors. The node's new branch has all of its entries.
 
+Three designs were examined, and none was built:
+
+- Write the missing blocks under the old name. The archived tables of earlier backups have the old offsets, so a node that is restored from one could [neither serve nor repair](bug-repair-moved-archived-blocks.md) those entries. Today it fetches them.
+- Reconstruct the bytes and check them against the tags. Each record names the start of its write, which nothing else stores, so this reaches only damage within a record's body.
+- Let the audit skip the object. Earlier backups need it, so the finding is true.
+
+That finding ended every audit of the node's prefix, so the copy that the node uses could not be audited. `audit --archive` now accepts the URL of a branch.
+`an_object_that_a_rebuild_finds_lost_is_restored` is expected to fail.
+
 **Test.** `a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object`,
 `a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors`, `a_rebuild_without_archiving_ends_the_log_before_a_damaged_object`.

@@ -20,7 +20,7 @@ impl Archive {
     pub fn discover_copies(url: &str) -> Result<Vec<Arc<Self>>, ArchiveError> {
         let bucket = Bucket::new(url, COMMAND_TIMEOUT, None)?;
         let build_error = |detail| bucket.build_error(ArchiveFault::Misconfigured, "", detail);
-        if url.trim_end_matches('/').rsplit('/').next().and_then(Branch::parse_name).is_some() {
+        if Self::strip_branch_name(url).is_some() {
             return Err(build_error(
                 "a branch lacks the earlier segments: pass the prefix above it",
             ));
@@ -49,6 +49,12 @@ impl Archive {
             return Err(build_error("it has no segment"));
         }
         Ok(copies)
+    }
+
+    /// If `url` names a branch, the URL of its log's prefix.
+    pub fn strip_branch_name(url: &str) -> Option<&str> {
+        let (prefix_url, name) = url.trim_end_matches('/').rsplit_once('/')?;
+        Branch::parse_name(name).map(|_| prefix_url)
     }
 
     /// Like [`Archive::open_for_reading`]. Unless the recorded URL has the log's prefix, it uses the first

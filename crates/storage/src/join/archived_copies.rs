@@ -17,14 +17,18 @@ impl LogReader {
     /// Like [`LogReader::open_all`] for each copy in the archive at `url`, or for each copy of which
     /// `url` is a part. Every archived part is in a copy, so a gap before a joined part is an error.
     /// The exception is a part that `url` does not select, and that may continue another disk's first part.
+    /// The URL of a branch selects that branch alone, with the segments that it has from its ancestors.
     pub fn open_archived_copies(url: &str) -> Result<Vec<(String, Vec<Self>)>, StorageError> {
+        let prefix_url = Archive::strip_branch_name(url);
+        let branch_suffix = prefix_url.map_or("", |it| url[it.len()..].trim_end_matches('/'));
+        let url = prefix_url.unwrap_or(url);
         let (mut logs, mut selected_urls) = (Vec::new(), Vec::new());
         let part_urls = Archive::list_part_urls(url)?;
         let is_first = |url: &&String| LogPart::split_copy_name(url).1 == LogPart::First;
         let has_several_disks = part_urls.iter().filter(is_first).count() > 1;
         for part_url in part_urls {
             let is_selected = part_url.trim_end_matches('/') == url.trim_end_matches('/');
-            let parts = match Self::open_archive(&part_url) {
+            let mut parts = match Self::open_archive(&part_url) {
                 // That part has archived no segment yet.
                 Err(StorageError::Archive(error))
                     if !is_selected && error.fault == ArchiveFault::Misconfigured =>
@@ -33,6 +37,10 @@ impl LogReader {
                 }
                 parts => parts?,
             };
+            parts.retain(|(url, _)| !is_selected || url.ends_with(branch_suffix));
+            if parts.is_empty() {
+                return Err(StorageError::NoLog(format!("{url}{branch_suffix}").into()));
+            }
             selected_urls.extend(parts.iter().filter(|_| is_selected).map(|(url, _)| url.clone()));
             logs.extend(parts);
         }

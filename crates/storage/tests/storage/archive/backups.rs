@@ -79,6 +79,20 @@ fn a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object() {
         HISTORY.assert_matches(&tiers.open(options).storage.ledger);
         let [actual, expected] = [&tiers, &intact].map(|it| it.get_object_path(&next_name));
         assert!(fs::read(actual).unwrap() == fs::read(expected).unwrap());
+
+        // An auditor can select the new branch, which does not include the damaged object.
+        let mut paths =
+            fs::read_dir(tiers.get_object_path("")).unwrap().map(|it| it.unwrap().path());
+        let branch = paths.find(|path| path.join("log").exists()).unwrap();
+        let copies = LogReader::open_archived_copies(&format!("file://{}", branch.display()));
+        let [(_, parts)] = &copies.unwrap()[..] else { panic!("expected one copy") };
+        let headers = parts[0].scan_existing_segments(LogOffset::START).unwrap().into_headers();
+        let mut headers = Vec::from_iter(headers.map(|item| item.unwrap().1));
+        // The blocks that were uncommitted at the end of the shortened log are logged again.
+        let mut digests = std::collections::HashSet::new();
+        headers.retain(|header| digests.insert(header.compute_digest()));
+        let expected = HISTORY.iter_blocks().map(|block| block.block.header);
+        assert!(!headers.is_empty() && expected.take(headers.len()).eq(headers));
     }
 }
 
