@@ -18,5 +18,9 @@ joined part use the same check. A counter in the marker would have needed one ob
 **Cost.** One read and one write per two segments. A loss that includes the record equals an outdated copy, and is refused. So is one
 within two segments of an upgrade from 0.4.0, and one that includes an evicted segment.
 
+**Open.** Unless a table file or a snapshot was uploaded meanwhile, an archive without those two segments, their tags and their record has exactly the bytes of a copy that was taken before their
+upload. The data directory is the same in both cases too. A node that continues in the first case therefore deletes files into an outdated copy in the second. More records only enlarge the loss
+that it takes. `the_newest_segments_are_restored_without_their_upload_record` is expected to fail.
+
 **Test.** `the_newest_segments_are_restored_from_local_files`, `a_recent_outdated_copy_is_refused_although_all_that_it_lacks_is_local`,
 `a_copy_with_the_upload_records_is_refused_if_it_lacks_an_evicted_segment`.

@@ -189,7 +189,7 @@ fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
 }
 
 /// Keeps every file local, and returns the names of the archived segments.
-fn upload_history(tiers: &Tiers, history: &History) -> Vec<String> {
+pub fn upload_history(tiers: &Tiers, history: &History) -> Vec<String> {
     let mut node = tiers.open(tiers.change_options(|it| it.max_local_bytes = u64::MAX));
     node.get_missing(history).chunks(50).for_each(|commits| node.commit(commits));
     drop(node);
@@ -202,7 +202,7 @@ fn upload_history(tiers: &Tiers, history: &History) -> Vec<String> {
     names.take_while(|name| tiers.get_object_path(name).exists()).collect()
 }
 
-fn remove_objects(tiers: &Tiers, names: &[String]) {
+pub fn remove_objects(tiers: &Tiers, names: &[String]) {
     for name in names {
         fs::remove_file(tiers.get_object_path(name)).unwrap();
         fs::remove_file(tiers.get_object_path(&format!("{name}.tags"))).unwrap();

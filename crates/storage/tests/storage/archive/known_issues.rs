@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use super::backups::commit_missing_blocks;
+use super::identity::{remove_objects, upload_history};
 use super::*;
 
 /// Prints the outcome of `test`, and passes with any. `test` returns whether the product behaved correctly.
@@ -31,6 +32,25 @@ fn no_file_moves_to_a_mistyped_first_url() {
             status.evicted_file_total > 0 || status.get_error_total(ArchiveFault::Foreign) > 5
         });
         get_status(&node).evicted_file_total == 0
+    });
+}
+
+/// The archive then equals a copy that was taken two segments earlier.
+#[test]
+fn the_newest_segments_are_restored_without_their_upload_record() {
+    expect_failure(|| {
+        let tiers = Tiers::new();
+        let names = upload_history(&tiers, &History::with_blocks(600));
+        let start = names.len() - 2;
+        remove_objects(&tiers, &names[start..]);
+        let record_name = format!("archived/{:010}", start.next_multiple_of(2));
+        fs::remove_file(tiers.get_object_path(&record_name)).unwrap();
+        let node = tiers.open(tiers.build_options());
+        let is_restored = || tiers.get_object_path(&names[start]).exists();
+        wait_until("a segment is restored, or several rounds fail", || {
+            is_restored() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
+        });
+        is_restored()
     });
 }
 
