@@ -22,11 +22,17 @@ place of the old checkpoint, and would never find the fork.
 
 - A follower of a time range read position 0 to learn the ledger's size. It now reads no leaf. An independent model tester of the clients found
   it, and the test is `a_follower_of_a_time_range_reads_no_leaf_to_find_its_start`.
-- A member's `list` and `export` of a recent time range still need the archive. They search each stream for the range, and only an entry
-  proves its position. One idle stream whose last entry is archived is enough, so a search from the end would not help.
 - `get_checkpoint` has no right answer while the proof is unavailable. The older checkpoint omits the client's appends (P3), and the newer one
   forgets the prefix that a fork would contradict (P2). It therefore fails, and the caller keeps its saved checkpoint.
 
-**A member's time range stays open:** `list --since` and `export --since` need each stream's last entry before the range, to prove where the range starts
-in that stream, and it may be archived. A fix needs nodes to state that sequence number, as they do a head.
-`test_a_member_lists_a_local_time_range_in_an_archive_outage` is expected to fail.
+## A member's time range
+
+`list --since` and `export --since` searched each stream for the range with proved entries. The last entry before the range may be archived, so one idle stream was enough
+to fail them, and a search from the end would not have helped.
+
+Once a search has taken 500 ms, the client also asks for the stream's length at that position, and accepts what `max_faulty + 1` nodes state. Those nodes already decide the range's
+positions, so this needs no further trust. A read without a time bound never uses it. A node computes the length from the rows after that position and the stream's head.
+
+**Cost:** Two fields in `ReadStream`, and up to 1 s per stream during an outage. A member with the ID of a former member gets no statement, as with a head, and still needs the archive.
+
+**Tests:** `test_a_member_lists_a_local_time_range_in_an_archive_outage`, `the_length_of_a_stream_is_known_at_any_size_and_needs_no_archive_at_a_recent_one`.

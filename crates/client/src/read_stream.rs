@@ -179,6 +179,7 @@ impl Node {
             max_count,
             with_earliest_certificates: choice == CertificateChoice::Earliest,
             accepts_head: true,
+            requests_length: false,
             accepts_omitted_proof: known.can_link_later(),
             awaits_validated_blocks: self.awaits_validated_blocks,
         };

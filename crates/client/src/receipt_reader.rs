@@ -2,11 +2,15 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use nuvale_types::{MemberId, Receipt, StreamKey};
 
 use crate::read_stream::CertificateChoice;
 use crate::{Client, CommittedEntry, Error, TimeRange};
+
+/// A search of a stream that takes this long may be waiting for an unreachable archive.
+const SLOW_SEARCH_DURATION: Duration = Duration::from_millis(500);
 
 impl Client {
     /// Reads the receipts of `stream` up to its head as of the first page. A member reads its own
@@ -22,6 +26,7 @@ impl Client {
             stream,
             sequences: VecDeque::from_iter(Some(from_sequence..u64::MAX)),
             unresolved: Some(Selection::Times(times)),
+            has_time_bound: times.is_bounded(),
         }
     }
 
@@ -53,6 +58,7 @@ pub struct ReceiptReader {
     /// What remains to be read. It is one range while `unresolved` is set.
     sequences: VecDeque<Range<u64>>,
     unresolved: Option<Selection>,
+    has_time_bound: bool,
 }
 
 impl ReceiptReader {
@@ -118,7 +124,26 @@ impl ReceiptReader {
     }
 
     /// The first of `sequences` whose entry is at or above `position`, or their end.
-    async fn find_sequence(&self, mut sequences: Range<u64>, position: u64) -> Result<u64, Error> {
+    async fn find_sequence(&self, sequences: Range<u64>, position: u64) -> Result<u64, Error> {
+        let ask_nodes = async {
+            tokio::time::sleep(SLOW_SEARCH_DURATION.min(self.client.0.options.timeout / 4)).await;
+            Box::pin(self.client.count_stream_entries(self.stream, position)).await
+        };
+        tokio::select! {
+            result = self.search_sequence(sequences.clone(), position) => result,
+            // The same nodes decide the positions of a time range, so this needs no further trust.
+            Ok(length) = ask_nodes, if self.has_time_bound => {
+                Ok(length.min(sequences.end).max(sequences.start))
+            }
+        }
+    }
+
+    /// Like [`Self::find_sequence`], from proved entries alone.
+    async fn search_sequence(
+        &self,
+        mut sequences: Range<u64>,
+        position: u64,
+    ) -> Result<u64, Error> {
         // Most ranges end after the stream's last entry, so that is the first probe.
         let mut first_probe = sequences.end.checked_sub(1);
         while !sequences.is_empty() && position > 0 {

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use nuvale_api::proto;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::limits::MAX_READ_LEAVES;
-use nuvale_types::{BlockTime, NodeId, Position, Receipt};
+use nuvale_types::{BlockTime, NodeId, Position, Receipt, StreamKey};
 
 use crate::client::Node;
 use crate::{Client, Error, NodeError};
@@ -108,6 +108,27 @@ impl Client {
         let ranges = self.ask_until_agreement(ask_node).await?;
         let size = size.unwrap_or(u64::MAX);
         Ok(ranges.into_iter().map(|range| range.start..range.end.min(size)).collect())
+    }
+
+    /// How many of the first `size` leaves are of `stream`. The nodes read no entry for that.
+    pub(crate) async fn count_stream_entries(
+        &self,
+        stream: StreamKey,
+        size: u64,
+    ) -> Result<u64, Error> {
+        let request = proto::ReadStreamRequest {
+            freshness: require_size(size),
+            member_id: stream.member_id.0,
+            stream_id: stream.stream_id.0,
+            accepts_head: true,
+            requests_length: true,
+            ..Default::default()
+        };
+        let ask_node = |mut node: Node| async move {
+            let length = node.send_read_stream(request).await?.length;
+            length.ok_or_else(|| NodeError::Refused("the node's version states no length".into()))
+        };
+        self.ask_until_agreement(ask_node).await
     }
 
     /// Returns the block time of each of `positions`, which decides the time ranges that it is in. A

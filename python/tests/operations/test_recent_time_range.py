@@ -2,16 +2,12 @@
 
 import signal
 import subprocess
+import time
 from datetime import datetime, timezone
-
-import pytest
-
-import nuvale
 
 from support import BINARY, TIMEOUT_S, run_command, wait_until
 
 
-@pytest.mark.xfail(reason="the search for the range fetches archived entries")
 def test_a_member_lists_a_local_time_range_in_an_archive_outage(stopped_cluster, tmp_path):
     cluster, archive = stopped_cluster, tmp_path / "archive"
     options = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
@@ -32,19 +28,20 @@ def test_a_member_lists_a_local_time_range_in_an_archive_outage(stopped_cluster,
             "[storage]\nsegment_bytes = 262144\n[archive]\nmax_local_bytes = 3000000\n"
             f'url = "{(archive / str(node_id)).as_uri()}"\n'
         )
-    try:
-        cluster.start_all_nodes()
-        cluster.create_client().open_stream(9).append(b"old")
-        writer = cluster.create_client().open_stream(0)
-        wait_until(append_and_check_eviction, "every node has evicted its first segment", 0.1)
-        since = "--since=" + datetime.now(timezone.utc).strftime("%FT%T.%fZ")
-        writer.append_many([b"recent"] * 5)
-        for node_id in cluster.node_ids:
-            cluster.stop_process(node_id, signal.SIGTERM)
-        archive.rename(tmp_path / "unmounted")
-        cluster.start_all_nodes()
-        assert run_command(BINARY, "read", *options, since).count("payload_base64") == 5
-    except (AssertionError, OSError, nuvale.NuvaleError, subprocess.TimeoutExpired) as error:
-        pytest.skip(f"the setup failed: {error}")
+    cluster.start_all_nodes()
+    cluster.create_client().open_stream(9).append(b"old")
+    writer = cluster.create_client().open_stream(0)
+    wait_until(append_and_check_eviction, "every node has evicted its first segment", 0.1)
+    since = "--since=" + datetime.now(timezone.utc).strftime("%FT%T.%fZ")
+    # Block times are whole milliseconds, so one within this millisecond would precede `since`.
+    time.sleep(0.01)
+    writer.append_many([b"recent"] * 5)
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id, signal.SIGTERM)
+    archive.rename(tmp_path / "unmounted")
+    cluster.start_all_nodes()
+    assert run_command(BINARY, "read", *options, since).count("payload_base64") == 5
     result = run_member_command("list", since)
+    assert (result.returncode, result.stdout.count("payload_base64")) == (0, 5), result.stderr
+    result = run_member_command("export", since)
     assert (result.returncode, result.stdout.count("payload_base64")) == (0, 5), result.stderr

@@ -171,6 +171,9 @@ pub async fn read_stream(
         call.wait_for_validated_blocks(freshness).await?;
     }
     call.wait_for_size(freshness).await?;
+    if request.requests_length {
+        return read_stream_length(call, stream, freshness.min_size).await;
+    }
     let prefix = Prefix::from_newest_certificate(&call, freshness.known_size)?;
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
@@ -192,6 +195,7 @@ pub async fn read_stream(
             range_proof,
             groups,
             head: None,
+            length: None,
             omits_consistency_proof: prefix.known_size != freshness.known_size,
         })
     };
@@ -223,6 +227,20 @@ pub async fn read_stream(
         "these entries are of a former member with the same ID: use another stream",
     )?;
     Ok(response)
+}
+
+async fn read_stream_length(
+    call: Call,
+    stream: StreamKey,
+    size: u64,
+) -> Result<proto::ReadStreamResponse, Status> {
+    call.require(
+        get_visible_start(&call) == Position(0),
+        "the stream may be of a former member with the same ID",
+    )?;
+    let count_entries = move |reader: LedgerReader<'_>| reader.count_stream_entries(stream, size);
+    let length = Some(call.read_ledger(size_of::<u64>(), count_entries).await?);
+    Ok(proto::ReadStreamResponse { length, ..Default::default() })
 }
 
 /// Shortens `entries` to those that the result covers.

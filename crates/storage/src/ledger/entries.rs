@@ -237,11 +237,37 @@ impl LedgerReader<'_> {
         records.collect()
     }
 
-    /// The submissions that have an entry among `positions`, which are committed.
-    pub(super) fn find_submissions(
-        self,
-        positions: Range<u64>,
-    ) -> Result<Vec<SubmissionRow>, StorageError> {
+    /// How many of the first `size` leaves are of `stream`. It reads no row from long before `size`,
+    /// which may be archived.
+    pub fn count_stream_entries(self, stream: StreamKey, size: u64) -> Result<u64, StorageError> {
+        check_positions(0..size, self.ledger.index.read().size())?;
+        if let Some(history) = self.ledger.history.as_ref().filter(|it| size < it.get_size()) {
+            if history.ledger.index.read().size() < size {
+                return Err(StorageError::MissingHistory);
+            }
+            return LedgerReader { ledger: &history.ledger, ..self }
+                .count_stream_entries(stream, size);
+        }
+        let nearby_rows = self.find_submission_rows(&(size..size))?;
+        let index = self.ledger.index.read();
+        let mut length = index.stream_heads.get(&stream).map_or(0, |head| head.next_sequence);
+        let mut next_row = index.streams.get(&stream).and_then(|chain| chain.get_last_row());
+        drop(index);
+        while let Some(Count(row_index)) = next_row.filter(|row| row.0 >= nearby_rows.start) {
+            let row: SubmissionRow = self.read_row(TableId::Submissions, row_index)?;
+            if let Some(count) = size.checked_sub(row.first_position.0) {
+                return Ok(row.get_end_sequence().min(row.first_sequence.0 + count));
+            }
+            length = row.first_sequence.0;
+            let can_jump = (nearby_rows.end..row_index).contains(&row.jump_row.0);
+            let earlier_row = if can_jump { row.jump_row } else { row.previous_row };
+            next_row = Some(earlier_row).filter(|row| row.0 < row_index);
+        }
+        Ok(length)
+    }
+
+    /// The submissions before these rows end before `positions`, and those after them start after.
+    fn find_submission_rows(self, positions: &Range<u64>) -> Result<Range<u64>, StorageError> {
         let row_count = self.ledger.get_row_count(TableId::Submissions);
         // No submission after the one that holds a stride's first leaf starts below that leaf.
         let count_rows_before = |stride| match self.ledger.get_rows(TableId::Positions) {
@@ -252,8 +278,16 @@ impl LedgerReader<'_> {
         let first_row = count_rows_before(positions.start / POSITION_STRIDE)?;
         let end_row =
             row_count.min(count_rows_before(positions.end.div_ceil(POSITION_STRIDE))? + 1);
+        Ok(first_row..end_row)
+    }
+
+    /// The submissions that have an entry among `positions`, which are committed.
+    pub(super) fn find_submissions(
+        self,
+        positions: Range<u64>,
+    ) -> Result<Vec<SubmissionRow>, StorageError> {
         let mut rows: Vec<SubmissionRow> =
-            self.read_rows(TableId::Submissions, first_row..end_row)?;
+            self.read_rows(TableId::Submissions, self.find_submission_rows(&positions)?)?;
         rows.retain(|row| {
             row.get_end_position() > positions.start && row.first_position.0 < positions.end
         });

@@ -232,6 +232,10 @@ impl History {
             entries.extend_from_slice(page);
         }
         assert_eq!(entries, self.get_stream_entries(stream));
+        for size in (0..=checkpoint.size).rev().step_by(step) {
+            let expected = entries.partition_point(|(position, _)| position.0 < size) as u64;
+            assert_eq!(ledger.get_reader().count_stream_entries(stream, size).unwrap(), expected);
+        }
 
         let mut blocks = Vec::new();
         for epoch in (0..=ledger.get_epochs().current().epoch().0).map(Epoch) {

@@ -183,3 +183,22 @@ fn an_object_that_alone_gives_only_status_503_holds_up_no_eviction() {
     drop(node);
     history.assert_matches(&tiers.open(build_options()).storage.ledger);
 }
+
+#[test]
+fn the_length_of_a_stream_is_known_at_any_size_and_needs_no_archive_at_a_recent_one() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.build_options());
+    let (reader, end) = (node.storage.ledger.get_reader(), node.get_size());
+    for (response, start) in
+        [(Response::Error("connection refused"), end - 300), (Response::Normal, 0)]
+    {
+        tiers.store.set_hook(move |_, _| response);
+        for stream in [build_stream(1, 0), build_stream(2, 7), build_stream(0, 9)] {
+            let entries = HISTORY.get_stream_entries(stream);
+            for size in start..=end {
+                let expected = entries.partition_point(|(position, _)| position.0 < size) as u64;
+                assert_eq!(reader.count_stream_entries(stream, size).unwrap(), expected, "{size}");
+            }
+        }
+    }
+}
