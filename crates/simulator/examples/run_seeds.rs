@@ -22,10 +22,14 @@ struct Arguments {
     /// Add hangs, full disks and exact quorums, mostly with small windows
     #[arg(long)]
     long_faults: bool,
+    /// Add changes of max_faulty and of members, and disasters during a change
+    #[arg(long)]
+    reconfigurations: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { nodes, first_seed, seed_count, joins, long_faults } = Arguments::parse();
+    let Arguments { nodes, first_seed, seed_count, joins, long_faults, reconfigurations } =
+        Arguments::parse();
     // By default, each failure is logged when it happens, and the replicas log nothing.
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("nuvale_simulator=error"));
@@ -41,6 +45,7 @@ fn main() -> ExitCode {
     let summary = run_scenarios(seeds.clone(), |seed| {
         let scenario = Scenario::generate(nodes, seed);
         let scenario = if joins { scenario.with_joins() } else { scenario };
+        let scenario = if reconfigurations { scenario.with_reconfigurations() } else { scenario };
         if long_faults { scenario.with_long_faults() } else { scenario }
     });
     let thread_count = seed_count.min(rayon::current_num_threads() as u64);

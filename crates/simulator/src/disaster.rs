@@ -1,19 +1,19 @@
 //! Disasters (C5, C6): all but a few nodes lose their disks, and the operators recover the ledger.
 
+mod pending_change;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nuvale_consensus::{
-    CarriedBlocks, Envelope, Message, RebuildError, RebuiltChain, get_min_survivor_count,
-};
+use nuvale_consensus::{Envelope, Message, RebuildError, RebuiltChain, get_min_survivor_count};
 use nuvale_execution::fixtures::Tampering;
 use nuvale_execution::{Commit, Recovered};
 use nuvale_operator_rules::{
     PlanError, ReportKind, SurvivorError, check_counter, check_retired_keys,
 };
 use nuvale_types::fixtures::derive_operator_key;
-use nuvale_types::{Committee, EpochChain, NodeId, RecoveryPlan};
+use nuvale_types::{Committee, Configuration, NodeId, RecoveryPlan};
 
 use crate::host::{Host, InstalledPlans};
 use crate::{HostIndex, Packet, Simulation, Violation};
@@ -69,7 +69,12 @@ impl Simulation {
     /// Destroys all but a few nodes, installs the operators' plan, and runs until the new epoch
     /// commits. If the operators get no plan, the nodes turn out to be intact.
     pub(crate) fn run_disaster(&mut self) -> Result<(), Violation> {
-        let Some(survivors) = self.choose_survivors() else { return Ok(()) };
+        let survivors = self.choose_survivors().filter(|_| self.operators.pending.is_none());
+        survivors.map_or(Ok(()), |survivors| self.recover_from_survivors(&survivors).map(drop))
+    }
+
+    /// Returns whether the operators have got a plan.
+    fn recover_from_survivors(&mut self, survivors: &Survivors) -> Result<bool, Violation> {
         if let Some(index) = survivors.running {
             // Proposals then wait for its vote until the plan is signed.
             if self.environment.random.draw_bool(0.8) {
@@ -87,17 +92,36 @@ impl Simulation {
                 host.cut_power(Duration::ZERO, &mut self.environment);
             }
         }
-        let Some(mut reports) = self.export_reports(&survivors) else { return Ok(()) };
+        let Some(mut reports) = self.export_reports(survivors) else { return Ok(false) };
+        // A logged commit has ended the epoch whose voters were chosen.
+        let epoch = self.get_committee().epoch();
+        if reports.by_node.values().any(|report| report.state.committee().epoch() > epoch) {
+            return Ok(false);
+        }
         let (chain, outcome) = self.rebuild_chain(&mut reports)?;
         self.environment.coverage.record_event(format!("disaster: {outcome:?}"));
-        // A pending change needs a second recovery, which is a later disaster here.
-        let Some(chain) = chain.filter(|chain| chain.find_pending_record().is_none()) else {
-            return Ok(());
-        };
-        let CarriedBlocks { blocks, lagging_survivors } = chain.list_carried_blocks();
-        let epochs = self.end_epoch(&chain, &reports)?;
-        let snapshot_id = Some(chain.compute_snapshot_id(epochs.current()));
-        let plans = InstalledPlans { epochs, blocks, snapshot_id };
+        let Some(chain) = chain else { return Ok(false) };
+        if let Some(record) = chain.find_pending_record() {
+            let pending = record.change.configuration.clone();
+            self.complete_pending_change(chain, pending, &reports, survivors)?;
+        } else {
+            let current = chain.epochs().current().configuration();
+            let mut next = current.clone();
+            self.retire_keys(current, &mut next, &reports);
+            self.start_recovered_epoch(&chain, next, survivors)?;
+        }
+        Ok(true)
+    }
+
+    /// Installs the plan that ends `chain` with `configuration`, and runs until its epoch commits.
+    fn start_recovered_epoch(
+        &mut self,
+        chain: &RebuiltChain,
+        configuration: Configuration,
+        survivors: &Survivors,
+    ) -> Result<(), Violation> {
+        let lagging_survivors = chain.list_carried_blocks().lagging_survivors;
+        let (plans, running) = (self.sign_plan(chain, configuration)?, survivors.running);
         self.end_benign_faults();
         let committee = plans.epochs.current();
         for index in 0..self.hosts.len() {
@@ -150,8 +174,7 @@ impl Simulation {
         let others = honest.split_off(get_min_survivor_count(&committee).min(honest.len()));
         let faulty = random.choose_item(&faulty).copied().filter(|_| random.draw_bool(0.7));
         let running = others.first().copied().filter(|_| faulty.is_none() && random.draw_bool(0.8));
-        let is_possible =
-            honest.len() == get_min_survivor_count(&committee) && self.operators.pending.is_none();
+        let is_possible = honest.len() == get_min_survivor_count(&committee);
         is_possible.then_some(Survivors { honest, faulty: faulty.or(running), running })
     }
 
@@ -255,27 +278,35 @@ impl Simulation {
         Ok((Some(chain), outcome))
     }
 
-    /// Signs the plan that replaces only the keys that must be retired. A survivor keeps its disk.
-    fn end_epoch(
+    /// Replaces in `next` only the keys of `earlier` that must be retired. A survivor keeps its disk.
+    fn retire_keys(
         &mut self,
-        chain: &RebuiltChain,
+        earlier: &Configuration,
+        next: &mut Configuration,
         reports: &Reports,
-    ) -> Result<EpochChain, Violation> {
-        let committee = chain.epochs().current();
-        let mut configuration = committee.configuration().clone();
+    ) {
         while let Err(PlanError::KeptKeys { node_id, .. }) =
-            check_retired_keys(committee.configuration(), &configuration, &reports.kinds)
+            check_retired_keys(earlier, next, &reports.kinds)
         {
-            let node = configuration.nodes.iter_mut().find(|node| node.id == node_id);
+            let node = next.nodes.iter_mut().find(|node| node.id == node_id);
             self.rekey_node(node.expect("the node votes"), reports.kinds.contains_key(&node_id));
         }
-        let plan = chain.build_plan(configuration);
+    }
+
+    fn sign_plan(
+        &mut self,
+        chain: &RebuiltChain,
+        configuration: Configuration,
+    ) -> Result<InstalledPlans, Violation> {
+        let (committee, plan) = (chain.epochs().current(), chain.build_plan(configuration));
         let operators = committee.configuration().operators.iter();
         let signatures: Vec<_> = operators
             .map(|operator| plan.sign(operator.id, &derive_operator_key(operator.id)))
             .collect();
         let proof = plan.build_proof(committee, &signatures).expect("the operators are listed");
-        self.environment.checker.record_recovery(Arc::new(proof))
+        let epochs = self.environment.checker.record_recovery(Arc::new(proof))?;
+        let snapshot_id = Some(chain.compute_snapshot_id(epochs.current()));
+        Ok(InstalledPlans { epochs, blocks: chain.list_carried_blocks().blocks, snapshot_id })
     }
 
     /// A survivor that lacks no older block ends the epoch although all other nodes stay down.

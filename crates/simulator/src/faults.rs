@@ -36,6 +36,12 @@ pub enum Fault {
     /// All hosts stop but a random quorum, which must commit.
     ExactQuorum,
     ConfigurationChange,
+    /// The operators lower or raise `f`.
+    MaxFaultyChange,
+    /// The operators add, rekey or remove a member whose batches are in flight.
+    MemberChange,
+    /// A disaster follows the submission of a change, often before its commit.
+    DisasterDuringChange,
     /// The data directory, the counter or both are rolled back or wiped.
     StateLoss,
     /// Too many nodes lose their disks for good, and the operators install a recovery plan.
@@ -74,6 +80,12 @@ impl Fault {
         Self::Hang(Hang::FullDisk),
         Self::InterruptedCatchUp,
         Self::ExactQuorum,
+    ];
+    pub const RECONFIGURATION: [Self; 4] = [
+        Self::ConfigurationChange,
+        Self::MaxFaultyChange,
+        Self::MemberChange,
+        Self::DisasterDuringChange,
     ];
     pub const BYZANTINE: [Self; 4] =
         [Self::Twins, Self::WrongFields, Self::Behaviors, Self::SplitConflict];
@@ -137,6 +149,7 @@ impl Simulation {
     pub(crate) fn run_load(&mut self, submission_count: usize) -> Result<(), Violation> {
         for _ in 0..submission_count {
             self.submit_random_entries();
+            self.send_temporary_member_batch();
             let step_duration = self.get_step_duration();
             let interval = self.environment.random.draw_jitter(step_duration);
             self.run_for(interval)?;
@@ -173,6 +186,9 @@ impl Simulation {
             Fault::InterruptedCatchUp => self.interrupt_catch_up(index)?,
             Fault::ExactQuorum => self.run_exact_quorum()?,
             Fault::ConfigurationChange => self.change_configuration(),
+            Fault::MaxFaultyChange => self.change_max_faulty(),
+            Fault::MemberChange => self.change_members(),
+            Fault::DisasterDuringChange => self.run_disaster_during_change()?,
             Fault::StateLoss => self.lose_state(index, duration)?,
             Fault::Disaster => self.run_disaster()?,
             Fault::WrongClocks => self.set_random_clock_errors(index),

@@ -21,6 +21,7 @@ mod lagging_quorum;
 mod liveness;
 mod long_faults;
 mod maintenance;
+mod members;
 mod network;
 mod operators;
 mod random;

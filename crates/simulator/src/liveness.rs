@@ -108,6 +108,9 @@ impl Simulation {
         {
             self.run_lagging_quorum()?;
         }
+        if self.environment.checker.count_temporary_member_entries() > 0 {
+            self.environment.coverage.record_event("configuration: an added member has appended");
+        }
         self.environment.checker.check_entry_count(self.clients.count_submitted_entries())
     }
 

@@ -1,4 +1,4 @@
-//! Operators who change the configuration (C1). No change lowers `f`.
+//! Operators who change the configuration (C1).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use nuvale_types::{Configuration, ConfigurationRecord, Digest, NodeId, NodeIdent
 
 use crate::host::{Environment, Event, Host};
 use crate::identity::Identity;
+use crate::members::TemporaryMember;
 use crate::{Simulation, StatePart};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -31,6 +32,7 @@ pub enum Change {
 pub(crate) struct Operators {
     /// The record that is not committed yet, and when to send it again.
     pub pending: Option<(Timestamp, Arc<ConfigurationRecord>)>,
+    pub temporary_member: TemporaryMember,
     change_count: u16,
     rekey_counts: BTreeMap<NodeId, u16>,
 }
@@ -77,6 +79,22 @@ impl Simulation {
         if matches!(change, Change::AddStandby) && self.environment.random.draw_bool(0.3) {
             self.environment.coverage.record_event("configuration: a standby node has lost state");
             self.wipe_host(self.hosts.len() - 1, StatePart::Counter);
+        }
+    }
+
+    /// Sets another `f` within the scenario's range.
+    pub(crate) fn change_max_faulty(&mut self) {
+        self.resend_configuration();
+        let mut next = self.get_committee().configuration().clone();
+        let Environment { scenario, random, .. } = &mut self.environment;
+        let (lowest, current) = (scenario.get_max_faulty(), usize::from(next.max_faulty));
+        let others = (lowest..=lowest + scenario.max_faulty_reduction).filter(|it| *it != current);
+        let Some(max_faulty) = random.choose_item(others) else { return };
+        if self.operators.pending.is_none() {
+            next.max_faulty = max_faulty as u16;
+            let direction = if max_faulty < current { "lower" } else { "higher" };
+            self.environment.coverage.record_event(format!("configuration: a {direction} f"));
+            self.submit_configuration(next);
         }
     }
 
@@ -132,12 +150,15 @@ impl Simulation {
 
     /// `voter_index` selects the node for `Remove` and `Rekey`. No other change may be pending.
     pub fn submit_change(&mut self, change: Change, voter_index: usize) {
-        let committee = self.environment.checker.get_newest_committee().clone();
-        let mut configuration = committee.configuration().clone();
+        let mut configuration = self.get_committee().configuration().clone();
         self.environment.coverage.record_event(format!("configuration: {change:?}"));
         self.operators.change_count += 1;
         self.apply_change(change, voter_index, &mut configuration);
-        let record = Arc::new(sign_configuration_record(&committee, configuration));
+        self.submit_configuration(configuration);
+    }
+
+    pub(crate) fn submit_configuration(&mut self, configuration: Configuration) {
+        let record = Arc::new(sign_configuration_record(self.get_committee(), configuration));
         self.operators.pending = Some((self.environment.now, record));
     }
 

@@ -52,6 +52,8 @@ pub struct Scenario {
     /// A node that lacks this many entries joins from a snapshot (J3). `None` turns that off.
     pub min_join_lag_entries: Option<u64>,
     pub height_windows: HeightWindows,
+    /// By how much the operators may lower `f`. All faults stay within the lowest value.
+    pub max_faulty_reduction: usize,
 }
 
 impl Scenario {
@@ -72,6 +74,7 @@ impl Scenario {
             defect: None,
             min_join_lag_entries: None,
             height_windows: HeightWindows::default(),
+            max_faulty_reduction: 0,
         }
     }
 
@@ -129,8 +132,18 @@ impl Scenario {
         self
     }
 
+    /// Adds the faults of [`Fault::RECONFIGURATION`].
+    pub fn with_reconfigurations(mut self) -> Self {
+        self.faults.extend(Fault::RECONFIGURATION);
+        let reduction = Random::new(self.seed.rotate_left(16)).choose_from([0, 1, 1, 2]);
+        self.max_faulty_reduction = self.get_max_faulty().min(reduction);
+        self.byzantine_count = self.byzantine_count.min(self.get_max_faulty());
+        self
+    }
+
+    /// The lowest `f` of any epoch.
     pub fn get_max_faulty(&self) -> usize {
-        Quorums::get_highest_max_faulty(self.node_count.into())
+        Quorums::get_highest_max_faulty(self.node_count.into()) - self.max_faulty_reduction
     }
 
     pub(crate) fn build_genesis(&self) -> Committee {

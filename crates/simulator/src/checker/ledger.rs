@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use nuvale_execution::{Commit, ExecutedBlock, StreamTable};
 use nuvale_types::merkle::Frontier;
-use nuvale_types::{BlockId, Checkpoint, Digest, EpochProof, StreamHead, StreamKey};
+use nuvale_types::{BlockId, Checkpoint, Committee, Digest, EpochProof, StreamHead, StreamKey};
 
 use super::{Checker, Violation};
 use crate::Acknowledgement;
+use crate::members::TEMPORARY_MEMBER_ID;
 
 /// The longest prefix that any host has committed.
 #[derive(Default)]
@@ -60,6 +61,15 @@ fn check_skipped_bytes(block: &ExecutedBlock) -> Result<(), Violation> {
     (logged_bytes <= 4 * appended_bytes).then_some(()).ok_or(violation)
 }
 
+/// C7: a key appends only in the epochs that list it.
+fn check_temporary_member(block: &ExecutedBlock, committee: &Committee) -> Result<(), Violation> {
+    let unauthorized = block.iter_appended().find(|&(_, submission)| {
+        submission.stream().member_id == TEMPORARY_MEMBER_ID
+            && submission.clone().verify(committee).is_err()
+    });
+    unauthorized.map_or(Ok(()), |(position, _)| Err(Violation::UnauthorizedEntry(position.0)))
+}
+
 impl Checker {
     pub fn get_ledger_size(&self) -> u64 {
         self.ledger.leaf_hashes.len() as u64
@@ -68,8 +78,12 @@ impl Checker {
     pub fn check_commit(&mut self, commit: &Commit) -> Result<(), Violation> {
         let epoch = commit.certificate.header.epoch;
         for block in &commit.blocks {
+            let known_size = self.get_ledger_size();
             self.ledger.check_block(block)?;
             let committee = self.get_committee(epoch);
+            if self.get_ledger_size() > known_size {
+                check_temporary_member(block, committee)?;
+            }
             let leader = committee.get_voter(committee.get_leader(block.full_block.id.view));
             if leader
                 .is_ok_and(|leader| !self.broken_enclaves.contains(leader.enclave_key.as_bytes()))
@@ -123,8 +137,18 @@ impl Checker {
         })
     }
 
+    pub fn count_temporary_member_entries(&self) -> u64 {
+        let streams = self.ledger.next_sequences.iter();
+        streams
+            .filter(|(key, _)| key.member_id == TEMPORARY_MEMBER_ID)
+            .map(|(_, count)| count)
+            .sum()
+    }
+
+    /// `expected` counts the entries of all clients.
     pub fn check_entry_count(&self, expected: u64) -> Result<(), Violation> {
-        let actual = self.ledger.next_sequences.values().sum();
+        let actual = self.ledger.next_sequences.values().sum::<u64>()
+            - self.count_temporary_member_entries();
         (actual == expected).then_some(()).ok_or(Violation::WrongEntryCount { actual, expected })
     }
 }

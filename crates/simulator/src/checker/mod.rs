@@ -36,6 +36,8 @@ pub enum Violation {
     ForkedLedger(u64),
     #[error("the entry at position {0} repeats or skips a sequence number")]
     NotExactlyOnce(u64),
+    #[error("C7: the entry at position {0} is not signed by a member of its epoch")]
+    UnauthorizedEntry(u64),
     #[error("P1: no honest host has the acknowledged entry at position {0} on its disk")]
     LostEntry(u64),
     #[error("{block:?} committed {logged_bytes} bytes of submissions to append {appended_bytes}")]

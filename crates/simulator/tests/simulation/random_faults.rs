@@ -82,6 +82,28 @@ fn long_faults_break_no_invariant_and_exactly_a_quorum_resumes() {
 }
 
 #[test]
+fn reconfigurations_and_disasters_during_them_keep_every_invariant() {
+    let thread_count = rayon::current_num_threads() as u64;
+    for (node_count, seed_count) in [(4, 10 * thread_count), (7, 3 * thread_count)] {
+        let summary = run_scenarios(0..seed_count.max(40), |seed| {
+            Scenario::generate(node_count, seed).with_reconfigurations()
+        });
+        assert_eq!(
+            summary.failures,
+            [],
+            "run_seeds --reconfigurations --nodes {node_count} repeats one"
+        );
+        for event in [
+            "configuration: a lower f",
+            "configuration: an added member has appended",
+            "pending change: the survivors start its epoch",
+        ] {
+            assert!(summary.coverage.get_count(event) > 0, "no run reached {event:?}");
+        }
+    }
+}
+
+#[test]
 fn nine_nodes_keep_every_invariant() {
     check_seeds(9, 640);
 }
