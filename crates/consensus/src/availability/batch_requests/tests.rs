@@ -1,7 +1,7 @@
 use nuvale_flow::peer::Backlog;
 
 use super::*;
-use crate::fixtures::build_environment;
+use crate::fixtures::{build_environment, report_outcome};
 
 const FAULTY_PEER: NodeId = NodeId(1);
 const SILENT_PEER: NodeId = NodeId(2);
@@ -105,4 +105,23 @@ fn a_long_wait_does_not_delay_the_probes_for_the_next_request() {
         requests.expire_requests(&Pool::default(), &mut environment);
         assert_eq!(environment.take_outputs().len(), 3, "after {age:?}");
     }
+}
+
+#[test]
+fn known_issue_a_stall_of_a_slow_link_causes_no_request() {
+    let is_requested_after = |stall_ms| {
+        let (mut requests, mut environment) =
+            (BatchRequests::default(), build_environment(NodeId(0)));
+        for _ in 0..1000 {
+            environment.advance_time(Duration::from_millis(1));
+            let backlog = Backlog { received_bytes: 1000, is_drained: false };
+            requests.link.record_backlog(HONEST_PEER, backlog, environment.now());
+        }
+        requests.queue_offer(HONEST_PEER, Digest::ZERO);
+        environment.advance_time(Duration::from_millis(stall_ms));
+        requests.request_offered_batches(&Pool::default(), &mut environment);
+        requests.is_requested(&Digest::ZERO)
+    };
+    assert!(!is_requested_after(50));
+    report_outcome(!is_requested_after(150));
 }

@@ -1,16 +1,7 @@
 //! The README's known issues. Each test asserts a control, and reports a case that is expected to fail.
 
-use std::io::Write;
-
 use super::*;
-
-/// Prints whether the product behaved correctly.
-fn report_outcome(is_correct: bool) {
-    let outcome = if is_correct { "XPASS" } else { "XFAIL" };
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::stderr().write_all(line.as_bytes()).unwrap();
-}
+use crate::fixtures::report_outcome;
 
 #[test]
 fn votes_that_are_over_1024_heights_apart_become_evidence() {
