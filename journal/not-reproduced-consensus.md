@@ -12,3 +12,16 @@
 | Two votes over 1,024 heights apart | Reproduced in `votes_that_are_over_1024_heights_apart_become_evidence`. A longer proof needs a new version of the evidence format in every verifier. Not built |
 | An old counter beside a current log | Reproduced in `known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named`. Logging each requested vote changes the log's format and the rules for a start. Not built |
 | A slow leader stays while at most `f` followers have writers | Reproduced by an independent model tester, and in `known_issue_a_slow_leader_is_replaced_with_one_writer`. Appends take 63 ms, and none fails. Idle nodes could send test batches after a peer's timeout, but one faulty node could then keep an idle ledger writing |
+
+## Failures under load, in the timed simulation
+
+Each was seen with release 0.2.0 or earlier. These are single simulated runs with seed 0, in which no append failed. None was repeated on real processes, so they
+do not show that the failures there have ended.
+
+| Failure | Run | Result |
+|---|---|---|
+| Appends fail after all nodes are down for 5 s | `uniform.toml` and `faults/all-killed.toml`, on `lan`, and on `measured` at half the rate | The longest append took 6.1 and 8.1 s |
+| The backlog of faults never drains | 32 s of `peak.toml` on `measured`, with two equivocating nodes, a partition and a power loss of all nodes, each for 3 s | The longest append took 9.4 s. The backlog drained 12 s after the last fault |
+| 100 nodes refuse appends after a pause of 3 s | `peak.toml` on `measured` at half the rate | The longest append took 4.4 s. p99 was 1.6 s and falling when the load ended 6 s later |
+| p99 stays at 5 s after two of 100 nodes equivocate | The same | p99 reached 2.9 s, and was 0.3 s after 8 s and four leader changes |
+| Ten paused leaders of 31 stop commits for 2.8 s | `lan` at 3,000 appends/s | The longest stall was 0.7 s, and the longest append took 1.8 s |

@@ -16,6 +16,11 @@ const LAGGING_CERTIFICATE_COUNT: u64 = 8;
 /// A node is slow if its vote latency exceeds this share of its group's median by the margin.
 const SLOW_LATENCY_PERCENT: u64 = 120;
 const SLOW_LATENCY_MARGIN_US: u64 = 500;
+/// A relay is unreliable while its `loss_score` exceeds its group's lowest by this much.
+const LOSS_SCORE_MARGIN: f32 = 1.5;
+/// The factors on a relay's `loss_score` for each batch of its group that it gets, and does not get.
+const USED_RELAY_DECAY: f32 = 1.0 - 1.0 / 8.0;
+const UNUSED_RELAY_DECAY: f32 = 1.0 - 1.0 / 4096.0;
 
 /// What an origin knows of a possible relay.
 #[derive(Debug)]
@@ -26,6 +31,8 @@ pub struct Candidate {
     pub missed_certificate_count: u64,
     /// As it reports it. A short one shows that it has cores to spare.
     pub vote_latency_us: MovingAverage<4>,
+    /// A decaying count of the batches that its whole group has had to fetch.
+    loss_score: f32,
 }
 
 impl Candidate {
@@ -53,6 +60,7 @@ pub fn form_groups(node_ids: &[NodeId], own_id: NodeId) -> Vec<RelayGroup> {
         is_leader: false,
         missed_certificate_count: 0,
         vote_latency_us: MovingAverage::default(),
+        loss_score: 0.0,
     };
     // Each origin has its own order, which spreads the origins over the relays.
     let mut random = Random::seed_from_u64(own_id.0.into());
@@ -71,8 +79,8 @@ impl RelayGroup {
         self.candidates.iter().map(|candidate| candidate.node_id)
     }
 
-    /// Takes turns among the first few candidates of the best rank that are not slow. It never uses their
-    /// second half, where the demoted ones are.
+    /// Takes turns among the first few candidates of the best rank that are neither unreliable nor slow.
+    /// It uses at most half of the group, because the demoted ones are last.
     pub fn choose_relay(
         &mut self,
         batch_bytes: usize,
@@ -80,6 +88,13 @@ impl RelayGroup {
     ) -> Option<NodeId> {
         let mut usable: Vec<_> =
             self.candidates.iter().filter(|candidate| is_connected(candidate.node_id)).collect();
+        // The leader relays nothing, so its score is no reference.
+        let followers = usable.iter().filter(|candidate| !candidate.is_leader);
+        let lowest_score = followers.map(|it| it.loss_score).fold(f32::INFINITY, f32::min);
+        let connected_count = usable.len();
+        usable.retain(|candidate| candidate.loss_score < lowest_score + LOSS_SCORE_MARGIN);
+        let unreliable_count = connected_count - usable.len();
+
         let best_rank = usable.iter().map(|candidate| candidate.get_rank()).min()?;
         usable.retain(|candidate| candidate.get_rank() == best_rank);
 
@@ -89,9 +104,21 @@ impl RelayGroup {
         let limit_us = *median_us * SLOW_LATENCY_PERCENT / 100 + SLOW_LATENCY_MARGIN_US;
         usable.retain(|candidate| candidate.vote_latency_us.get_value() <= limit_us);
 
-        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(usable.len().div_ceil(2));
+        let max_relay_count = (usable.len() + unreliable_count).div_ceil(2).min(usable.len());
+        let relay_count = (1 + batch_bytes / BATCH_BYTES_PER_RELAY).min(max_relay_count);
         self.batch_count += 1;
-        Some(usable[self.batch_count % relay_count].node_id)
+        let relay = usable[self.batch_count % relay_count].node_id;
+        for Candidate { node_id, loss_score, .. } in &mut self.candidates {
+            *loss_score *= if *node_id == relay { USED_RELAY_DECAY } else { UNUSED_RELAY_DECAY };
+        }
+        Some(relay)
+    }
+
+    /// The whole group has fetched a batch that `relay` had to forward.
+    pub fn record_lost_batch(&mut self, relay: NodeId) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|it| it.node_id == relay) {
+            candidate.loss_score += 1.0;
+        }
     }
 
     /// Makes `relay` the last choice. It returns only after other relays have failed too.

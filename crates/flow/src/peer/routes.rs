@@ -25,6 +25,14 @@ pub struct Route {
     pub forward_to: Vec<NodeId>,
 }
 
+/// The relay of one batch in one group.
+#[derive(Debug)]
+struct RelayAssignment {
+    relay: NodeId,
+    /// The nodes of the group that have fetched the batch.
+    fetcher_ids: Vec<NodeId>,
+}
+
 /// The routes of one node in one configuration.
 #[derive(Debug, Default)]
 pub struct Routes {
@@ -32,7 +40,7 @@ pub struct Routes {
     /// This node's group first. Empty unless batches are relayed.
     groups: Vec<RelayGroup>,
     /// Newest first, each with its relay in every group.
-    sent_batches: VecDeque<(Digest, Vec<Option<NodeId>>)>,
+    sent_batches: VecDeque<(Digest, Vec<Option<RelayAssignment>>)>,
     commit_latency: Duration,
 }
 
@@ -66,7 +74,9 @@ impl Routes {
         };
         let routes = self.groups.iter().zip(&relays).filter_map(build_route).collect();
         self.sent_batches.truncate(MAX_TRACKED_BATCHES - 1);
-        self.sent_batches.push_front((digest, relays));
+        let assign_relay = |relay| RelayAssignment { relay, fetcher_ids: Vec::new() };
+        let assignments = relays.into_iter().map(|relay| relay.map(assign_relay)).collect();
+        self.sent_batches.push_front((digest, assignments));
         routes
     }
 
@@ -107,13 +117,23 @@ impl Routes {
 
     /// `peer` has had to fetch the batch `digest` from this node, so its relay has failed.
     pub fn record_fetch(&mut self, peer: NodeId, digest: Digest) {
-        let Some((_, relays)) = self.sent_batches.iter_mut().find(|(sent, _)| *sent == digest)
+        let Some((_, assignments)) = self.sent_batches.iter_mut().find(|(sent, _)| *sent == digest)
         else {
             return;
         };
-        for (group, relay) in self.groups.iter_mut().zip(relays) {
-            if let Some(relay) = relay.take_if(|_| group.iter_node_ids().any(|id| id == peer)) {
-                group.demote_relay(relay);
+        for (group, assignment) in self.groups.iter_mut().zip(assignments) {
+            if let Some(RelayAssignment { relay, fetcher_ids }) = assignment
+                && group.iter_node_ids().any(|node_id| node_id == peer)
+                && !fetcher_ids.contains(&peer)
+            {
+                if fetcher_ids.is_empty() {
+                    group.demote_relay(*relay);
+                }
+                fetcher_ids.push(peer);
+                // Slow recipients also fetch what a relay has forwarded.
+                if fetcher_ids.len() + 1 == group.candidates.len() {
+                    group.record_lost_batch(*relay);
+                }
             }
         }
     }

@@ -6,6 +6,8 @@ use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
 
+use crate::known_issues::report_outcome;
+
 /// 40 members append 1,500 entries a second on `lan`. The `steps` begin after the first second, and the
 /// run continues for `duration_s`.
 fn run_cluster(node_count: u16, duration_s: f64, steps: &[&str]) -> SimulationReport {
@@ -75,4 +77,28 @@ fn evidence_names_an_equivocating_leader_and_voter_among_31_nodes() {
 #[ignore = "takes about a minute"]
 fn evidence_names_an_equivocating_leader_and_voter_among_100_nodes() {
     check_evidence(100);
+}
+
+/// At the peak on `measured`, the fault starts at second 3 of 6.
+#[test]
+fn known_issue_silent_relays_replace_no_honest_leader_on_slow_machines() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 1.0).unwrap();
+    workload.phases[1].duration_s = 4.0;
+    let faults = FaultSchedule::parse(
+        r#"[[steps]]
+        at_s = 3
+        action = "behavior"
+        behavior = "silent-relay"
+        nodes = [6, 7, 8, 12, 16, 18, 19, 22, 24, 28]"#,
+    );
+    let simulation =
+        Simulation { faults: faults.unwrap(), ..Simulation::new(profile, workload, 31) };
+    let report = simulation.run().unwrap();
+    println!("{report}");
+    assert!(report.clients.seconds[0].latency.p99_ms < 500.0);
+    report_outcome(
+        report.cluster.leader_changes.is_empty() && report.clients.total.latency.max_ms < 2000.0,
+    );
 }

@@ -76,3 +76,19 @@ fn fetches_move_an_origin_off_every_silent_relay() {
     }
     assert!((1..=33).contains(&lost_count), "lost_count is {lost_count}");
 }
+
+#[test]
+fn a_busy_origin_leaves_silent_relays_that_are_most_of_their_group() {
+    let (silent_ids, slow_id) = ([8, 12, 16, 24, 28].map(NodeId), NodeId(4));
+    let (mut routes, mut lost_count) = (build_routes(31, NodeId(1)), 0);
+    for digest in (0..200).map(|index| Digest([index; 32])) {
+        for route in routes.route_batch(digest, LARGE_BATCH_BYTES, |_| true) {
+            if silent_ids.contains(&route.node_id) {
+                lost_count += 1;
+                route.forward_to.into_iter().for_each(|peer| routes.record_fetch(peer, digest));
+            }
+        }
+        routes.record_fetch(slow_id, digest);
+    }
+    assert!((1..=2 * silent_ids.len()).contains(&lost_count), "lost_count is {lost_count}");
+}
