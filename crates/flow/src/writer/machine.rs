@@ -29,6 +29,8 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 const MAX_IN_FLIGHT_SPAN: Duration = Duration::from_secs(1);
 /// The most entries that one stream query asks for.
 const MAX_QUERY_ENTRIES: u64 = 16_384;
+/// Also covers a few entries that are appended while the query is in flight.
+const MIN_QUERY_ENTRIES: u64 = 16;
 
 struct InFlight<Proof> {
     submission: Arc<Submission>,
@@ -224,7 +226,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     }
 
     pub fn get_range_query(&self) -> StreamQuery {
-        StreamQuery::Range { from_sequence: self.head.next_sequence, max_count: MAX_QUERY_ENTRIES }
+        let max_count = (self.entries.len() as u64).clamp(MIN_QUERY_ENTRIES, MAX_QUERY_ENTRIES);
+        StreamQuery::Range { from_sequence: self.head.next_sequence, max_count }
     }
 
     /// A copy for a probe. Its refusal must not reach [`Machine::handle_refusal`].

@@ -328,3 +328,13 @@ fn overload_delays_the_unchanged_submission() {
     world.now += retry_after;
     assert_eq!(world.poll_transmissions(0)[0].submission, sent.submission);
 }
+
+#[test]
+fn a_range_query_is_limited_to_the_queued_entries() {
+    for (queued_count, max_count) in [(1, 16), (100, 100), (20_000, 16_384)] {
+        let mut world = World::new(true);
+        world.append_entries(0, queued_count);
+        let query = world.writers[0].machine.get_range_query();
+        assert_eq!(query, StreamQuery::Range { from_sequence: 0, max_count });
+    }
+}
