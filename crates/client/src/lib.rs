@@ -14,7 +14,8 @@
 //! # }
 //! ```
 //!
-//! Every `async` function needs a Tokio runtime with I/O and timers.
+//! Every `async` function needs a Tokio runtime with I/O and timers. A writer also needs the
+//! runtime that opened its stream to keep running.
 
 mod administration;
 mod certificate_cache;

@@ -49,7 +49,8 @@ impl Client {
     }
 
     /// Adds a certificate that another process has saved. Every later response must be consistent
-    /// with it, and unlike with `known_checkpoint`, a contradiction then proves a fork.
+    /// with it, and unlike with `known_checkpoint`, a contradiction then proves a fork. Outside a
+    /// Tokio runtime, the background consistency proofs start with the next verified response.
     pub fn record_certificate(&self, certificate: &VerifiedCertificate) -> Result<(), Error> {
         Ok(self.record_extension(Checkpoint::empty(), certificate)?)
     }
@@ -64,6 +65,7 @@ impl Client {
         checkpoints.record_extension(base, certificate)?;
         // `is_linking` changes only under the lock, so no checkpoint is left without a task.
         if !checkpoints.get_unlinked().is_empty()
+            && tokio::runtime::Handle::try_current().is_ok()
             && !self.0.is_linking.swap(true, Ordering::Relaxed)
         {
             self.spawn_link_task();

@@ -319,3 +319,24 @@ async fn one_node_cannot_postdate_a_receipt() {
     let writer = mock.build_client().open_stream(STREAM.stream_id, options).await.unwrap();
     assert_eq!(writer.append("early".into()).await.unwrap().certificate().header.timestamp_ms, 0);
 }
+
+#[tokio::test]
+async fn a_certificate_is_recorded_outside_a_runtime() {
+    let (mock, mut certificates) = (MockCluster::start().await, Vec::new());
+    for _ in 0..2 {
+        mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+        certificates.push(mock.build_client().read(Position(0), 0, 0).await.unwrap().certificate);
+    }
+    let client = mock.build_client();
+    std::thread::scope(|scope| {
+        scope.spawn(|| certificates.iter().for_each(|it| client.record_certificate(it).unwrap()));
+    });
+    assert_eq!(client.list_unlinked_checkpoints().len(), 1);
+    client.read(Position(0), 0, 0).await.unwrap();
+    let wait_until_linked = async {
+        while !client.list_unlinked_checkpoints().is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_until_linked).await.unwrap();
+}
