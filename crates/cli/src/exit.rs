@@ -27,13 +27,9 @@ impl<T, E: Into<anyhow::Error>> ClassifyError<T> for Result<T, E> {
     }
 }
 
-/// A lack of threads, descriptors or memory says nothing about the ledger, so it never gives code 1.
+/// A lack of threads, descriptors or memory says nothing about the ledger, so it gives code 3.
 pub fn classify_resource_limit(error: anyhow::Error) -> anyhow::Error {
-    let is_limit = |cause: &(dyn std::error::Error + 'static)| {
-        let code = cause.downcast_ref().and_then(std::io::Error::raw_os_error);
-        matches!(code, Some(libc::EAGAIN | libc::EMFILE | libc::ENFILE | libc::ENOMEM))
-    };
-    match get_exit_code(&error) == 1 && error.chain().any(is_limit) {
+    match has_exhausted_resource(&error) {
         true => UnavailableError(error.context("the process lacks threads, descriptors or memory"))
             .into(),
         false => error,
@@ -56,9 +52,7 @@ pub fn exit_without_handlers(exit_code: u8) -> ! {
 }
 
 fn get_exit_code(error: &anyhow::Error) -> u8 {
-    if has_exhausted_resource(error) {
-        3
-    } else if error.is::<UsageError>() {
+    if error.is::<UsageError>() {
         2
     } else if error.is::<UnavailableError>() {
         3
