@@ -36,6 +36,9 @@ pub struct StorageOptions {
     pub refuses_lost_records: bool,
     /// By default none, because the caller must handle [`crate::Storage::deferred_replays`].
     pub deferrable_parts: DeferrableParts,
+    /// Defers a replay after one retry of a read of the archive, instead of after one timeout. It is off
+    /// because a brief outage then omits a whole part: see `journal/bug-export-waited-for-deferred-history.md`.
+    pub defers_after_one_retry: bool,
     /// A part of the log whose replay lacks damaged blocks keeps its later records, and is opened read-only
     /// up to those blocks. It is off because the caller must then append nothing, supply the blocks, call
     /// [`crate::Ledger::close_log_gaps`] and open the directory again.
@@ -56,6 +59,7 @@ impl Default for StorageOptions {
             replay_progress: Arc::default(),
             refuses_lost_records: false,
             deferrable_parts: DeferrableParts::None,
+            defers_after_one_retry: false,
             repairs_log_gaps: false,
         }
     }

@@ -56,7 +56,10 @@ impl ReplayedStore {
         let (segments, mut archive_writer) =
             SegmentDirectory::open(data_directory, part, ledger_id, &options)?;
         if let Some(archive) = segments.tiers.archive.as_ref().filter(|_| limits_retries) {
-            archive.limit_retries_to_timeout();
+            match options.defers_after_one_retry {
+                true => archive.limit_retries_to_one(),
+                false => archive.limit_retries_to_timeout(),
+            }
         }
         // Without archiving, a start may still have to end the log before a damaged object.
         let mut manifest_writer = match (&archive_writer, &segments.tiers.archive) {

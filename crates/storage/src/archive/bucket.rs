@@ -33,7 +33,7 @@ const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(u32::MAX as u64
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 /// A directory's file is read in steps of this length, each of which counts as progress.
 const FILE_READ_BYTES: u64 = 1 << 20;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(super) const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// A store, and its S3 interface if it has one.

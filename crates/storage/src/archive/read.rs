@@ -9,7 +9,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
 use quick_cache::sync::Cache;
 
-use super::bucket::{ObjectPart, PendingRequest, retry_request};
+use super::bucket::{MIN_RETRY_DELAY, ObjectPart, PendingRequest, retry_request};
 use super::failing_object::FailureTracker;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, Branch};
@@ -90,6 +90,12 @@ impl Archive {
             Err(self.bucket.build_error(ArchiveFault::Slow, &self.copy_name, detail))
         });
         Ok(result.inspect_err(|error| self.report_read_error(file, offset, error))?.bytes)
+    }
+
+    /// For a start that defers its replay at once. A duration of 0 would mean a running node, for which
+    /// the objects of an unmounted archive are missing, and not unreachable.
+    pub fn limit_retries_to_one(&self) {
+        *self.read_retry_duration.lock() = MIN_RETRY_DELAY;
     }
 
     /// The caller reports an error that it uses.

@@ -53,7 +53,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let describe_refusal = || format!("node {node_id} cannot count as a survivor");
     check_not_restored(location).with_context(describe_refusal)?;
     let Storage { mut recovered, ledger, .. } =
-        open_complete_log(location, Committee::from_genesis(genesis)?)
+        open_complete_log(location, Committee::from_genesis(genesis)?, *skip_archive)
             .with_context(describe_refusal)?;
     if *ignore_counter {
         check_clean_stop(location).with_context(describe_refusal)?;
@@ -117,7 +117,11 @@ fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
 }
 
 /// Fails if the node is running, or if there is a sign that its log lacks a block that it voted for.
-fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Result<Storage> {
+fn open_complete_log(
+    location: &NodeLocation,
+    genesis: Committee,
+    skip_archive: bool,
+) -> anyhow::Result<Storage> {
     let path = location.get_data_directory()?;
     // Unlike `nuvale_storage::open`, this does not create a missing log.
     LogReader::open(&path)?;
@@ -126,6 +130,7 @@ fn open_complete_log(location: &NodeLocation, genesis: Committee) -> anyhow::Res
         refuses_lost_records: true,
         // The report lists the positions of a deferred part as missing.
         deferrable_parts: DeferrableParts::History,
+        defers_after_one_retry: skip_archive,
         ..StorageOptions::default()
     };
     let storage = nuvale_storage::open(&path, genesis, options, drop)?;

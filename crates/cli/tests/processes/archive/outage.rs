@@ -165,6 +165,13 @@ async fn a_node_restored_from_a_backup_votes_without_the_archive_and_keeps_its_h
     let export = cluster.invoke_as_operator(&crate::reconfiguration::disaster::format_export(NODE));
     let stderr = export.run().await.expect_exit_code(0).stderr;
     assert!(stderr.contains("another survivor must have positions 0 to"), "{stderr}");
+    assert!(stderr.matches("repeating a request").count() > 1, "{stderr}");
+    let export = format!(
+        "recovery export --cluster-dir . --node {NODE} --output local.report --skip-archive"
+    );
+    let stderr = cluster.invoke_as_operator(&export).run().await.expect_exit_code(0).stderr;
+    assert!(stderr.matches("repeating a request").count() <= 1, "{stderr}");
+    assert!(stderr.contains("another survivor must have positions 0 to"), "{stderr}");
     cluster.start_and_wait().await;
 
     // Only the restored node's own objects return, so no peer can serve the history.
