@@ -11,4 +11,5 @@ on every node.
 
 **Cost:** None.
 
-**Test:** None, because only the manual changed.
+**Tests:** `test_a_submission_that_is_signed_again_with_a_new_key_commits_once` and `test_the_stream_decides_the_outcome_of_a_submission_above_a_lowered_limit`
+follow the rule on real nodes. Only the manual changed, so neither fails without the fix.

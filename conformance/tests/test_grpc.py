@@ -142,6 +142,40 @@ def test_a_submission_that_is_signed_again_with_a_new_key_commits_once(
         assert json.loads(receipt)["salt"] == hashlib.sha256(salt + U64(0)).hexdigest()[:32]
 
 
+@pytest.mark.parametrize("was_committed", [False, True])
+def test_the_stream_decides_the_outcome_of_a_submission_above_a_lowered_limit(
+    tmp_path: Path, was_committed: bool
+) -> None:
+    """Rule 5 of the resend rules."""
+    with run_cluster(tmp_path) as (cli, _), open_channel(tmp_path, "members/0.key") as channel:
+        ledger_id = DIGEST(load_verifier(tmp_path / "cluster.toml").ledger_id)
+        oversized, replacement = (
+            sign_first_entry(tmp_path / "members/0.key", ledger_id, bytes(byte_count))
+            for byte_count in (2001, 2000)
+        )
+        if was_committed:
+            assert send_submission(channel, ledger_id, oversized) is None
+        genesis = (tmp_path / "cluster.toml").read_text()
+        text = re.sub(r"max_entry_bytes = \d+", "max_entry_bytes = 2000", genesis)
+        (tmp_path / "next.toml").write_text(text)
+        change_configuration(cli, "--from", tmp_path / "next.toml")
+
+        # A node checks the sequence number before the limit.
+        expected_reason = messages.REFUSAL_REASON_SEQUENCE_USED if was_committed else None
+        reason = send_submission(channel, ledger_id, oversized)
+        assert reason == (expected_reason or messages.REFUSAL_REASON_INVALID)
+        assert read_payload_lengths(channel) == ([2001] if was_committed else [])
+        assert send_submission(channel, ledger_id, replacement) == expected_reason
+        assert read_payload_lengths(channel) == [2001 if was_committed else 2000]
+
+
+def read_payload_lengths(channel: grpc.Channel) -> list[int]:
+    """Reads stream 0 of member 0."""
+    request = messages.ReadStreamRequest(from_sequence=0, max_count=10)
+    page = services.LedgerStub(channel).ReadStream(request, timeout=TIMEOUT_S)
+    return [len(entry.payload) for run in page.runs for entry in run.entries]
+
+
 @pytest.mark.parametrize(
     "expected_code",
     [
