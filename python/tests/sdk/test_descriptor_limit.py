@@ -57,6 +57,24 @@ with exhaust_descriptors(), contextlib.suppress(OSError):
     cluster.verify_receipt(receipt)
 cluster.verify_receipt(receipt)
 """
+SAVE_PROGRAM = """
+import time
+
+epoch_file = cluster_file.replace(".toml", ".epochs.json")
+limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+# Each write to a file fails, as on a full disk.
+resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+client = nuvale.Client(nuvale.Cluster(cluster_file), key_file, timeout=60)
+receipt = client.open_stream().append(b"entry")
+assert not os.path.exists(epoch_file)
+resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+deadline = time.monotonic() + 30
+while not os.path.exists(epoch_file):
+    assert time.monotonic() < deadline, f"the client does not write {epoch_file} again"
+    client.get_next_sequence(0)
+    time.sleep(0.05)
+nuvale.Cluster(cluster_file).verify_receipt(receipt.to_json())
+"""
 
 
 def run_with_limit(descriptor_limit, *arguments, **options):
@@ -79,6 +97,12 @@ def test_an_epoch_file_is_read_again_once_a_descriptor_is_free(cluster, tmp_path
     epoch_file = shutil.copy(cluster.directory / "cluster.epochs.json", tmp_path / "next.json")
     arguments = [genesis, cluster.get_key_file(), epoch_file, receipt]
     run_command(sys.executable, "-c", PRELUDE + RELOAD_PROGRAM, *arguments)
+
+
+def test_a_failed_write_of_the_epoch_file_is_retried(cluster, tmp_path):
+    genesis = shutil.copy(cluster.cluster_file, tmp_path)
+    cluster.change_configuration("--max-streams-per-member=2000")
+    run_command(sys.executable, "-c", PRELUDE + SAVE_PROGRAM, genesis, cluster.get_key_file())
 
 
 def test_commands_exit_3_without_descriptors_or_threads(shared_cluster, stream_id, tmp_path):
