@@ -268,7 +268,7 @@ async fn an_export_without_the_counter_refuses_a_log_that_was_truncated_after_a_
 const UNREAD_PAYLOAD: &str = "an entry that no challenge is likely to select";
 
 /// Prepares a change that replaces node 3 with node 4. No node scrubs.
-async fn start_with_unread_entry() -> TestCluster {
+pub async fn start_with_unread_entry() -> TestCluster {
     let mut cluster = TestCluster::create(4).await;
     for node_id in cluster.list_nodes() {
         let settings_file = cluster.get_directory().get_settings_file(node_id);
@@ -289,12 +289,12 @@ async fn assert_copies_are_verified(cluster: &TestCluster) {
     assert!(nodes.as_array().unwrap().iter().all(|node| node["is_copy_verified"] == true));
 }
 
-fn find_unread_payload(path: impl AsRef<Path>) -> Option<usize> {
+pub fn find_unread_payload(path: impl AsRef<Path>) -> Option<usize> {
     memchr::memmem::find(&fs::read(path).unwrap(), UNREAD_PAYLOAD.as_bytes())
 }
 
 /// Returns the path of the altered segment.
-fn alter_unread_payload(cluster: &TestCluster, node_id: u16) -> PathBuf {
+pub fn alter_unread_payload(cluster: &TestCluster, node_id: u16) -> PathBuf {
     let path = cluster.get_state_path(NodeId(node_id), StatePart::Data);
     let path = path.join("log/0000000000.segment");
     let file = File::options().write(true).open(&path).unwrap();

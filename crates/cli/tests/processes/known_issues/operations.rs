@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use nuvale_storage::StorageOptions;
 use nuvale_testkit::local_cluster::StatePart;
@@ -12,6 +13,7 @@ use crate::reconfiguration::disaster::{format_export, install_plan};
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::restore_backup_without_empty_blocks;
 use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
+use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::{Invocation, TestCluster};
 
 /// The gap ends at no join snapshot, so J6 does not apply.
@@ -115,6 +117,22 @@ async fn the_audit_of_a_backup_without_its_last_segments_exits_3() {
         let outcome = audit.with_path("--data-dir", &backup).run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 3)), "{}", outcome.stderr);
         outcome.exit_code == Some(3)
+    })
+    .await;
+}
+
+/// Readiness counts only known damage, and only node 3 has the entry intact.
+#[tokio::test]
+async fn a_wipe_while_all_nodes_are_ready_leaves_an_intact_copy_of_an_unread_entry() {
+    expect_failure(async {
+        const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
+        let (mut cluster, wiped_id) = (start_with_unread_entry().await, NodeId(3));
+        cluster.wait_until_ready(READINESS_TIMEOUT).await.unwrap();
+        let segment_files = [0, 1, 2, 4].map(|node_id| alter_unread_payload(&cluster, node_id));
+        cluster.wait_until_ready(READINESS_TIMEOUT).await.unwrap();
+        cluster.stop_nodes(&[wiped_id]).await.unwrap();
+        cluster.wipe_state(wiped_id, &[StatePart::Data]).unwrap();
+        segment_files.iter().any(|path| find_unread_payload(path).is_some())
     })
     .await;
 }
