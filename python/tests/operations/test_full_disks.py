@@ -14,6 +14,8 @@ def test_status_names_the_full_disk_of_a_node_without_a_counter(stopped_cluster)
     fill_disk(path)
     cluster.start_nodes(cluster.node_ids)
     cluster.wait_until_ready([1, 2, 3])
+    log_file = cluster.directory / "0.log"
+    wait_until(lambda: '"has_lost_state":true' in log_file.read_text(), "node 0 has lost state")
     wait_until(
         lambda: "counter waits for disk space" in json.dumps(cluster.run_status()["nodes"][0]),
         "status names the full disk",

@@ -1,5 +1,8 @@
 """Each join adds a part to the log, and no thread for its local files."""
 
+from contextlib import suppress
+from pathlib import Path
+
 from join_support import JOIN_SETTINGS, NODE_ID, count_threads, join_and_restart
 from support import wait_until
 
@@ -18,6 +21,15 @@ def test_thread_count_does_not_grow_with_joins(stopped_cluster):
         wait_until(lambda: count_threads(cluster, PREFIXES) == expected, f"{expected} threads")
 
 
+def count_epoll_descriptors(pid: int) -> int:
+    """Each runtime has its own. Unlike its blocking threads, they do not depend on the load."""
+    count = 0
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            count += path.readlink().name == "anon_inode:[eventpoll]"
+    return count
+
+
 def test_archive_thread_count_does_not_grow_with_joins(stopped_cluster, tmp_path):
     cluster = stopped_cluster
     # Nothing is written to an empty directory, so file operations take few threads.
@@ -26,10 +38,14 @@ def test_archive_thread_count_does_not_grow_with_joins(stopped_cluster, tmp_path
     settings = f'{JOIN_SETTINGS}[archive]\nurl = "{url}"\nmax_local_bytes = 100_000_000\n'
     (cluster.directory / f"nodes/{NODE_ID}/node.toml").write_text(settings)
     cluster.start_all_nodes()
+    wait_until(lambda: count_threads(cluster, "archive-io") >= 5, "the archive has a runtime")
+    initial_epoll_count = count_epoll_descriptors(cluster.processes[NODE_ID].pid)
     # The current part and the whole history each have one of these.
     names, expected = ("archiver", "archive-scrub", "archive-list"), 6
     for _ in range(JOIN_COUNT):
         join_and_restart(cluster)
         wait_until(lambda: count_threads(cluster, names) == expected, f"{expected} threads")
+        wait_until(lambda: count_threads(cluster, "archive-io") >= 5, "the archive has a runtime")
+        assert count_epoll_descriptors(cluster.processes[NODE_ID].pid) == initial_epoll_count
     # A runtime has at least 5 threads, and all parts share one.
     assert count_threads(cluster, "archive-io") < 5 * (JOIN_COUNT + 1)

@@ -23,15 +23,12 @@ async fn an_epoch_that_lost_its_quorum_after_the_checks_commits_once_a_voter_ret
     cluster.kill_nodes(&[NodeId(3), NodeId(4)]).unwrap();
     let record = read_record(&cluster);
     cluster.get_operator_client().change_configuration_unchecked(&record).await.unwrap();
-    // The command ends at its timeout. An attempt that no node has answered by then has saved no epoch.
-    for timeout_s in [2, 8, 32] {
+    // Each attempt ends at its timeout. The first needs a node's answer by then, and the second has the saved epoch.
+    for timeout_s in [16, 2] {
         let submit = format!("configuration submit --timeout {timeout_s}s change.json");
-        let stderr = cluster.invoke_as_operator(&submit).run().await.expect_exit_code(3).stderr;
+        cluster.invoke_as_operator(&submit).expect_error(3, "keep the removed nodes running").await;
         let epochs = read_epochs(cluster.get_directory().get_cluster_file()).unwrap();
-        if epochs.current().epoch() == record.change.epoch || timeout_s == 32 {
-            assert!(stderr.contains("keep the removed nodes running"), "{stderr}");
-            break;
-        }
+        assert_eq!(epochs.current().epoch(), record.change.epoch);
     }
     let append = |cluster: &TestCluster, timeout| {
         let arguments = format!("append --first-sequence 0 --timeout {timeout} --lines -");
