@@ -12,3 +12,4 @@ server errors, and it is restored. Counting them so at once would make a busy st
 **Cost.** Up to two more reads of 4 MiB per throttled verification. Clients' reads cause none.
 
 **Test.** `a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors`, `an_object_that_alone_gives_only_status_503_holds_up_no_eviction`.
+With the fix reverted, the first was still running when it was killed after 300 s, and the second timed out without an eviction. No real store was tried.
