@@ -88,6 +88,7 @@ async fn fetch_statuses(
             committed_size: status.committed_size,
             unavailable_ids: status.unavailable_node_ids,
             lowered_block_time_ms: status.lowered_block_time_ms,
+            is_history_missing: status.missing_entry_count.is_some(),
         };
         Some((report.node_id, status))
     });

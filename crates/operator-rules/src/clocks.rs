@@ -34,14 +34,15 @@ pub fn check_clocks(
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "block times are ahead of the nodes' clocks or of the newest block, and the change could move \
-     them back. If these clocks and this machine's are behind, time ranges that have ended would gain \
-     entries. Check them against an independent source, and then submit with \
-     change_configuration_lowering_block_times"
+    "block times are ahead of the nodes' clocks or of the newest block, or too many voters have not \
+     yet read this epoch's blocks, so the change could move block times back. If these clocks and \
+     this machine's are behind, time ranges that have ended would gain entries. Check them against \
+     an independent source, and then submit with change_configuration_lowering_block_times"
 )]
 pub struct LoweredBlockTimeError;
 
-/// Fails if more than `max_faulty` voters would lower block times, or no more than that would not.
+/// Fails if more than `max_faulty` voters with the history would lower block times, or no more than
+/// that would not.
 /// No clock can show that it is right, because all of them may be behind.
 pub fn check_block_times(
     current: &Committee,
@@ -51,7 +52,8 @@ pub fn check_block_times(
     let (lowering, others): (Vec<_>, Vec<_>) =
         voters.partition(|status| status.lowered_block_time_ms.is_some());
     let max_faulty = current.quorums().max_faulty;
-    let is_safe = lowering.len() <= max_faulty && others.len() > max_faulty;
+    let lowering_count = lowering.iter().filter(|status| !status.is_history_missing).count();
+    let is_safe = lowering_count <= max_faulty && others.len() > max_faulty;
     is_safe.then_some(()).ok_or(LoweredBlockTimeError)
 }
 
@@ -70,6 +72,7 @@ mod tests {
             committed_size: 0,
             unavailable_ids,
             lowered_block_time_ms,
+            is_history_missing: false,
         }
     }
 

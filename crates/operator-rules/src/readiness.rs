@@ -14,6 +14,8 @@ pub struct ReportedStatus {
     pub unavailable_ids: Vec<NodeId>,
     /// The median of the clocks, if a change could lower block times.
     pub lowered_block_time_ms: Option<u64>,
+    /// Such a node also sets `lowered_block_time_ms` if it only cannot rule a decrease out.
+    pub is_history_missing: bool,
 }
 
 pub type ReportedStatuses = BTreeMap<NodeId, ReportedStatus>;

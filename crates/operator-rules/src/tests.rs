@@ -27,6 +27,7 @@ fn check_replacement(
             committed_size: SIZE,
             unavailable_ids: Vec::new(),
             lowered_block_time_ms: None,
+            is_history_missing: false,
         };
         if node_ids.contains(&node_id.0) {
             edit(node_id, &mut status);

@@ -80,10 +80,11 @@ impl Admin {
         let clock_ms = median_ms.unwrap_or(wall_time_ms as u64);
         let ledger = &call.served.ledger;
         // In this order, a commit between the reads cannot look like a decrease.
-        let block_time_ms = ledger.estimate_block_time_ms();
+        let block_time_ms = ledger.find_block_time_ms();
         let last_header_ms = ledger.get_last_header_time_ms();
         proto::GetStatusResponse {
-            lowered_block_time_ms: may_precede_block_time(block_time_ms, last_header_ms, clock_ms)
+            lowered_block_time_ms: block_time_ms
+                .is_none_or(|time_ms| may_precede_block_time(time_ms, last_header_ms, clock_ms))
                 .then_some(clock_ms),
             state: state.into(),
             epoch: status.epoch.0,

@@ -122,6 +122,18 @@ impl Ledger {
         index.0[start..].iter().map(|run| run.last_ms).max().unwrap_or(0)
     }
 
+    /// Like [`Ledger::estimate_block_time_ms`], but `None` while the index lacks a block of the current
+    /// epoch, whose time may be the highest.
+    pub fn find_block_time_ms(&self) -> Option<u64> {
+        let (mut last_heights, mut index) =
+            (self.list_last_heights(), self.time_index.lock().clone());
+        index.insert_lost_runs(self.list_lost_runs(&last_heights));
+        let ended_epoch_count = last_heights.len() - 1;
+        last_heights[..ended_epoch_count].fill(0);
+        index.truncate_runs(&last_heights);
+        index.find_gap(&last_heights).is_none().then(|| self.estimate_block_time_ms())
+    }
+
     /// The time of the newest committed header. It reads no disk.
     pub fn get_last_header_time_ms(&self) -> u64 {
         self.time_index.lock().0.last().map_or(0, |run| run.last_ms)
