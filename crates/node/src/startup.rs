@@ -396,9 +396,10 @@ impl Wiring {
         if self.ledger.has_log_gaps() {
             let (needs_restart, events) = (self.needs_restart.clone(), self.events.clone());
             let (ledger, peers) = (self.ledger.clone(), self.peers.clone());
+            let membership = self.membership.clone();
             self.start_worker("history", move || {
                 let _writers = history;
-                wait_for_missing_blocks(&ledger, &peers);
+                wait_for_missing_blocks(&ledger, &peers, &membership);
                 ledger.close_log_gaps()?;
                 tracing::info!("restarting to continue the replay of the log");
                 needs_restart.store(true, Ordering::SeqCst);

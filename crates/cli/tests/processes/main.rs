@@ -19,6 +19,7 @@ mod health;
 mod identity;
 mod init;
 mod known_issues;
+mod log_gaps;
 mod read;
 mod reconfiguration;
 mod rejoin;
