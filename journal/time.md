@@ -55,6 +55,21 @@ be accepted. It can still be discarded unless it may have committed, and the nod
 The earlier argument for the remaining stall compared two runs at the three other nodes. That was wrong, because two of the three are
 faulty in one of those runs. The threat model now compares each run with the one without a faulty node, at different honest nodes.
 
+### A restart that splits the median
+
+The simulator allows 20 s in place of 2 s for a commit after more than `f` wrong clocks. To see whether that hides a bug, four of seven simulated clocks were set
+6 s, 18 s or 30 days off in either direction. Two of those nodes stopped, and a third node restarted. One seed, 12 runs each.
+
+| Design | The next commit | Verdict |
+|---|---|---|
+| Correct clocks, 2 runs | 1.0 s | |
+| As it is | 1.0 s to 4.9 s | Kept |
+| A silent peer's clock counts for 1.5 s, not 3.5 s | 1.0 s to 2.0 s | It confirms the cause. Rejected: an announcement that is 500 ms late would then leave the median, also within the fault model |
+| Forget a clock when its connection closes | Not built | It does nothing for a host that hangs or loses power |
+
+The wait needs more than `f` wrong clocks, ends by itself and broke no invariant, so it counts as a cost of B1 and not as a bug.
+`appends_resume_within_8_s_after_a_restart_splits_the_median` holds it to the threat model's limit. Byzantine nodes are not added, because with them no rule on times applies to so many wrong clocks.
+
 ### Delayed announcements
 
 The highest of eight samples was meant to hide delays. With every clock right, ten announcements that arrived 20 to 30 s late still dated a

@@ -557,3 +557,23 @@ fn delayed_announcements_get_no_vote_for_a_header_that_is_over_10_s_old() -> Res
     }
     Ok(())
 }
+
+/// Four clocks are wrong, and two of those nodes stop. The others count their clocks for 3.5 s (B1),
+/// but a node that restarts does not, so the quorum has two medians.
+#[test]
+fn appends_resume_within_8_s_after_a_restart_splits_the_median() -> Result<(), Violation> {
+    for error_ms in [-MONTH_MS, -18_000, -6_000, 6_000, 18_000, MONTH_MS] {
+        for restarted in [2, 6] {
+            let (mut simulation, _) = start_cluster()?;
+            (0..4).for_each(|host| simulation.set_clock_error(host, error_ms));
+            append_entries(&mut simulation, 5, &[5000])?;
+            (0..2).for_each(|host| simulation.stop_host(host));
+            simulation.restart_host(restarted);
+            simulation.submit_entries(0, 5, 1);
+            simulation.run_for(Duration::from_secs(8))?;
+            let size = simulation.get_status(5).committed_size;
+            assert_eq!(size, 2, "error_ms is {error_ms}, and host {restarted} has restarted");
+        }
+    }
+    Ok(())
+}

@@ -266,6 +266,26 @@ fn the_timeout_extension_ends_once_views_commit() -> Result<(), Violation> {
     Ok(())
 }
 
+/// No view starts for 5 minutes. Then the current and the next leader send only timeouts.
+#[test]
+fn known_issue_faulty_leaders_do_not_get_the_timeout_extension() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    simulation.set_packet_filter(|_, _, it| !matches!(it.find_message(), Some(Message::Report(_))));
+    simulation.restart_host(hosts[0]);
+    simulation.run_for(Duration::from_secs(300))?;
+    let leader = usize::from(simulation.get_status(hosts[1]).leader_id.0);
+    let (faulty, origin) = ([leader, (leader + 1) % 7], (leader + 2) % 7);
+    simulation.set_packet_filter(move |sender, _, packet| {
+        !faulty.contains(&sender) || matches!(packet.find_message(), Some(Message::Timeouts(_)))
+    });
+    let started_at = simulation.get_time();
+    assert_first_commit(&mut simulation, origin)?;
+    let duration = simulation.get_time() - started_at;
+    // `max_view_timeout` for each faulty leader, and 2 s to resume.
+    report_outcome(duration <= Duration::from_secs(10));
+    Ok(())
+}
+
 /// One faulty origin has 48 MiB in the chain, and a pool keeps 16 MiB per source.
 #[test]
 fn nodes_fetch_a_base_that_exceeds_their_pools() -> Result<(), Violation> {

@@ -43,6 +43,7 @@ fn measure_commit_time(
 enum FaultyPeers {
     Stopped([usize; 2]),
     Silent([usize; 2]),
+    TimeoutsOnly([usize; 2]),
 }
 
 /// The `hosts` stay connected, and all that they send is dropped, except by [`send_padding`].
@@ -76,11 +77,16 @@ fn check_burst(
 ) -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(0, delay_us)?;
     let slow = hosts[4];
-    let (FaultyPeers::Stopped(offsets) | FaultyPeers::Silent(offsets)) = faulty_peers;
+    let (FaultyPeers::Stopped(offsets)
+    | FaultyPeers::Silent(offsets)
+    | FaultyPeers::TimeoutsOnly(offsets)) = faulty_peers;
     let faulty = offsets.map(|offset| hosts[offset]);
     match faulty_peers {
         FaultyPeers::Stopped(_) => faulty.iter().for_each(|host| simulation.stop_host(*host)),
         FaultyPeers::Silent(_) => silence_hosts(&mut simulation, faulty),
+        FaultyPeers::TimeoutsOnly(_) => simulation.set_packet_filter(move |sender, _, packet| {
+            !faulty.contains(&sender) || matches!(packet.find_message(), Some(Message::Timeouts(_)))
+        }),
     }
     let origins: Vec<_> =
         hosts.into_iter().filter(|host| *host != slow && !faulty.contains(host)).collect();
@@ -297,5 +303,13 @@ fn silent_leaders_meet_the_target_if_every_round_trip_is_60_ms() {
         cases.into_par_iter().try_for_each(|(link, peers)| {
             check_burst((1e6, 40), link, peers, false, Duration::ZERO)
         })
+    });
+}
+
+#[test]
+fn known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst() {
+    expect_missed_target(|| {
+        let peers = FaultyPeers::TimeoutsOnly([5, 6]);
+        check_burst((1e6, 60), (200, true), peers, false, Duration::ZERO)
     });
 }
