@@ -12,4 +12,5 @@
 The same holds for a lost last second before a crash. Refusing every crashed log would prevent the recovery of intact logs after a power loss that destroys the counters.
 A copy from between a join and its first certificate is not checked either: C6 counts it if another report has its snapshot's block, and that rule's test builds such a log from a node that has voted.
 
-**Tests.** `a_plan_does_not_count_a_log_that_lacks_a_certified_vote_of_its_node`, and the expected failure `an_earlier_copy_of_a_data_directory_is_refused_without_its_counter`.
+**Tests.** `a_plan_does_not_count_a_log_that_lacks_a_certified_vote_of_its_node`, and the expected failures `an_earlier_copy_of_a_data_directory_is_refused_without_its_counter`
+and `a_crashed_log_without_its_last_writes_is_refused_without_its_counter`.

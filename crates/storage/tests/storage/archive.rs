@@ -4,7 +4,7 @@ mod backups;
 mod copies;
 mod discovery;
 mod identity;
-mod known_issues;
+pub mod known_issues;
 mod local_damage;
 mod missing_positions;
 mod outage;

@@ -3,10 +3,11 @@
 
 use std::fs;
 
-use nuvale_storage::{CopyVerifier, StorageOptions};
+use nuvale_storage::{CopyVerifier, StorageError, StorageOptions};
 use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
+use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 /// Two directories with one log ID and all of `history`, and a snapshot at the end of each.
@@ -83,4 +84,42 @@ fn a_verification_finds_a_segment_of_another_backup_which_is_then_replaced() {
     let copy = copy_directory(own.path());
     fs::remove_dir_all(copy.path().join("index")).unwrap();
     history.assert_matches(&TestNode::open(copy.path(), build_options()).storage.ledger);
+}
+
+#[test]
+fn known_issue_a_foreign_segment_in_place_of_the_newest_is_replaced() {
+    expect_failure(|| {
+        let history = History::with_blocks(300);
+        let [own, other] = write_continuations(&history);
+        let index = read_records(own.path()).last().unwrap().extent.offset.segment;
+        let node = TestNode::open(own.path(), build_options());
+        let [source, target] = [&other, &own].map(|it| get_segment_path(it.path(), index));
+        fs::write(target, fs::read(source).unwrap()).unwrap();
+        let ledger = &node.storage.ledger;
+        let is_readable = |height| ledger.read_blocks(Epoch(0), height, 0).is_ok();
+        let unreadable =
+            Vec::from_iter(history.iter_blocks().filter(|it| !is_readable(it.id.height)));
+        assert!(!unreadable.is_empty());
+        for block in &unreadable {
+            let result = ledger.repair_block(block);
+            assert!(matches!(result, Ok(true) | Err(StorageError::StaleIndex(_))), "{result:?}");
+        }
+        unreadable.iter().all(|block| is_readable(block.id.height))
+    });
+}
+
+/// The other segment 1 starts at a later block, and no damaged bytes have space for those in between.
+#[test]
+fn known_issue_a_replay_keeps_the_blocks_after_a_segment_of_another_backup() {
+    expect_failure(|| {
+        let history = History::with_blocks(300);
+        let [other, own] = write_continuations(&history);
+        fs::copy(get_segment_path(other.path(), 1), get_segment_path(own.path(), 1)).unwrap();
+        fs::remove_dir_all(own.path().join("index")).unwrap();
+        assert!(get_segment_path(own.path(), 2).exists());
+        let options = StorageOptions { repairs_log_gaps: true, ..build_options() };
+        let node = TestNode::open(own.path(), options);
+        assert!(node.storage.has_lost_records);
+        get_segment_path(own.path(), 2).exists()
+    });
 }

@@ -7,6 +7,7 @@ use nuvale_storage::{RecordKind, StorageOptions};
 use nuvale_types::{Epoch, Height};
 use tempfile::{TempDir, tempdir};
 
+use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 fn open_node(directory: &Path) -> TestNode {
@@ -61,4 +62,21 @@ fn the_log_ends_before_a_block_of_which_peers_supply_only_a_fork() {
     assert_eq!(node.storage.recovered.state.tip().height, Height(4));
     node.commit(node.get_missing(&history));
     history.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn known_issue_a_replay_keeps_the_blocks_after_the_damaged_end_of_an_epoch() {
+    expect_failure(|| {
+        let mut history = History::with_blocks(20);
+        history.end_epoch();
+        history.add_blocks(20);
+        let directory = write_damaged_log(&history, &[]);
+        let mut records = read_records(directory.path());
+        records.retain(|it| it.decode().unwrap().and_then(|it| it.find_epoch()) == Some(Epoch(0)));
+        let last_block = records.iter().rposition(|it| it.kind == RecordKind::Block).unwrap();
+        records[last_block..].iter().for_each(|record| damage_record(directory.path(), record));
+        let node = open_node(directory.path());
+        assert!(node.storage.has_lost_records);
+        node.storage.ledger.has_log_gaps()
+    });
 }

@@ -7,7 +7,7 @@ use super::identity::{remove_objects, upload_history};
 use super::*;
 
 /// Prints the outcome of `test`, and passes with any. `test` returns whether the product behaved correctly.
-fn expect_failure(test: fn() -> bool) {
+pub fn expect_failure(test: fn() -> bool) {
     let outcome = match std::panic::catch_unwind(test) {
         Ok(false) => "XFAIL",
         Ok(true) => "XPASS",
