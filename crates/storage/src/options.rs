@@ -18,6 +18,8 @@ pub struct StorageOptions {
     pub direct_io: bool,
     /// The replay work between snapshots, as bytes of log. Blocks and entries count extra.
     pub snapshot_interval_bytes: u64,
+    /// The time between saves of the time index. After a crash, the headers of this period are read again.
+    pub time_index_save_interval: Duration,
     /// The scrubber's read rate. 0 turns the scrubber off. By default it follows the stored size.
     pub scrub_bytes_per_second: Option<u64>,
     /// The pause between two passes of the scrubber.
@@ -51,6 +53,7 @@ impl Default for StorageOptions {
             segment_bytes: 256 << 20,
             direct_io: true,
             snapshot_interval_bytes: 384 << 20,
+            time_index_save_interval: Duration::from_secs(10),
             scrub_bytes_per_second: None,
             scrub_pause: Duration::from_secs(60),
             max_queued_repairs: 1 << 16,

@@ -18,8 +18,8 @@ use crate::worker::{Worker, lower_thread_priority};
 use crate::{StorageError, file};
 
 const TIME_INDEX_MAGIC: [u8; 8] = *b"NUVALTIM";
-/// After a crash, the headers of this period are read again.
-const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const FIRST_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Run {
@@ -155,17 +155,20 @@ impl Ledger {
 }
 
 /// Reads the headers that the index lacks, and saves it. Call it before the first commit.
-pub(super) fn start_time_indexer(ledger: Arc<Ledger>) -> Result<Worker<Infallible>, StorageError> {
+pub(super) fn start_time_indexer(
+    ledger: Arc<Ledger>,
+    save_interval: Duration,
+) -> Result<Worker<Infallible>, StorageError> {
     let mut saved = ledger.load_time_index().unwrap_or_default();
     ledger.time_index.lock().clone_from(&saved);
     Worker::spawn("time-index", bounded(0), move |receiver| {
         lower_thread_priority();
         let stop = StopSignal(receiver);
         loop {
-            let result = match fill_gaps(&ledger, &stop) {
+            let result = match fill_gaps(&ledger, &stop, save_interval) {
                 Err(Interruption::Failed(error)) => {
                     tracing::debug!(%error, "cannot extend the time index yet");
-                    stop.sleep(SAVE_INTERVAL / 10)
+                    stop.sleep(RETRY_DELAY)
                 }
                 result => result,
             };
@@ -185,9 +188,9 @@ pub(super) fn start_time_indexer(ledger: Arc<Ledger>) -> Result<Worker<Infallibl
     })
 }
 
-/// Returns after `SAVE_INTERVAL`.
-fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
-    let deadline = Instant::now() + SAVE_INTERVAL;
+/// Returns after `duration`.
+fn fill_gaps(ledger: &Ledger, stop: &StopSignal, duration: Duration) -> Result<(), Interruption> {
+    let deadline = Instant::now() + duration;
     while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
         let last_heights = ledger.list_last_heights();
         let mut index = ledger.time_index.lock().clone();
@@ -195,7 +198,7 @@ fn fill_gaps(ledger: &Ledger, stop: &StopSignal) -> Result<(), Interruption> {
         let gap = index.find_gap(&last_heights);
         // The first commit of a joined part reveals the blocks of the history as a gap.
         if gap.is_none() && last_heights.last() == Some(&0) {
-            stop.sleep(remaining.min(SAVE_INTERVAL / 20))?;
+            stop.sleep(remaining.min(FIRST_COMMIT_POLL_INTERVAL))?;
             continue;
         }
         let Some((epoch, heights)) = gap else { return stop.sleep(remaining) };

@@ -92,7 +92,7 @@ impl LedgerWriter {
                 .transpose()?,
             _splitter: start_splitter(ledger.clone()).transpose()?,
             _time_indexer: (role == StoreRole::Current)
-                .then(|| start_time_indexer(ledger.clone()))
+                .then(|| start_time_indexer(ledger.clone(), options.time_index_save_interval))
                 .transpose()?,
             role,
             replay_segment,

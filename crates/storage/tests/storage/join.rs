@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use nuvale_execution::fixtures::Branch;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot};
@@ -544,4 +545,17 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
         }
         reader.answer_challenge(Digest::ZERO, size).unwrap();
     }
+}
+
+#[test]
+fn the_times_of_the_history_are_indexed_before_the_next_save_of_the_time_index() {
+    let (history, directory) = (History::with_blocks(300), tempdir().unwrap());
+    let options =
+        StorageOptions { time_index_save_interval: Duration::from_secs(86_400), ..build_options() };
+    // The indexer sees no gap until the joined part's first commit.
+    let mut node = join_and_commit(&history, 250..250, directory.path(), options);
+    fill_history(&mut node, &history, 250);
+    node.commit(&history.commits[250..]);
+    let reader = node.storage.ledger.get_reader();
+    wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
 }
