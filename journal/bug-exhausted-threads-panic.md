@@ -12,4 +12,4 @@ Tokio has no fallible build, so its panic is caught. The log still has its messa
 
 **Cost.** None.
 
-**Test.** `a_start_without_enough_threads_ends_with_an_error` in `crates/cli/tests/processes/system_faults.rs`, which simulates the limit. The paths of a running node have no test.
+**Test.** `a_start_without_enough_threads_ends_with_an_error` in `crates/cli/tests/processes/system_faults.rs`, which simulates the limit. The archiver and the enclave of a running node have no test.

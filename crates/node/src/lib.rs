@@ -56,4 +56,3 @@ pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore_marker_file};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};
-pub use self::threads::build_runtime;

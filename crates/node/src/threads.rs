@@ -9,7 +9,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Like [`Builder::build`], which panics if it cannot start its first thread.
-pub fn build_runtime(builder: &mut Builder) -> io::Result<Runtime> {
+fn build_runtime(builder: &mut Builder) -> io::Result<Runtime> {
     catch_unwind(AssertUnwindSafe(|| builder.build()))
         .unwrap_or_else(|_| Err(io::Error::other("cannot start the threads of a runtime")))
 }

@@ -22,6 +22,7 @@ mod options;
 mod recovery;
 mod replay_progress;
 mod replayer;
+mod runtime;
 mod snapshot;
 mod space;
 mod statement_file;
@@ -53,6 +54,7 @@ pub use log::{
 };
 pub use options::StorageOptions;
 pub use replay_progress::ReplayProgress;
+pub use runtime::build_runtime_with_blocking_thread;
 pub use space::{DiskSpace, DiskUsage};
 pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;

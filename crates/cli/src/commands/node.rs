@@ -13,10 +13,8 @@ use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{
     ClusterDirectory, FileError, FileErrorCause, check_exists, read_key_file, read_toml_file,
 };
-use nuvale_node::{
-    EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, build_runtime, run_node,
-};
-use nuvale_storage::{ArchiveFault, StorageError};
+use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
+use nuvale_storage::{ArchiveFault, StorageError, build_runtime_with_blocking_thread};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
 use rustix::io::Errno;
@@ -93,12 +91,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Err(error) if is_transient_file_error(&error) => return Err(error),
         result => result.or_usage_error()?,
     };
-    let runtime = build_runtime(
-        tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(options.settings.get_worker_thread_count())
-            .thread_name("network")
-            .enable_all(),
-    )?;
+    let runtime = build_runtime_with_blocking_thread(
+        tokio::runtime::Builder::new_multi_thread().thread_name("network"),
+        options.settings.get_worker_thread_count(),
+    )
+    .context("cannot start the network threads")?;
     let shutdown = runtime.block_on(async { listen_for_shutdown() })?;
     // Tokio's handlers outlive its runtime, and would consume a signal that precedes the restart.
     let [has_signal, is_restarting] = <[Arc<AtomicBool>; 2]>::default();

@@ -36,11 +36,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// The process starts at most TEST_MAX_THREAD_STARTS threads.
+// The process starts at most TEST_MAX_THREAD_STARTS threads, and none while the file that TEST_THREAD_LIMIT_FILE names exists.
 int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
     static _Atomic int start_count;
     const char *max_count = getenv("TEST_MAX_THREAD_STARTS");
     if (max_count && start_count++ >= atoi(max_count)) return EAGAIN;
+    if (is_fault_active("TEST_THREAD_LIMIT_FILE")) return EAGAIN;
     __typeof__(pthread_create) *original = dlsym(RTLD_NEXT, "pthread_create");
     return original(thread, attributes, run, argument);
 }

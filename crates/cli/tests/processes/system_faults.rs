@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
@@ -298,6 +298,24 @@ async fn a_start_with_an_archive_and_too_few_threads_ends_with_an_error() {
             .with_variable("TEST_MAX_THREAD_STARTS", max_count.to_string());
         node.expect_error(1, "error: ").await;
     }
+}
+
+#[tokio::test]
+async fn nodes_at_their_thread_limit_serve_a_lagging_peer() {
+    let (mut cluster, lagging_id) = (TestCluster::create(4).await, NodeId(3));
+    let limit_file = prepare_fault(&mut cluster, "TEST_THREAD_LIMIT_FILE");
+    cluster.start_and_wait().await;
+    cluster.kill_nodes(&[lagging_id]).unwrap();
+    let load = Load::start(&cluster).await;
+    // By default, Tokio ends a blocking thread that has been idle for 10 s.
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    fs::write(limit_file, "").unwrap();
+    cluster.node_variables.clear();
+    cluster.start_node(lagging_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    // Every commit now needs the vote of the node that lagged.
+    cluster.kill_nodes(&[NodeId(2)]).unwrap();
+    load.finish_and_check(&cluster).await;
 }
 
 #[tokio::test]

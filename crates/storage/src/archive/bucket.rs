@@ -3,7 +3,6 @@
 use std::fmt::{self, Display};
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -27,8 +26,6 @@ use super::s3::{build_s3_store, normalize_endpoint};
 use super::{ArchiveError, ArchiveFault};
 
 const RUNTIME_THREAD_COUNT: usize = 4;
-/// Longer than any process runs.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(u32::MAX as u64);
 /// Idle ones never end, so this bounds them. Each serves one file operation of a directory.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 /// A directory's file is read in steps of this length, each of which counts as progress.
@@ -304,31 +301,10 @@ impl Bucket {
 }
 
 fn build_runtime() -> std::io::Result<Runtime> {
-    check_thread_capacity(RUNTIME_THREAD_COUNT + 1)?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("archive-io").enable_all();
-    // A file operation panics if it can neither start a blocking thread nor wait for one, so one always exists.
-    builder
-        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    builder.thread_name("archive-io").max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
     builder.on_thread_start(crate::worker::lower_thread_priority);
-    // Another thread may have taken the capacity since the check.
-    let build_error = || std::io::Error::other("the process has reached its thread limit");
-    let runtime =
-        catch_unwind(AssertUnwindSafe(|| builder.build())).map_err(|_| build_error())??;
-    if catch_unwind(AssertUnwindSafe(|| drop(runtime.spawn_blocking(|| ())))).is_err() {
-        runtime.shutdown_background();
-        return Err(build_error());
-    }
-    Ok(runtime)
-}
-
-/// Tokio panics if it cannot start its first worker, and never runs the others that it cannot start.
-fn check_thread_capacity(thread_count: usize) -> std::io::Result<()> {
-    let Some(remaining_count) = thread_count.checked_sub(1) else { return Ok(()) };
-    let thread =
-        std::thread::Builder::new().spawn(move || check_thread_capacity(remaining_count))?;
-    thread.join().expect("the check cannot panic")
+    crate::build_runtime_with_blocking_thread(&mut builder, RUNTIME_THREAD_COUNT)
 }
 
 /// Repeats `send` after a transient fault, until `max_duration` has passed since the first one.
