@@ -71,6 +71,8 @@ pub struct MockNode {
     /// The leaves that reads by position have returned.
     leaf_count: AtomicUsize,
     short_page_count: AtomicUsize,
+    /// The `from_sequence` of each read by stream.
+    queried_sequences: Mutex<Vec<u64>>,
     barrier_count: AtomicUsize,
     stall_signal: Notify,
     link: Arc<link::SharedLink>,
@@ -106,6 +108,7 @@ impl MockCluster {
                 submission_count,
                 leaf_count: 0.into(),
                 short_page_count: 0.into(),
+                queried_sequences: Mutex::default(),
                 barrier_count: 0.into(),
                 stall_signal: Notify::new(),
                 link: link.clone(),
@@ -156,6 +159,10 @@ impl MockCluster {
 
     pub fn count_short_pages(&self) -> usize {
         self.nodes.iter().map(|node| node.short_page_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn list_queried_sequences(&self, node_index: usize) -> Vec<u64> {
+        self.nodes[node_index].queried_sequences.lock().clone()
     }
 
     /// The requests that have asked a node for its read barrier.

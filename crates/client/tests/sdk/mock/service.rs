@@ -176,6 +176,7 @@ impl Ledger for MockService {
 
     async fn read_stream(&self, request: Request<ReadStreamRequest>) -> Answer<ReadStreamResponse> {
         let mut request = request.into_inner();
+        self.0.queried_sequences.lock().extend(request.from_sequence);
         self.pass_read_barrier(request.awaits_validated_blocks)?;
         match self.get_behavior() {
             Behavior::HidePositionsWithoutArchive(_) => {

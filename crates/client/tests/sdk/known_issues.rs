@@ -1,0 +1,90 @@
+//! The README's known issues of the Rust SDK, which are expected to fail.
+
+use std::io::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use nuvale_client::{
+    AppendError, ClientOptions, Error, NodeError, Rejection, StreamOptions, TimeRange,
+};
+use nuvale_types::{NodeId, StreamId, StreamKey};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::mock::{MockCluster, STREAM};
+
+fn report_outcome(outcome: &str) {
+    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
+    // The test harness would capture the output of `eprintln!`.
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+/// Commits one page that takes 2.2 s on the limited link, and returns its payloads.
+fn commit_large_page(mock: &MockCluster, stream_id: StreamId) -> Vec<Bytes> {
+    let (mut ledger, payloads) = (mock.lock_ledger(), vec![Bytes::from(vec![0; 60_000]); 18]);
+    for chunk in payloads.chunks(9) {
+        ledger.commit_entries(StreamKey { stream_id, ..STREAM }, chunk);
+    }
+    ledger.page_length = payloads.len();
+    payloads
+}
+
+fn build_runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+#[tokio::test]
+async fn a_member_reader_requests_only_what_the_link_carries_within_the_timeout() {
+    let mock = MockCluster::start().await;
+    let entry_count: usize = (0..4).map(|id| commit_large_page(&mock, StreamId(id)).len()).sum();
+    // One page takes 2.2 s, and all four take 8.6 s.
+    let options = ClientOptions { timeout: Duration::from_secs(6), ..Default::default() };
+    let client = mock.build_client_with(options);
+    let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+    mock.get_link().limit_rate();
+    match reader.next_page().await.map(|page| page.len()) {
+        Ok(length) if length == entry_count => report_outcome("XPASS"),
+        Err(Error::Timeout { cause, .. }) if !matches!(cause, NodeError::Invalid(_)) => {
+            report_outcome("XFAIL")
+        }
+        result => report_outcome(&format!("SETUP FAILED ({result:?})")),
+    }
+}
+
+#[tokio::test]
+async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
+    let mock = MockCluster::start().await;
+    let payloads = [(); 2].map(|()| commit_large_page(&mock, STREAM.stream_id)).concat();
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(60));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    mock.get_link().limit_rate();
+    try_join_all(writer.append_many(payloads)).await.unwrap();
+    let sequences = mock.list_queried_sequences(0);
+    match sequences.chunk_by(PartialEq::eq).map(<[u64]>::len).max() {
+        None => report_outcome("SETUP FAILED (no range query)"),
+        Some(1) => report_outcome("XPASS"),
+        Some(_) => report_outcome("XFAIL"),
+    }
+}
+
+#[test]
+fn a_writer_that_outlives_its_runtime_commits_or_reports_the_shutdown() {
+    let (runtime, opening_runtime) = (build_runtime(), build_runtime());
+    let mock = runtime.block_on(MockCluster::start());
+    let client = mock.build_client();
+    let opening = client.open_stream(STREAM.stream_id, StreamOptions::default());
+    let writer = opening_runtime.block_on(opening).unwrap();
+    drop(opening_runtime);
+    match runtime.block_on(async { writer.append("entry".into()).await }) {
+        Ok(_) | Err(AppendError::Rejected(Rejection::NotSent(Error::Shutdown))) => {
+            report_outcome("XPASS")
+        }
+        Err(AppendError::Rejected(Rejection::NotSent(Error::Timeout { .. }))) => {
+            report_outcome("XFAIL")
+        }
+        Err(error) => report_outcome(&format!("SETUP FAILED ({error:?})")),
+    }
+}
