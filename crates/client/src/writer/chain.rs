@@ -28,7 +28,7 @@ pub struct AppendChain {
     /// Assigned with the turn.
     chain_id: Option<u64>,
     is_entry_limit_confirmed: bool,
-    /// Whether dropping the chain cancels a call of [`super::StreamWriter::append_when_ready`].
+    /// Whether the newest entry has not reached the inbox, so that dropping the chain cancels it.
     has_waiting_entry: bool,
     /// Why an entry was not queued. Every later one is rejected too.
     failure: Option<Error>,
@@ -55,17 +55,30 @@ impl AppendChain {
     }
 
     /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain.
-    pub async fn append_when_ready(&mut self, payload: Bytes) -> PendingAppend {
+    ///
+    /// If the call is cancelled, the chain's next entry replaces `payload`.
+    pub fn append_when_ready(&mut self, payload: Bytes) -> impl Future<Output = PendingAppend> {
+        // The chain already precedes later calls, so a future that is never polled counts as cancelled.
+        self.has_waiting_entry = true;
+        self.append_next_entry(payload)
+    }
+
+    async fn append_next_entry(&mut self, payload: Bytes) -> PendingAppend {
         let deadline = self.wait_for_admission(Some(payload.len()), true).await;
         self.queue_entry(payload, deadline, self.chain_id)
     }
 
     /// Appends one entry that is independent of the chain's others. Its timeout includes the whole
     /// wait for space.
-    pub async fn append_within_timeout(
+    pub fn append_within_timeout(
         mut self,
         payload: Bytes,
-    ) -> Result<CommittedEntry, AppendError> {
+    ) -> impl Future<Output = Result<CommittedEntry, AppendError>> {
+        self.has_waiting_entry = true;
+        self.append_last_entry(payload)
+    }
+
+    async fn append_last_entry(mut self, payload: Bytes) -> Result<CommittedEntry, AppendError> {
         let inbox = self.inbox.clone();
         let deadline = self.wait_for_admission(Some(payload.len()), false).await;
         let pending = self.queue_entry(payload, deadline, None);
@@ -82,7 +95,6 @@ impl AppendChain {
     pub(super) async fn append_single_entry(mut self, payload: Bytes) -> PendingAppend {
         self.has_waiting_entry = true;
         let deadline = self.wait_for_admission(Some(payload.len()), true).await;
-        self.has_waiting_entry = false;
         self.queue_entry(payload, deadline, None)
     }
 
@@ -146,11 +158,12 @@ impl AppendChain {
     }
 
     fn queue_entry(
-        &self,
+        &mut self,
         payload: Bytes,
         deadline: Timestamp,
         chain_id: Option<u64>,
     ) -> PendingAppend {
+        self.has_waiting_entry = false;
         let (entry, pending) = attach_future(payload);
         self.inbox.push_entries([entry], self.get_admission(deadline, chain_id), Recipient::reject);
         pending

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::poll;
+use futures::{FutureExt, poll};
 use nuvale_api::proto::RefusalReason;
 use nuvale_client::{AppendError, ClientOptions, Rejection, StreamOptions, StreamWriter};
 use tokio::time::timeout;
@@ -170,4 +170,44 @@ async fn a_cancelled_call_does_not_shift_later_sequence_numbers() {
     let second = writer.append("second".into());
     drop((cancelled, chain));
     assert!(matches!(second.await, Err(AppendError::Rejected(Rejection::EarlierEntryRejected))));
+}
+
+#[tokio::test]
+async fn a_cancelled_call_of_a_chain_does_not_shift_later_sequence_numbers() {
+    let mut shifted_cases = Vec::new();
+    for (is_last_entry, is_polled) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mock = MockCluster::start().await;
+        let writer = open_writer(&mock, Some(0), TEST_TIMEOUT).await;
+        let (earlier_chain, mut chain) = (writer.start_chain(), writer.start_chain());
+        let second = writer.append("second".into());
+        if is_last_entry {
+            cancel_call(chain.append_within_timeout("first".into()), is_polled);
+        } else {
+            cancel_call(chain.append_when_ready("first".into()), is_polled);
+            drop(chain);
+        }
+        drop(earlier_chain);
+        if !matches!(second.await, Err(AppendError::Rejected(Rejection::EarlierEntryRejected))) {
+            shifted_cases.push((is_last_entry, is_polled));
+        }
+    }
+    assert_eq!(shifted_cases, []);
+}
+
+#[tokio::test]
+async fn a_chain_can_repeat_a_cancelled_call_ahead_of_later_calls() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, Some(0), TEST_TIMEOUT).await;
+    let (earlier_chain, mut chain) = (writer.start_chain(), writer.start_chain());
+    let second = writer.append("second".into());
+    cancel_call(chain.append_when_ready("first".into()), true);
+    drop(earlier_chain);
+    let first = chain.append_when_ready("first".into()).await;
+    drop(chain);
+    try_join_all([first, second]).await.unwrap();
+    assert_eq!(mock.lock_ledger().get_payloads(), ["first", "second"]);
+}
+
+fn cancel_call(call: impl Future, is_polled: bool) {
+    assert!(!is_polled || call.now_or_never().is_none());
 }
