@@ -106,7 +106,7 @@ pub enum Error {
          again, with the result of get_next_sequence as first_sequence"
     )]
     UnconfirmedFirstSequence,
-    /// With `first_sequence`, an entry timed out before the writer had compared it with the ledger.
+    /// With `first_sequence`, an entry timed out, or its writer ended, before the writer had compared it with the ledger.
     #[error("the entry was not sent, and an earlier writer may have committed it: {0}")]
     UnconfirmedRepeat(Arc<Error>),
     #[error("the ledger has {size} entries, and the proof needs {required_size}")]

@@ -15,7 +15,8 @@
 //! ```
 //!
 //! Every `async` function needs a Tokio runtime with I/O and timers. A writer also needs the
-//! runtime that opened its stream to keep running.
+//! runtime that opened its stream to keep running. After its shutdown, entries can fail with
+//! [`Error::Shutdown`].
 
 mod administration;
 mod certificate_cache;

@@ -167,6 +167,14 @@ impl Calls {
         self.states.iter().any(|(.., state)| is_readable(state))
     }
 
+    pub fn has_cancelled_operation(&self) -> bool {
+        self.states.iter().any(|(.., state)| {
+            Operation::is_cancelled(&state.opening)
+                || Operation::is_cancelled(&state.query)
+                || Operation::is_cancelled(&state.verification)
+        })
+    }
+
     /// A call that returns an error must be closed before the next poll.
     pub fn poll_event(
         &mut self,

@@ -75,6 +75,10 @@ impl Task for Driver {
                 }
             }
         }
+        if self.calls.has_cancelled_operation() {
+            self.fail_all_entries();
+            return TaskState::Finished;
+        }
         let now = read_time();
         self.advance(now);
         self.duplicate_call
@@ -92,13 +96,10 @@ impl Task for Driver {
         TaskState::Waiting(wake_time.map(|time| convert_to_instant(time).into_std()))
     }
 
-    /// Gives every entry an outcome. Later entries are rejected at once.
     fn handle_panic(&mut self) {
         self.inbox.reject_later_entries();
-        self.inbox.take_entries(&mut self.arrivals);
-        self.writer.handle_entries(self.arrivals.drain(..), read_time());
-        self.writer.handle_permanent_error();
-        self.deliver_outcomes();
+        self.inbox.remove_callback();
+        self.fail_all_entries();
     }
 }
 
@@ -136,6 +137,15 @@ impl Driver {
             arrivals: Vec::new(),
             completions: Vec::new(),
         }
+    }
+
+    /// Gives every entry an outcome. Later entries are rejected at once.
+    fn fail_all_entries(&mut self) {
+        self.inbox.reject_later_entries();
+        self.inbox.take_entries(&mut self.arrivals);
+        self.writer.handle_entries(self.arrivals.drain(..), read_time());
+        self.writer.handle_permanent_error();
+        self.deliver_outcomes();
     }
 
     /// Does everything that is due at `now`.

@@ -66,7 +66,7 @@ struct State {
     rejected_call_index: u64,
     /// Whether an earlier writer may have committed the next entries.
     may_repeat_entries: bool,
-    /// The first timeout of such an entry.
+    /// The first timeout or shutdown of such an entry.
     repeat_failure: Option<Error>,
     /// With fixed sequence numbers, that of the next entry.
     next_sequence: u64,
@@ -85,10 +85,12 @@ impl State {
         self.call_count
     }
 
-    /// A timeout must not report an entry as rejected that may be in the ledger.
+    /// A timeout or shutdown must not report an entry as rejected that may be in the ledger.
     fn convert_rejection(&mut self, rejection: Rejection) -> AppendError {
         match (rejection, &self.repeat_failure) {
-            (Rejection::NotSent(cause @ Error::Timeout { .. }), _) if self.may_repeat_entries => {
+            (Rejection::NotSent(cause @ (Error::Timeout { .. } | Error::Shutdown)), _)
+                if self.may_repeat_entries =>
+            {
                 let error = Error::UnconfirmedRepeat(Arc::new(cause));
                 self.repeat_failure.get_or_insert_with(|| error.clone());
                 AppendError::Unknown(error)
@@ -199,23 +201,30 @@ impl Inbox {
 
     /// Queues accepted entries once the chains that are open now have ended.
     fn defer_entries(self: &Arc<Self>, entries: Vec<(Bytes, Recipient)>, call_index: u64) {
-        let (inbox, mut chain) = (self.clone(), AppendChain::new(self.clone()));
-        self.runtime.spawn(async move {
-            let admission = chain.wait_for_turn(call_index).await;
-            let byte_count: usize = entries.iter().map(|entry| get_queue_cost(&entry.0)).sum();
-            let mut completions = Vec::new();
-            inbox.push_entries(entries, admission, |recipient, rejection| match recipient {
-                Recipient::Callback(tag) => {
-                    completions.push(Completion { tag, result: Err(rejection) })
-                }
-                future => future.reject(rejection),
-            });
-            inbox.state.lock().deferred_bytes -= byte_count;
-            let callback = inbox.on_completion.lock().clone();
-            if let Some(callback) = callback.filter(|_| !completions.is_empty()) {
-                callback(&completions);
+        let chain = AppendChain::new(self.clone());
+        self.runtime.spawn(
+            DeferredEntries { inbox: self.clone(), entries, call_index, chain }.queue_entries(),
+        );
+    }
+
+    fn push_deferred_entries(
+        self: &Arc<Self>,
+        entries: Vec<(Bytes, Recipient)>,
+        admission: Admission,
+    ) {
+        let byte_count: usize = entries.iter().map(|entry| get_queue_cost(&entry.0)).sum();
+        let mut completions = Vec::new();
+        self.push_entries(entries, admission, |recipient, rejection| match recipient {
+            Recipient::Callback(tag) => {
+                completions.push(Completion { tag, result: Err(rejection) })
             }
+            future => future.reject(rejection),
         });
+        self.state.lock().deferred_bytes -= byte_count;
+        let callback = self.on_completion.lock().clone();
+        if let Some(callback) = callback.filter(|_| !completions.is_empty()) {
+            callback(&completions);
+        }
     }
 
     pub fn push_entries(
@@ -334,8 +343,11 @@ impl Inbox {
     /// For a task that ends before its `StreamWriter` is dropped.
     pub fn reject_later_entries(&self) {
         self.state.lock().has_task_failed = true;
-        self.on_completion.lock().take();
         self.has_space.notify_waiters();
+    }
+
+    pub fn remove_callback(&self) {
+        self.on_completion.lock().take();
     }
 
     pub fn has_task_failed(&self) -> bool {
@@ -397,6 +409,33 @@ impl Inbox {
         }
         if was_full {
             self.has_space.notify_waiters();
+        }
+    }
+}
+
+/// Accepted entries that wait for their turn in a task of the writer's runtime.
+struct DeferredEntries {
+    inbox: Arc<Inbox>,
+    entries: Vec<(Bytes, Recipient)>,
+    call_index: u64,
+    chain: AppendChain,
+}
+
+impl DeferredEntries {
+    async fn queue_entries(mut self) {
+        let admission = self.chain.wait_for_turn(self.call_index).await;
+        self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
+    }
+}
+
+impl Drop for DeferredEntries {
+    /// Entries remain only if the runtime has shut down. `chain` holds back later calls until they have failed.
+    fn drop(&mut self) {
+        if !self.entries.is_empty() {
+            self.inbox.reject_later_entries();
+            let admission =
+                Admission::Failed { error: &Error::Shutdown, call_index: self.call_index };
+            self.inbox.push_deferred_entries(std::mem::take(&mut self.entries), admission);
         }
     }
 }

@@ -39,7 +39,8 @@ pub struct Completion {
 
 /// Receives the outcomes of one response or timeout, in the order of their appends. It runs on a
 /// thread that writers share, in the context of the runtime that opened the stream, and must not block.
-/// If it panics, the writer ends: its remaining entries fail with [`Error::Shutdown`].
+/// If it panics, the writer ends: its remaining entries fail with [`Error::Shutdown`]. After that runtime's
+/// shutdown, it can also run within [`StreamWriter::append_tagged`].
 pub type CompletionCallback = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 
 #[derive(Clone)]

@@ -5,11 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::{
-    AppendError, ClientOptions, Error, NodeError, Rejection, StreamOptions, TimeRange,
-};
+use nuvale_client::{ClientOptions, Error, NodeError, StreamOptions, TimeRange};
 use nuvale_types::{NodeId, StreamId, StreamKey};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::mock::{MockCluster, STREAM};
 
@@ -27,10 +24,6 @@ fn commit_large_page(mock: &MockCluster, stream_id: StreamId) -> Vec<Bytes> {
     }
     ledger.page_length = payloads.len();
     payloads
-}
-
-fn build_runtime() -> Runtime {
-    Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
 }
 
 #[tokio::test]
@@ -67,24 +60,5 @@ async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
         None => report_outcome("SETUP FAILED (no range query)"),
         Some(1) => report_outcome("XPASS"),
         Some(_) => report_outcome("XFAIL"),
-    }
-}
-
-#[test]
-fn a_writer_that_outlives_its_runtime_commits_or_reports_the_shutdown() {
-    let (runtime, opening_runtime) = (build_runtime(), build_runtime());
-    let mock = runtime.block_on(MockCluster::start());
-    let client = mock.build_client();
-    let opening = client.open_stream(STREAM.stream_id, StreamOptions::default());
-    let writer = opening_runtime.block_on(opening).unwrap();
-    drop(opening_runtime);
-    match runtime.block_on(async { writer.append("entry".into()).await }) {
-        Ok(_) | Err(AppendError::Rejected(Rejection::NotSent(Error::Shutdown))) => {
-            report_outcome("XPASS")
-        }
-        Err(AppendError::Rejected(Rejection::NotSent(Error::Timeout { .. }))) => {
-            report_outcome("XFAIL")
-        }
-        Err(error) => report_outcome(&format!("SETUP FAILED ({error:?})")),
     }
 }

@@ -9,5 +9,6 @@ mod known_issues;
 mod mock;
 mod own_entries;
 mod read;
+mod runtime_shutdown;
 mod slow_transfers;
 mod thread_limit;
