@@ -8,7 +8,7 @@
 
 **Fix:** It asks for as many entries as are queued, and at least 16.
 
-**Still open:** [A pinned writer repeats its query](bug-pinned-writer-repeats-query.md).
+**See also:** [A pinned writer repeated its query](bug-pinned-writer-repeats-query.md).
 
 **Cost:** A caller that repeats entries one at a time needs a query for every 16.
 

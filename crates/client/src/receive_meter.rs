@@ -37,6 +37,11 @@ impl ReceiveMeter {
     }
 
     pub fn is_receiving(&self) -> bool {
-        self.0.lock().completed_at.is_some_and(|time| time.elapsed() < SAMPLE_DURATION)
+        self.has_received_within(SAMPLE_DURATION)
+    }
+
+    /// Whether a sample of [`SAMPLE_BYTES`] was completed in the last `duration`.
+    pub fn has_received_within(&self, duration: Duration) -> bool {
+        self.0.lock().completed_at.is_some_and(|time| time.elapsed() < duration)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_api::proto::AppendResponse;
@@ -17,6 +18,9 @@ use crate::committed::StreamProof;
 use crate::read_stream::CertificateChoice;
 use crate::{Client, NodeError};
 
+/// A query counts as stalled once its node has been silent for one part in this many of the timeout.
+const SILENCE_PERIODS_PER_TIMEOUT: u32 = 4;
+
 pub(super) enum CallEvent {
     Opened,
     Response(Response<Arc<StreamProof>>),
@@ -28,6 +32,7 @@ struct State {
     opening: Option<Operation<Result<Call, NodeError>>>,
     call: Option<Call>,
     query: Option<Operation<Result<CallEvent, NodeError>>>,
+    query_start_time: Option<Instant>,
     responses: VecDeque<AppendResponse>,
     /// Fetches the epoch proofs that the first response needs.
     verification: Option<Operation<Result<VerifiedCertificate, NodeError>>>,
@@ -138,6 +143,7 @@ impl Calls {
         choice: CertificateChoice,
     ) {
         let node = self.get_call(call_id).node.clone();
+        self.get_state(call_id).query_start_time = Some(Instant::now());
         self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
             let mut entries = node.clone().read_stream(stream, query, choice).await?;
             if choice == CertificateChoice::Earliest {
@@ -145,6 +151,19 @@ impl Calls {
             }
             Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect()))
         }));
+    }
+
+    /// The calls whose query may be receiving its page. The meter also counts other responses of the node,
+    /// so none is listed for longer than the timeout.
+    pub fn iter_active_queries(&self, client: &Client) -> impl Iterator<Item = CallId> {
+        let timeout = client.0.options.timeout;
+        let max_silence = timeout / SILENCE_PERIODS_PER_TIMEOUT;
+        self.states.iter().filter_map(move |(call_id, node_id, state)| {
+            let age = state.query.as_ref().and(state.query_start_time)?.elapsed();
+            let meter = client.0.connections.get_meter(*node_id);
+            (age < max_silence || age < timeout && meter.has_received_within(max_silence))
+                .then_some(*call_id)
+        })
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) {

@@ -156,6 +156,12 @@ impl Driver {
                 self.writer.handle_permanent_error();
             }
         }
+        // A pinned writer's hedge asks the same node, and its page would delay the next on the client's link.
+        if self.client.is_pinned() {
+            for call_id in self.calls.iter_active_queries(&self.client) {
+                self.writer.handle_transfer(call_id);
+            }
+        }
         self.writer.advance(now);
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.signer) {

@@ -43,22 +43,3 @@ async fn a_member_reader_requests_only_what_the_link_carries_within_the_timeout(
         result => report_outcome(&format!("SETUP FAILED ({result:?})")),
     }
 }
-
-#[tokio::test]
-async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
-    let mock = MockCluster::start().await;
-    let payloads = [(); 2].map(|()| commit_large_page(&mock, STREAM.stream_id)).concat();
-    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(60));
-    let client =
-        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
-    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
-    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
-    mock.get_link().limit_rate();
-    try_join_all(writer.append_many(payloads)).await.unwrap();
-    let sequences = mock.list_queried_sequences(0);
-    match sequences.chunk_by(PartialEq::eq).map(<[u64]>::len).max() {
-        None => report_outcome("SETUP FAILED (no range query)"),
-        Some(1) => report_outcome("XPASS"),
-        Some(_) => report_outcome("XFAIL"),
-    }
-}

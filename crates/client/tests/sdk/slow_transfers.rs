@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use nuvale_client::{ClientOptions, StreamOptions, TimeRange};
-use nuvale_types::Position;
+use nuvale_types::{NodeId, Position, StreamId, StreamKey};
 use parking_lot::Mutex;
 
 use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
@@ -76,4 +76,29 @@ async fn waiting_for_space_admits_only_what_the_link_carries_within_the_timeout(
         pending.push(writer.append_when_ready(vec![0; 10_000].into()).await);
     }
     try_join_all(pending).await.unwrap();
+}
+
+/// Commits one page that takes 2.2 s on the limited link, and returns its payloads.
+fn commit_large_page(mock: &MockCluster, stream_id: StreamId) -> Vec<Bytes> {
+    let (mut ledger, payloads) = (mock.lock_ledger(), vec![Bytes::from(vec![0; 60_000]); 18]);
+    for chunk in payloads.chunks(9) {
+        ledger.commit_entries(StreamKey { stream_id, ..STREAM }, chunk);
+    }
+    ledger.page_length = payloads.len();
+    payloads
+}
+
+#[tokio::test]
+async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
+    let mock = MockCluster::start().await;
+    let payloads = [(); 2].map(|()| commit_large_page(&mock, STREAM.stream_id)).concat();
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(60));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let initial_count = mock.list_queried_sequences(0).len();
+    mock.get_link().limit_rate();
+    try_join_all(writer.append_many(payloads)).await.unwrap();
+    assert_eq!(mock.list_queried_sequences(0)[initial_count..], [0, 18]);
 }

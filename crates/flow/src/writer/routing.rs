@@ -266,6 +266,14 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
+    /// Postpones hedges if `call_id` is the current call. Call it before [`Writer::advance`] while the page
+    /// of that call's query may be arriving.
+    pub fn handle_transfer(&mut self, call_id: CallId) {
+        if self.routing.find_current_call(call_id).is_some() {
+            self.routing.stall = None;
+        }
+    }
+
     /// Asks for the proof of what the current node has failed to report.
     pub(super) fn send_standby_query(&mut self, call_id: CallId) {
         if let Some(call) = self.routing.find_standby_call(call_id).filter(|call| !call.has_query) {
