@@ -1,13 +1,18 @@
-# A member's export of several streams fails on a slow link
+# A member's export of several streams failed on a slow link
 
 **Found by:** an independent model tester of the clients.
 
-**How it showed:** At 5 Mbit/s, `export` of 8 streams of 1 MB exited 3 with no output. `list` read the same entries in 14 s.
+**How it showed:** At 5 Mbit/s, `export` of 8 streams of 1 MB exited 3 with no output. `list` read the same entries in 14 s. From reading, it could also buffer a page of 2 MiB for each of 1,024 streams.
 
-**Cause:** `MemberReader::next_page` requests up to 16 pages at once. They share the link, each has its own timeout, and the first timeout ends the export.
+**Cause:** `MemberReader::next_page` requests up to 16 pages at once. They share the link, each has its own timeout, and the first timeout ended the export. Its buffers were limited in entries, not in bytes.
 
-**Fix:** None yet. One attempt adapted the concurrency to the duration of the last pages. Its test failed on an invalid proof, with and without the change.
-The mock caused that: the test wrote 8 streams where `max_streams_per_member` is 4, and the mock added the discarded submissions to its tree.
-It proved 72 leaves under a certificate of 36, which the client rightly refused.
+**Fix:** If a concurrent request times out although data was arriving, the reader closes the connections that carry the cancelled responses, and continues with one request at a time. That export now
+takes 15 s behind a proxy with that rate. The streams share 32 MiB per page. A longer page is cut, and its average entry sizes the stream's next request.
 
-**Test:** `a_member_reader_requests_only_what_the_link_carries_within_the_timeout`, expected to fail.
+**What failed or was rejected:** One attempt adapted the concurrency to the duration of the last pages. Its test failed on an invalid proof, with and without the change, because the mock added submissions
+beyond `max_streams_per_member` to its tree. That approach also misjudges large pages that follow small ones. Always reading in turn would cost every export a round trip per stream and page.
+
+**Cost:** On a slow link, up to one timeout of transfers is discarded. An outage that starts during a transfer can be reported one timeout later. With over 16 streams of long entries, the cut part of a page is downloaded twice,
+and the requests are shorter.
+
+**Tests:** `a_member_reader_succeeds_if_the_link_carries_one_page_within_the_timeout` and `a_member_reader_buffers_a_limited_number_of_bytes_per_stream`.

@@ -90,6 +90,11 @@ impl ConnectionPool {
         self.meters.lock().entry(node_id).or_default().clone()
     }
 
+    /// Whether a long response of any node has been arriving in the last `duration`.
+    pub fn has_received_within(&self, duration: Duration) -> bool {
+        self.meters.lock().values().any(|meter| meter.has_received_within(duration))
+    }
+
     /// Replaces the connection if an epoch has changed the node's address or key.
     pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> Rpc {
         let mut connections = self.connections.lock();
@@ -176,6 +181,11 @@ impl ConnectionPool {
             times.insert(node_id, Instant::now());
             self.discard_connection(node_id);
         }
+    }
+
+    /// Closes each read channel once its requests have ended. That stops the responses to cancelled ones.
+    pub fn discard_read_channels(&self) {
+        self.read_channels.lock().clear();
     }
 
     /// Makes the next request connect again. Calls in progress continue.

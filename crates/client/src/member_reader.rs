@@ -12,6 +12,8 @@ use crate::{Client, Error, ReceiptReader, TimeRange};
 const TOTAL_PAGE_ENTRIES: usize = 8192;
 /// ...and each reads at least this many at once.
 const MIN_PAGE_ENTRIES: usize = 32;
+/// The streams also share this many payload bytes per page, and each reads at least one entry.
+const TOTAL_PAGE_BYTES: usize = 32 << 20;
 const MAX_CONCURRENT_STREAMS: usize = 16;
 
 impl Client {
@@ -22,34 +24,67 @@ impl Client {
         times: TimeRange,
     ) -> Result<MemberReader, Error> {
         let readers = self.list_member_receipts(member_id, times).await?;
-        let streams = readers.into_iter().map(|reader| (reader, VecDeque::new()));
-        Ok(MemberReader { streams: streams.collect() })
+        let build_stream =
+            |reader| BufferedStream { reader, buffer: VecDeque::new(), average_payload_bytes: 1 };
+        Ok(MemberReader {
+            client: self.clone(),
+            streams: readers.into_iter().map(build_stream).collect(),
+            max_concurrent_streams: MAX_CONCURRENT_STREAMS,
+        })
     }
 }
 
 pub struct MemberReader {
-    /// Each stream, with the entries that are read and not returned yet.
-    streams: Vec<(ReceiptReader, VecDeque<(Position, Entry)>)>,
+    client: Client,
+    streams: Vec<BufferedStream>,
+    max_concurrent_streams: usize,
+}
+
+struct BufferedStream {
+    reader: ReceiptReader,
+    /// The entries that are read and not returned yet.
+    buffer: VecDeque<(Position, Entry)>,
+    /// Of the last page.
+    average_payload_bytes: usize,
+}
+
+impl BufferedStream {
+    fn needs_refill(&self, max_count: usize, max_bytes: usize) -> bool {
+        self.buffer.len() < max_count / 2
+            && self.buffer.iter().map(|(_, entry)| entry.payload.len()).sum::<usize>()
+                <= max_bytes / 2
+    }
+
+    /// Adds up to `max_count` entries with up to `max_bytes` of payloads, or one longer entry. Cancel safe.
+    async fn refill_buffer(&mut self, max_count: usize, max_bytes: usize) -> Result<(), Error> {
+        let count = (max_bytes / self.average_payload_bytes).clamp(1, max_count);
+        let mut entries = self.reader.read_entries(count as u64, CertificateChoice::Newest).await?;
+        let mut page_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
+        self.average_payload_bytes = (page_bytes / entries.len().max(1)).max(1);
+        if page_bytes > max_bytes {
+            while page_bytes > max_bytes && entries.len() > 1 {
+                page_bytes -= entries.pop().map_or(0, |entry| entry.payload.len());
+                self.reader.rewind_entries(1);
+            }
+            // Each payload would keep the whole response in memory.
+            entries.iter_mut().for_each(|entry| entry.payload = entry.payload.to_vec().into());
+        }
+        self.buffer.extend(entries.iter().map(|entry| (entry.position, entry.build_entry())));
+        Ok(())
+    }
 }
 
 impl MemberReader {
     /// Returns no entries after the last. After an error, the next call continues at the same entry.
     pub async fn next_page(&mut self) -> Result<Vec<(Position, Entry)>, Error> {
-        let count = (TOTAL_PAGE_ENTRIES / self.streams.len().max(1)).max(MIN_PAGE_ENTRIES);
-        let low_streams = self.streams.iter_mut().filter(|(_, buffer)| buffer.len() < count / 2);
-        let refills = Vec::from_iter(low_streams.map(|(reader, buffer)| async move {
-            let entries = reader.read_entries(count as u64, CertificateChoice::Newest).await?;
-            buffer.extend(entries.iter().map(|entry| (entry.position, entry.build_entry())));
-            Ok::<_, Error>(())
-        }));
-        stream::iter(refills).buffer_unordered(MAX_CONCURRENT_STREAMS).try_collect::<()>().await?;
-        self.streams.retain(|(_, buffer)| !buffer.is_empty());
+        self.refill_buffers().await?;
+        self.streams.retain(|stream| !stream.buffer.is_empty());
 
         // A stream's unread entries may precede anything above its last buffered one.
-        let unfinished = self.streams.iter().filter(|(it, _)| it.count_remaining_entries() > 0);
-        let limit = unfinished.filter_map(|(_, buffer)| Some(buffer.back()?.0)).min();
+        let unfinished = self.streams.iter().filter(|it| it.reader.count_remaining_entries() > 0);
+        let limit = unfinished.filter_map(|it| Some(it.buffer.back()?.0)).min();
         let mut page = Vec::new();
-        for (_, buffer) in &mut self.streams {
+        for BufferedStream { buffer, .. } in &mut self.streams {
             let end = buffer.partition_point(|it| limit.is_none_or(|limit| it.0 <= limit));
             page.extend(buffer.drain(..end));
         }
@@ -57,9 +92,36 @@ impl MemberReader {
         Ok(page)
     }
 
+    /// Concurrent pages share the client's link, so all can time out although each would arrive alone.
+    /// The reader then continues with one at a time.
+    async fn refill_buffers(&mut self) -> Result<(), Error> {
+        let stream_count = self.streams.len().max(1);
+        let max_count = (TOTAL_PAGE_ENTRIES / stream_count).max(MIN_PAGE_ENTRIES);
+        let max_bytes = TOTAL_PAGE_BYTES / stream_count;
+        let state = &self.client.0;
+        loop {
+            let low_streams =
+                self.streams.iter_mut().filter(|it| it.needs_refill(max_count, max_bytes));
+            let refills =
+                Vec::from_iter(low_streams.map(|it| it.refill_buffer(max_count, max_bytes)));
+            let concurrency = refills.len().clamp(1, self.max_concurrent_streams);
+            let result = stream::iter(refills).buffer_unordered(concurrency).try_collect().await;
+            match result {
+                Err(Error::Timeout { .. })
+                    if concurrency > 1
+                        && state.connections.has_received_within(state.options.timeout / 2) =>
+                {
+                    self.max_concurrent_streams = 1;
+                    state.connections.discard_read_channels();
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Known after the first page.
     pub fn count_remaining_entries(&self) -> u64 {
         let streams = self.streams.iter();
-        streams.map(|(reader, buffer)| reader.count_remaining_entries() + buffer.len() as u64).sum()
+        streams.map(|it| it.reader.count_remaining_entries() + it.buffer.len() as u64).sum()
     }
 }

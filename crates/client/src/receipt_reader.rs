@@ -94,6 +94,11 @@ impl ReceiptReader {
         Ok(Vec::new())
     }
 
+    /// Makes the next page start with the last `entry_count` entries of the previous one.
+    pub(crate) fn rewind_entries(&mut self, entry_count: usize) {
+        self.sequences[0].start -= entry_count as u64;
+    }
+
     /// Known after the first page.
     pub(crate) fn count_remaining_entries(&self) -> u64 {
         self.sequences.iter().map(|range| range.end - range.start).sum()

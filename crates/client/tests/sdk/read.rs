@@ -306,6 +306,27 @@ async fn a_members_entries_are_merged_without_reading_the_other_leaves() {
 }
 
 #[tokio::test]
+async fn a_member_reader_buffers_a_limited_number_of_bytes_per_stream() {
+    let (mock, payloads) = (MockCluster::start().await, vec![vec![0; 60_000].into(); 10]);
+    // Each of the four streams gets 8 MiB per page, and the last has 18 MB.
+    for stream_id in [0, 1, 2].into_iter().chain([3; 30]).map(StreamId) {
+        mock.lock_ledger().commit_entries(StreamKey { stream_id, ..STREAM }, &payloads);
+    }
+    mock.lock_ledger().page_length = 200;
+    let timeout = std::time::Duration::from_secs(60);
+    let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
+    let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+    let mut page = reader.next_page().await.unwrap();
+    assert_eq!(page.len(), 30 + (8 << 20) / 60_000);
+    let mut positions = Vec::new();
+    while !page.is_empty() {
+        positions.extend(page.iter().map(|(position, _)| position.0));
+        page = reader.next_page().await.unwrap();
+    }
+    assert_eq!(positions, Vec::from_iter(0..330));
+}
+
+#[tokio::test]
 async fn one_node_cannot_postdate_a_receipt() {
     let mock = MockCluster::start().await;
     mock.lock_ledger().commit_entries(STREAM, &["early".into()]);

@@ -102,3 +102,18 @@ async fn a_pinned_writer_does_not_repeat_a_query_whose_page_is_arriving() {
     try_join_all(writer.append_many(payloads)).await.unwrap();
     assert_eq!(mock.list_queried_sequences(0)[initial_count..], [0, 18]);
 }
+
+#[tokio::test]
+async fn a_member_reader_succeeds_if_the_link_carries_one_page_within_the_timeout() {
+    let mock = MockCluster::start().await;
+    let mut configuration = mock.genesis.clone();
+    configuration.limits.max_streams_per_member = 6;
+    mock.lock_ledger().change_configuration(configuration);
+    let entry_count: usize = (0..6).map(|id| commit_large_page(&mock, StreamId(id)).len()).sum();
+    // One page takes 2.2 s, and all six take 13 s.
+    let options = ClientOptions { timeout: Duration::from_secs(7), ..Default::default() };
+    let client = mock.build_client_with(options);
+    let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+    mock.get_link().limit_rate();
+    assert_eq!(reader.next_page().await.unwrap().len(), entry_count);
+}
