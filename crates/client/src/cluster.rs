@@ -1,6 +1,8 @@
 //! What all clients of one ledger in one process share.
 
-use std::io::ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
+use std::io::ErrorKind::{
+    Interrupted, NotFound, PermissionDenied, ReadOnlyFilesystem, ResourceBusy,
+};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -284,7 +286,9 @@ fn is_transient(error: &FileError) -> bool {
     let FileErrorCause::Io(cause) = &error.cause else { return false };
     let is_permanent =
         matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem | ResourceBusy);
-    error.is_resource_exhaustion() || cause.raw_os_error().is_some() && !is_permanent
+    error.is_resource_exhaustion()
+        || cause.kind() == Interrupted
+        || cause.raw_os_error().is_some() && !is_permanent
 }
 
 #[cfg(test)]

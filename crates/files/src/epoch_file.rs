@@ -85,9 +85,12 @@ pub fn extend_epoch_file(path: &Path, epochs: &EpochChain) -> Result<(), FileErr
         let delay_us = u64::from_le_bytes(generate_random_bytes()) % (1000 << attempt_index);
         std::thread::sleep(Duration::from_micros(delay_us));
     }
-    Err(convert_error(io::Error::other(format!(
-        "concurrent writers interrupted {MAX_REPLACE_ATTEMPTS} attempts to replace the file"
-    ))))
+    Err(convert_error(io::Error::new(
+        ErrorKind::Interrupted,
+        format!(
+            "concurrent writers interrupted {MAX_REPLACE_ATTEMPTS} attempts to replace the file"
+        ),
+    )))
 }
 
 /// The new content of the file at `path`, or `None` if it has all of `epochs`.

@@ -1,9 +1,13 @@
 //! Several clusters that share one epoch file.
 
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
 use std::sync::Barrier;
 
 use nuvale_api::epoch_file::{extend_epoch_file, extend_from_file};
-use nuvale_client::EpochChain;
+use nuvale_client::{Cluster, EpochChain};
 
 use crate::mock::MockCluster;
 
@@ -45,4 +49,53 @@ async fn check_concurrent_writers(directory: &tempfile::TempDir) {
         assert_eq!(saved.proofs().len(), chains.len(), "round {round_index}");
         assert_eq!(directory.path().read_dir().unwrap().count(), round_index + 1);
     }
+}
+
+#[tokio::test]
+async fn a_save_is_repeated_after_an_error_of_the_file_system() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.epochs.json");
+    fs::create_dir(&path).unwrap();
+    check_repeated_save(&path, || fs::remove_dir(&path).unwrap()).await;
+}
+
+/// The epoch file is a FIFO, so that the test can delete the writer's candidate during each of its reads.
+#[tokio::test]
+async fn a_save_is_repeated_after_other_writers_have_interrupted_every_attempt() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.epochs.json");
+    create_fifo(&path);
+    let fifo_path = path.clone();
+    std::thread::spawn(move || {
+        while let Ok(mut fifo) = fs::File::options().write(true).open(&fifo_path)
+            && !fifo.metadata().unwrap().is_file()
+        {
+            for entry in fifo_path.parent().unwrap().read_dir().unwrap() {
+                fs::remove_file(entry.unwrap().path()).unwrap();
+            }
+            create_fifo(&fifo_path);
+            fifo.write_all(b"[]").unwrap();
+        }
+    });
+    check_repeated_save(&path, || fs::remove_file(&path).unwrap()).await;
+}
+
+fn create_fifo(path: &Path) {
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+}
+
+/// The first save at `path` must fail.
+async fn check_repeated_save(path: &Path, remove_fault: impl FnOnce()) {
+    let mock = MockCluster::start().await;
+    let mut configuration = mock.genesis.clone();
+    configuration.limits.max_entry_bytes = 1000;
+    mock.lock_ledger().change_configuration(configuration);
+    let proof = mock.lock_ledger().chain.state.epochs().proofs()[0].clone();
+    let mut saved = EpochChain::new(mock.genesis.clone()).unwrap();
+    let cluster = Cluster::with_epoch_file(saved.clone(), path.into());
+    cluster.add_epoch_proof(proof).unwrap();
+    remove_fault();
+    cluster.reload_epoch_file();
+    extend_from_file(&mut saved, path).unwrap();
+    assert_eq!(saved.proofs().len(), 1);
 }
