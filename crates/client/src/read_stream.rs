@@ -82,7 +82,7 @@ impl Client {
         let (origin, mut entries) = pages.pop().expect("a quorum has answered");
         // A slower page has beaten the probes, so the other nodes are no faster, as in an archive.
         if started_at.elapsed() < PROBED_PAGE_DURATION {
-            self.inspect_stream_page(origin, &entries, expected_count);
+            self.inspect_stream_page(origin, &entries, expected_count, choice);
         }
         if choice == CertificateChoice::Earliest {
             self.confirm_receipt_times(origin, &mut entries).await;

@@ -141,7 +141,8 @@ impl Client {
         };
         let mut node_ids = Vec::new();
         let record_page = |node_id, page: Vec<CommittedEntry>| {
-            self.inspect_stream_page(node_id, &page, max_count);
+            self.inspect_stream_page(node_id, &page, max_count, CertificateChoice::Earliest);
+            let is_shorter = page.len() < entries.len();
             entries.truncate(page.len());
             for (entry, other) in entries.iter_mut().zip(page) {
                 let (time, other_time) = (get_recorded_time(entry), get_recorded_time(&other));
@@ -150,6 +151,11 @@ impl Client {
                         self.0.router.record_slow_node(origin, read_time());
                     }
                     *entry = other;
+                } else if is_shorter
+                    && time.is_some_and(|time| Some(time + MAX_CERTIFICATE_DELAY) < other_time)
+                {
+                    // Late certificates make a short page look as if it had reached their limit.
+                    self.0.router.record_slow_node(node_id, read_time());
                 }
             }
             node_ids.push(node_id);

@@ -3,19 +3,33 @@
 //! An honest node also ends a page early at times, as at the edge of its archive. A short page is
 //! therefore accepted, and only makes the next request start at another node.
 
+use std::sync::Arc;
+
 use nuvale_types::NodeId;
 use nuvale_types::limits::MAX_READ_LEAVES;
 
 use crate::clock::read_time;
+use crate::read_stream::CertificateChoice;
 use crate::{Client, CommittedEntry};
 
 /// A quarter of a node's limit, which also counts the other fields of an entry.
 const MIN_PAYLOAD_BYTES: usize = 512 << 10;
-/// A node ends a page of receipts after 32 certificates, which are at least 250 ms apart.
+/// A node ends a page of receipts after this many certificates...
+const MAX_CERTIFICATE_COUNT: usize = 32;
+/// ...which are at least 250 ms apart.
 const MIN_CERTIFICATE_SPAN_MS: u64 = 4000;
 
 pub(crate) fn is_short_page(entry_count: usize, payload_bytes: usize) -> bool {
     (entry_count as u64) < MAX_READ_LEAVES && payload_bytes < MIN_PAYLOAD_BYTES
+}
+
+/// The node chooses the certificates, so the client must also compare them with another node's.
+fn is_at_certificate_limit(entries: &[CommittedEntry]) -> bool {
+    let [first_ms, last_ms] = [entries.first(), entries.last()]
+        .map(|entry| entry.map_or(0, |entry| entry.certificate().header.timestamp_ms));
+    let groups = entries.chunk_by(|left, right| Arc::ptr_eq(&left.proof, &right.proof));
+    last_ms.saturating_sub(first_ms) >= MIN_CERTIFICATE_SPAN_MS
+        && groups.count() >= MAX_CERTIFICATE_COUNT
 }
 
 impl Client {
@@ -25,11 +39,10 @@ impl Client {
         node_id: NodeId,
         entries: &[CommittedEntry],
         expected_count: u64,
+        choice: CertificateChoice,
     ) {
-        let [first_ms, last_ms] = [entries.first(), entries.last()]
-            .map(|entry| entry.map_or(0, |entry| entry.certificate().header.timestamp_ms));
         if (entries.len() as u64) < expected_count
-            && last_ms.saturating_sub(first_ms) < MIN_CERTIFICATE_SPAN_MS
+            && !(choice == CertificateChoice::Earliest && is_at_certificate_limit(entries))
             && is_short_page(entries.len(), entries.iter().map(|entry| entry.payload.len()).sum())
         {
             self.0.router.record_slow_node(node_id, read_time());

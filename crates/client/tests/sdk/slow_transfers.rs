@@ -45,6 +45,34 @@ async fn readers_leave_a_node_that_shortens_its_pages() {
 }
 
 #[tokio::test]
+async fn late_certificates_do_not_justify_a_short_page() {
+    let mut slow_cases = Vec::new();
+    // Node 0 is asked first, and node 1 confirms the times of receipts.
+    for (node_index, page_length) in [(0, 2), (0, 32), (1, 2), (1, 32)] {
+        let mock = MockCluster::start().await;
+        let payloads = build_payloads("entry", 20 * page_length as usize);
+        for (timestamp_ms, payloads) in [(1000, &payloads[..]), (9000, &payloads[..1])] {
+            let mut ledger = mock.lock_ledger();
+            (ledger.chain.timestamp_ms, ledger.page_length) = (timestamp_ms, 1000);
+            ledger.commit_entries(STREAM, payloads);
+        }
+        mock.set_behavior(node_index, Behavior::ShortenAndPostdatePages(page_length));
+        let (client, times) = (mock.build_client(), TimeRange::default());
+        if node_index == 0 {
+            let mut entries = client.read_member(STREAM.member_id, times).await.unwrap();
+            while !entries.next_page().await.unwrap().is_empty() {}
+        } else {
+            let mut receipts = client.list_receipts(STREAM, 0, times);
+            while !receipts.next_page(u64::MAX).await.unwrap().is_empty() {}
+        }
+        if mock.count_short_pages() >= 10 {
+            slow_cases.push((node_index, page_length));
+        }
+    }
+    assert_eq!(slow_cases, []);
+}
+
+#[tokio::test]
 async fn a_page_that_is_still_arriving_is_not_requested_from_further_nodes() {
     let mock = MockCluster::start().await;
     for _ in 0..2 {

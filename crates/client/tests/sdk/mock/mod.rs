@@ -53,6 +53,8 @@ pub enum Behavior {
     IgnoreEvidenceRequests,
     /// Sends one leaf or entry per page.
     ShortenPages,
+    /// Sends this many entries per page: the last under the newest certificate, the others under their earliest.
+    ShortenAndPostdatePages(u64),
     /// Leaves out the second block of the ledger.
     OmitBlock,
     /// Claims that every stream is empty.

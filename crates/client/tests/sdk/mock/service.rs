@@ -191,6 +191,15 @@ impl Ledger for MockService {
         if let Behavior::HideStreams = self.get_behavior() {
             request.max_count = 0;
         }
+        if let Behavior::ShortenAndPostdatePages(max_count) = self.get_behavior()
+            && request.max_count > max_count
+        {
+            self.0.short_page_count.fetch_add(1, Ordering::Relaxed);
+            (request.max_count, request.with_earliest_certificates) = (max_count, true);
+            let mut response = self.get_ledger()?.lock().read_stream(request);
+            response.groups.pop();
+            return Ok(Response::new(response));
+        }
         Ok(Response::new(self.get_ledger()?.lock().read_stream(request)))
     }
 
