@@ -15,4 +15,4 @@ would not survive a write by 0.4.0. A leaf hash in the file's name would cover b
 
 **Cost:** Each command lists the directory.
 
-**Test:** `test_a_restored_checkpoint_file_forgets_later_entries`.
+**Tests:** `test_a_restored_checkpoint_file_forgets_later_entries`. `test_a_copied_checkpoint_file_forgets_lost_entries` is expected to fail.

@@ -1,0 +1,49 @@
+"""The files in `*.streams` beside a checkpoint file that is copied after a rollback."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support import BINARY, TIMEOUT_S, LocalCluster, run_command
+
+
+class FalseAccusationError(Exception):
+    """A pinned read has reported that an honest node hides an entry."""
+
+
+def restart_with_copy(cluster: LocalCluster, source: Path, destination: Path) -> None:
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    shutil.rmtree(destination, ignore_errors=True)
+    run_command("cp", "-a", source, destination)
+    cluster.start_all_nodes()
+
+
+@pytest.mark.xfail(
+    raises=FalseAccusationError, reason="no hash ties a saved entry to the checkpoint"
+)
+def test_a_copied_checkpoint_file_forgets_lost_entries(
+    stopped_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    cluster, checkpoint_file = stopped_cluster, tmp_path / "checkpoint"
+    options = [f"--cluster={cluster.cluster_file}", f"--key={cluster.get_key_file()}"]
+    options.append(f"--checkpoint-file={checkpoint_file}")
+    cluster.start_all_nodes()
+    run_command(BINARY, "append", *options, "--lines=-", input="kept\n")
+    restart_with_copy(cluster, cluster.directory / "nodes", tmp_path / "backup")
+    run_command(BINARY, "append", *options, "--lines=-", input="lost\n" * 5)
+    restart_with_copy(cluster, tmp_path / "backup", cluster.directory / "nodes")
+
+    other_key_file = cluster.get_key_file(1)
+    other_options = [f"--cluster={cluster.cluster_file}", f"--key={other_key_file}"]
+    run_command(BINARY, "append", *other_options, "--lines=-", input="other\n" * 10)
+    shutil.copy(f"{other_key_file}.checkpoint", checkpoint_file)
+    assert run_command(BINARY, "read", *options).count("payload_base64") == 1
+
+    command = [str(BINARY), "read", *options, "--node=0"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    if "hides this member's entry" in result.stderr:
+        raise FalseAccusationError(result.stderr)
+    assert result.returncode == 0, result.stderr
