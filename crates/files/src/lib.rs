@@ -12,6 +12,7 @@ use nuvale_types::{
     Committee, Configuration, ConfigurationError, MemberId, NodeId, OperatorId, SigningKey,
     VerifyError, generate_random_bytes,
 };
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -168,12 +169,15 @@ pub fn replace_file_with_mode(path: &Path, mode: u32, content: &[u8]) -> io::Res
 
 fn replace_atomically(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let path = &resolve_symbolic_links(path)?;
-    let suffix = const_hex::encode(generate_random_bytes::<4>());
-    let temporary_path = path.with_added_extension(format!("{suffix}.tmp"));
+    let temporary_path = generate_temporary_path(path);
     write(&temporary_path)
         .and_then(|()| fs::rename(&temporary_path, path))
         .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     File::open(get_parent_directory(path)?)?.sync_all()
+}
+
+fn generate_temporary_path(path: &Path) -> PathBuf {
+    path.with_added_extension(format!("{}.tmp", const_hex::encode(generate_random_bytes::<4>())))
 }
 
 /// Follows the last component of `path`. Unlike `canonicalize`, it accepts a target that does not exist yet.
@@ -189,10 +193,23 @@ pub fn resolve_symbolic_links(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Creates the file and its parent directories, durably. Fails if the file exists.
+///
+/// The file appears atomically, unless its file system has neither exclusive renames nor hard links.
 pub fn create_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     let directory = get_parent_directory(path)?;
     fs::create_dir_all(&directory)?;
-    write_new_file(path, mode, content)?;
+    // A full or read-only file system would report another error for the temporary file.
+    if path.symlink_metadata().is_ok() {
+        return Err(io::Error::from_raw_os_error(libc::EEXIST));
+    }
+    let temporary_path = generate_temporary_path(path);
+    write_new_file(&temporary_path, mode, content)?;
+    // NFS has no exclusive rename, and FAT has no hard links. Each call fails if `path` exists.
+    if renameat_with(CWD, &temporary_path, CWD, path, RenameFlags::NOREPLACE).is_err() {
+        let link_result = fs::hard_link(&temporary_path, path);
+        fs::remove_file(&temporary_path)?;
+        link_result.or_else(|_| write_new_file(path, mode, content))?;
+    }
     File::open(directory)?.sync_all()
 }
 

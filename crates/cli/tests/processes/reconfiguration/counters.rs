@@ -117,6 +117,20 @@ async fn a_rotation_can_be_repeated_after_a_failed_write() {
 }
 
 #[tokio::test]
+async fn a_rotation_can_be_repeated_after_a_kill_at_its_first_write() {
+    let (cluster, rotate) =
+        (TestCluster::create(4).await, "keygen rotate --cluster-dir . --node 0");
+    let script =
+        format!("(ulimit -c 0; ulimit -f 0; exec \"$0\" {rotate}); kill -l $? >&2; exit 2");
+    Invocation::from_executable("sh".as_ref(), "-c")
+        .with_arguments([&script, EXECUTABLE])
+        .with_working_directory(cluster.get_directory().path())
+        .expect_error(2, "XFSZ")
+        .await;
+    cluster.run_as_operator(rotate).await;
+}
+
+#[tokio::test]
 async fn an_activation_finds_the_restore_marker_of_the_systemd_layout() {
     let mut cluster = TestCluster::start(4).await;
     cluster.rotate_keys(NodeId(0)).await;
