@@ -6,7 +6,7 @@ use crate::Digest;
 
 /// Each item has a node's archive ID, which is absent if all data is on its own disk, and the digests of
 /// its S3 URL and of the instance ID there. Nodes with one archive ID count once, unless they have read
-/// different instance IDs at one URL.
+/// different instance IDs at one URL. All directories have one URL digest.
 pub fn count_independent_copies(
     storages: impl IntoIterator<Item = (Option<Digest>, Option<(Digest, Digest)>)>,
 ) -> usize {

@@ -1,4 +1,5 @@
-//! Distinguishes separate S3 servers that have the same host name, port and bucket name.
+//! Distinguishes separate S3 servers that have the same host name, port and bucket name, and separate
+//! directories that have a copy of the same prefix.
 //!
 //! The first node at a URL writes a random object there. Nodes that read different objects at one URL
 //! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
@@ -6,6 +7,7 @@
 use std::sync::Arc;
 
 use nuvale_types::{Digest, generate_random_bytes};
+use object_store::PutMode;
 
 use super::{Archive, ArchiveError, ArchiveWriter};
 
@@ -13,9 +15,9 @@ pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
 
 impl Archive {
-    /// The digests of the URL and of the object. `None` for a directory, and after an error.
+    /// The digests of the URL and of the object. `None` after an error.
     pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
-        let bucket = Some(self.bucket.clone()).filter(|it| it.find_directory().is_none())?;
+        let bucket = self.bucket.clone();
         let request =
             async move { bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await };
         let bytes = self.bucket.spawn_request(request).wait_for_result().ok()??;
@@ -23,16 +25,17 @@ impl Archive {
     }
 
     fn compute_url_digest(&self) -> Digest {
-        Digest::hash_parts(&[self.bucket.get_url("").as_bytes()])
+        match self.bucket.find_directory() {
+            // Every path of a directory leads to the same object, so any two are comparable.
+            Some(_) => Digest::ZERO,
+            None => Digest::hash_parts(&[self.bucket.get_url("").as_bytes()]),
+        }
     }
 }
 
 impl ArchiveWriter {
     /// Updates [`super::ArchiveStatus::instance_id`]. An error only clears it, so that fewer copies count.
     pub fn refresh_instance_id(&mut self) {
-        if self.archive.bucket.find_directory().is_some() {
-            return;
-        }
         let instance_id = self.read_or_create_instance_id().unwrap_or_else(|error| {
             tracing::debug!(%error, "cannot read or create the archive's instance ID");
             None
@@ -48,9 +51,21 @@ impl ArchiveWriter {
         let bytes = self.run_request(async { Ok(request.await) })??;
         if bytes.is_none() && self.may_create_instance_id {
             let text = format!("{:032x}\n", u128::from_le_bytes(generate_random_bytes()));
+            if self.archive.bucket.find_directory().is_some() {
+                return self.create_instance_id_file(text).map(|()| None);
+            }
             self.put_object(INSTANCE_ID_OBJECT.into(), text.into())
                 .inspect_err(|error| self.may_create_instance_id = error.fault.is_transient())?;
         }
         Ok(bytes.map(|bytes| Digest::hash_parts(&[&bytes])))
+    }
+
+    /// Never replaces the file, because another client of a network file system may have cached it.
+    fn create_instance_id_file(&self, text: String) -> Result<(), ArchiveError> {
+        let bucket = &self.archive.bucket;
+        let path = bucket.get_path(INSTANCE_ID_OBJECT);
+        let request = bucket.get_store()?.put_opts(&path, text.into(), PutMode::Create.into());
+        self.run_request(async { Ok(bucket.run_request(INSTANCE_ID_OBJECT, request).await) })?
+            .map(drop)
     }
 }

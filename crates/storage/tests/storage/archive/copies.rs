@@ -1,6 +1,6 @@
 //! Whether a node with an archive counts as a complete copy.
 
-use nuvale_types::Digest;
+use nuvale_types::{Digest, count_independent_copies};
 
 use super::*;
 
@@ -84,4 +84,25 @@ fn a_verification_finds_an_altered_object_that_nothing_has_read() {
     flip_bit(&tiers.get_object_path(SEGMENT), 5000);
     run_pass(Digest([2; 32]));
     assert_eq!(get_status(&node).damaged_file_count, 1);
+}
+
+#[test]
+fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_count_once() {
+    let tiers = Tiers::with_history();
+    let identify_storage = |path: &Path| {
+        let url = format!("file://{}", path.display());
+        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
+        let instance_id = node.storage.ledger.read_archive_instance_id();
+        assert_eq!(get_status(&node).instance_id, instance_id);
+        (node.storage.ledger.find_archive_id().unwrap(), instance_id)
+    };
+    let original = identify_storage(&tiers.get_archive_path());
+    let link_path = tiers.root.path().join("link");
+    std::os::unix::fs::symlink(tiers.get_archive_path(), &link_path).unwrap();
+    assert_eq!(count_independent_copies([original, identify_storage(&link_path)]), 1);
+
+    let copy = copy_directory(&tiers.get_archive_path());
+    fs::remove_file(copy.path().join("instance-id")).unwrap();
+    assert_eq!(count_independent_copies([original, identify_storage(copy.path())]), 2);
 }
