@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 
 use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
-use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Manifest};
+use super::{Archive, ArchiveError, ArchiveFault, ArchiveWriter, Branch, Manifest};
 use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
@@ -36,6 +36,23 @@ impl Archive {
         [0, last]
             .into_iter()
             .try_for_each(|index| self.read_chunks(FileId::Segment(index), 0..1).map(drop))
+    }
+
+    /// Reads one byte of the oldest segment, or else of the newest, because one lost object is no outage.
+    pub(super) async fn check_any_segment_readable(&self) -> Result<(), ArchiveError> {
+        let files = self.get_files();
+        let read_first_byte = async |index| {
+            let file = FileId::Segment(index);
+            let [name, _] =
+                self.get_object_names(file, files.find_branch(file).unwrap_or(Branch::ROOT));
+            self.bucket.read_range(&name, 0..1).await.map(drop)
+        };
+        match read_first_byte(0).await {
+            Err(error) if error.fault != ArchiveFault::Slow => {
+                read_first_byte(files.get_segment_end().saturating_sub(1)).await
+            }
+            result => result,
+        }
     }
 
     pub(super) async fn read_marker(&self) -> Result<(), ArchiveError> {

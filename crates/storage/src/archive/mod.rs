@@ -19,6 +19,7 @@ mod read;
 mod s3;
 mod saved_status;
 mod sequential;
+mod store_id;
 mod tags;
 mod truncation;
 mod write;
@@ -45,7 +46,6 @@ use tags::TagKey;
 pub(crate) use write::ArchiveWriter;
 
 use crate::file_id::FileId;
-use crate::{StorageError, file};
 
 /// Of a request by a command, which has no other node to try.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -103,7 +103,8 @@ pub struct ArchiveStatus {
     /// A recent result of [`crate::Ledger::find_archive_id`].
     pub archive_id: Option<Digest>,
     /// The digests of an S3 URL and of the random object at it. Nodes for which only the second
-    /// differs use separate servers, even if their `archive_id` is equal.
+    /// differs use separate servers or directories, even if their `archive_id` is equal. For a
+    /// directory, the first is zero.
     pub instance_id: Option<(Digest, Digest)>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
@@ -208,32 +209,6 @@ impl Archive {
     /// The archive of a data directory, for a command that only reads.
     pub fn open_for_reading(manifest: &Manifest) -> Result<Arc<Self>, ArchiveError> {
         Ok(Self::from_manifest(Bucket::new(&manifest.url, COMMAND_TIMEOUT, None)?, manifest))
-    }
-
-    /// One path names different directories on different machines, and different paths may name
-    /// one. A directory is therefore identified by the name of its first copy, which is random.
-    pub fn compute_store_id(&self) -> Result<Digest, StorageError> {
-        let name = match self.bucket.find_directory() {
-            Some(directory) => {
-                let paths = file::list_directory(&directory)?;
-                let names = paths.iter().filter_map(|path| path.file_name()?.to_str());
-                let first = names.filter(|name| discovery::parse_node_name(name).is_some()).min();
-                let build_error =
-                    || self.bucket.build_error(ArchiveFault::Foreign, "", "it has no copy");
-                first.ok_or_else(build_error)?.to_owned()
-            }
-            None => self.bucket.describe_s3_bucket(),
-        };
-        Ok(Digest::hash_parts(&[name.as_bytes()]))
-    }
-
-    /// Updates [`ArchiveStatus::archive_id`], whose readers must not block.
-    pub fn refresh_archive_id(&self) -> Result<(), StorageError> {
-        if self.get_files().get_segment_end() > 0 {
-            let archive_id = self.compute_store_id()?;
-            self.status.lock().archive_id = Some(archive_id);
-        }
-        Ok(())
     }
 
     /// Of the branch with the last segment.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crossbeam_channel::TryRecvError;
 use nuvale_types::Digest;
 
-use super::{Archive, ArchiveWriter, Manifest};
+use super::{Archive, ArchiveFault, ArchiveWriter, Manifest};
 use crate::layout::LogPart;
 use crate::{StorageError, file};
 
@@ -38,13 +38,22 @@ impl ArchiveWriter {
         writer.load_saved_status().map(|()| Some(writer))
     }
 
-    /// Checks that the archive responds with this log's prefix, and saves the result.
+    /// Identifies the archive, checks that it serves this log's segments, and saves the result.
     pub fn update_outage_status(&mut self) -> Result<(), StorageError> {
         if self.manifest().files.get_segment_end() == 0 {
             return Ok(());
         }
-        let (start, result) =
-            (Instant::now(), self.run_request(self.archive.check_prefix_exists()));
+        // The ID comes first, because a bucket's needs no request and must be known during an outage too.
+        let start = Instant::now();
+        let result = match self.refresh_archive_id() {
+            Err(error) if error.fault == ArchiveFault::Slow => Err(error),
+            id_result => {
+                if let Err(error) = id_result {
+                    tracing::warn!(%error, "cannot identify the archive");
+                }
+                self.run_request(self.archive.check_any_segment_readable())
+            }
+        };
         if self.stop.try_recv() != Err(TryRecvError::Empty) {
             return Ok(());
         }

@@ -45,7 +45,7 @@ impl LedgerReader<'_> {
 impl Ledger {
     /// Equal for nodes that archive to one bucket or directory. `None` if nothing is archived.
     pub fn find_archive_id(&self) -> Result<Option<Digest>, StorageError> {
-        self.find_used_archive().map(|archive| archive.compute_store_id()).transpose()
+        Ok(self.find_used_archive().map(|archive| archive.compute_store_id()).transpose()?)
     }
 
     /// Like [`crate::ArchiveStatus::instance_id`], from a new request. An error gives `None`, so that

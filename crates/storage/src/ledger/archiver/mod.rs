@@ -121,9 +121,6 @@ fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallibl
         let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
         while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
             for (archive, status_writer) in &mut archives {
-                if let Err(error) = archive.refresh_archive_id() {
-                    tracing::warn!(%error, "cannot identify the archive");
-                }
                 if let Some(Err(error)) =
                     status_writer.as_mut().map(ArchiveWriter::update_outage_status)
                 {
@@ -236,7 +233,7 @@ impl Archiver {
 
         self.confirm_identity()?;
         self.writer.refresh_instance_id();
-        self.archive.refresh_archive_id()?;
+        self.writer.refresh_archive_id().map_err(StorageError::from)?;
         // The two concern different files. A restoration may concern any, so it follows both.
         let ledger = self.ledger.clone();
         let (has_uploaded, has_evicted) = thread::scope(|scope| {

@@ -114,6 +114,45 @@ fn a_node_without_archiving_reports_an_outage_also_after_a_restart() {
 }
 
 #[test]
+fn a_node_without_archiving_reports_an_archive_that_it_can_list_but_not_read() {
+    let tiers = Tiers::with_history();
+    let log_path = tiers.get_object_path("log");
+    fs::rename(&log_path, log_path.with_extension("moved")).unwrap();
+    let node = tiers.open(build_options());
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+}
+
+#[test]
+fn a_node_without_archiving_identifies_an_archive_that_it_cannot_read() {
+    let tiers = Tiers::with_history();
+    let log_path = tiers.get_object_path("log");
+    fs::rename(&log_path, log_path.with_extension("moved")).unwrap();
+    fs::remove_file(tiers.get_data_path("archive.status")).unwrap();
+    let node = tiers.open(build_options());
+    let archive_id = node.storage.ledger.find_archive_id().unwrap();
+    wait_until("the archive is identified", || get_status(&node).archive_id == archive_id);
+}
+
+#[test]
+fn identifying_a_directory_fails_at_the_timeout_while_file_operations_hang() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(1)));
+    // As on a hung file system, each thread for file operations blocks, until `_sender` is dropped.
+    let (_sender, receiver) = crossbeam_channel::bounded::<()>(0);
+    tiers.store.set_hook(move |_, _| {
+        for receiver in std::iter::repeat_n(receiver.clone(), 100) {
+            tokio::task::spawn_blocking(move || receiver.recv());
+        }
+        Response::Normal
+    });
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+    wait_until("the listing times out", || {
+        let result = node.storage.ledger.find_archive_id();
+        matches!(result, Err(StorageError::Archive(error)) if error.fault == ArchiveFault::Slow)
+    });
+}
+
+#[test]
 fn a_prefix_with_only_empty_directories_is_no_archive() {
     let tiers = Tiers::with_history();
     let (path, moved_path) = (tiers.get_archive_path(), tiers.root.path().join("moved"));

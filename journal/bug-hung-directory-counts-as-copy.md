@@ -1,0 +1,16 @@
+# A node without `[archive]` stayed a complete copy while its directory hung
+
+**Found by** an independent model tester of the operators' tools.
+
+**Symptom.** With the archive's FUSE file system paused for 160 s, reads of archived entries failed and `status` said that no action was needed.
+A bucket that permitted listings and denied all reads was not reported either.
+
+**Cause.** The thread that records outages first listed the directory for the archive's ID, without a timeout, and never returned. The archiver and
+the challenge made the same call. The check for an outage only listed objects.
+
+**Fix.** The listing runs on the archive's threads with the request timeout. The check comes first, and reads one byte of the oldest segment, or else of the newest.
+
+**Cost.** One read of a byte replaces one listing per 10 s. The loss of both those segments counts as an outage.
+
+**Tests.** `identifying_a_directory_fails_at_the_timeout_while_file_operations_hang`, which simulates the hang by blocking the threads for file operations,
+and `a_node_without_archiving_reports_an_archive_that_it_can_list_but_not_read`.
