@@ -8,6 +8,9 @@
 
 **Fix.** It ignores a counter unless an enclave of the log's last epoch would accept it.
 
-**What remains.** A data directory does not name its node, so the counter of another node of that epoch is accepted.
+**Another listed node's counter** was still accepted, because a data directory does not name its node. With real nodes of release 0.3.0 and such a counter, the audit called an intact log `truncated`.
+It now uses the counter's blocks, and treats every copy with `log.dirty` as possibly incomplete.
 
-**Test.** `the_counter_of_another_key_does_not_complete_a_dirty_log`.
+**Cost.** A dirty log that is really truncated gives exit code 3 in place of 1, also beside its own counter.
+
+**Tests.** `the_counter_of_another_key_does_not_complete_a_dirty_log`, `blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_log`.

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
-use nuvale_storage::{DamagedBlock, LogOffset, StoredBlock, read_unlogged_blocks};
+use nuvale_storage::{
+    DamagedBlock, LogOffset, StoredBlock, get_dirty_marker_file, read_unlogged_blocks,
+};
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
@@ -132,7 +134,9 @@ impl LedgerCopy {
         self.has_read_source = true;
         let path = self.data_directory.as_ref().filter(|_| !self.lacks_later_segments);
         let blocks = path.map_or(Some(Vec::new()), |path| read_unlogged_blocks(path, &self.replay));
-        self.lacks_attachments = blocks.is_none();
+        // A data directory does not name its node, so a readable counter may be another node's.
+        self.lacks_attachments =
+            path.is_some_and(|path| !matches!(get_dirty_marker_file(path).try_exists(), Ok(false)));
         let mut items = Vec::from_iter(blocks.into_iter().flatten().map(|full_block| {
             let batches = full_block.batches.iter().map(|batch| batch.encoded().clone()).collect();
             let content = Content::Block(StoredBlock { block: full_block.block.clone(), batches });

@@ -14,7 +14,8 @@ pub enum AuditError {
     MissingBlock { name: String, epoch: Epoch, height: Height },
     #[error(
         "{name} ends before a receipt or an earlier audit, and has log.dirty, so its last blocks may \
-         be in a counter file that the audit cannot read: start its node, and audit again"
+         be in a counter file that the audit cannot read, also if another node's is beside it: \
+         start its node, and audit again"
     )]
     MissingAttachments { name: String },
     #[error("the audit checkpoint is invalid: {0}")]

@@ -67,7 +67,7 @@ pub struct CopySummary {
     pub uncertified_entry_count: u64,
     /// Whether the log ends in an incomplete write (R5).
     pub has_torn_tail: bool,
-    /// Whether release 0.3.0 may have left the last blocks in a counter file that the audit cannot read (S3).
+    /// Whether release 0.3.0 may have left the last blocks in a counter file that the audit has not read (S3).
     pub lacks_attachments: bool,
     /// Whether the last record says that the log continues in another segment.
     pub lacks_later_segments: bool,

@@ -62,10 +62,10 @@ fn a_dirty_log_without_its_counter_may_be_incomplete() {
 fn the_counter_of_another_key_does_not_complete_a_dirty_log() {
     let genesis = build_genesis();
     let node = &genesis.configuration().nodes[1];
-    for (key, is_foreign) in [(node.enclave_key, false), (node.host_key, true)] {
+    for key in [node.enclave_key, node.host_key] {
         let directory = Chain::with_blocks(build_genesis(), 3).write_directory();
         fs::write(directory.get_path().join("log.dirty"), "").unwrap();
         nuvale_enclave::create_counter(&directory.get_path().join("../enclave"), key).unwrap();
-        assert_eq!(directory.run_audit().may_be_incomplete(), is_foreign);
+        assert!(directory.run_audit().may_be_incomplete());
     }
 }

@@ -56,6 +56,10 @@ async fn blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_lo
     fs::rename(&counter_directory, &moved_directory).unwrap();
     invoke_audit(&cluster).expect_error(3, "a counter file that the audit cannot read").await;
     invoke_export(&cluster, "--ignore-counter").expect_error(1, "may lack the last blocks").await;
+    // Node 3 was killed before the append, so its counter lacks the block.
+    symlink(cluster.get_state_path(NodeId(3), StatePart::Counter), &counter_directory).unwrap();
+    invoke_audit(&cluster).expect_error(3, "a counter file that the audit cannot read").await;
+    fs::remove_file(&counter_directory).unwrap();
     fs::rename(&moved_directory, &counter_directory).unwrap();
 
     cluster.start_node(node_id).unwrap();
