@@ -13,7 +13,9 @@ use crate::layout::LogPart;
 use crate::log::SegmentDirectory;
 use crate::options::MIN_SEGMENT_BYTES;
 use crate::store::ReplayedStore;
-use crate::{LogItem, LogOffset, LogScanner, RecordKind, StorageError, StorageOptions};
+use crate::{
+    ArchiveFault, LogItem, LogOffset, LogScanner, RecordKind, StorageError, StorageOptions,
+};
 
 const PLACEHOLDER_DIRECTORY: &str = "placeholder";
 /// The last segment may be preallocated, and the one before it may have no block yet.
@@ -70,8 +72,10 @@ pub(super) fn replay_or_defer(
     let replay_log = |directory: &Path, options, limits_retries| {
         ReplayedStore::replay_log(directory, part, initial_state, options, limits_retries)
     };
+    // Wrong or revoked credentials make an archive as unreachable as an outage does.
+    let is_outage = |fault: ArchiveFault| fault.is_transient() || fault == ArchiveFault::Denied;
     match replay_log(data_directory, options.clone(), is_deferrable) {
-        Err(StorageError::Archive(error)) if is_deferrable && error.fault.is_transient() => {
+        Err(StorageError::Archive(error)) if is_deferrable && is_outage(error.fault) => {
             tracing::warn!(%error, ?part, "starting without this part of the log until its archive returns");
         }
         result => return Ok((result?, None)),

@@ -85,3 +85,32 @@ async fn the_scrubber_restores_a_deleted_object_from_peers() {
     restart_nodes(&mut cluster, &[NODE]).await;
     cluster.assert_ledger_equals(&receipts).await;
 }
+
+#[tokio::test]
+async fn a_restored_node_with_wrong_credentials_votes_and_later_completes_its_history() {
+    let Some((mut cluster, server, url)) = create_cluster().await else { return };
+    write_settings(&cluster, &url, "");
+    let mut receipts = start_archiving(&mut cluster).await.finish().await;
+    cluster.kill_nodes(&[NODE]).unwrap();
+    let (data_directory, backup_directory) =
+        (cluster.get_state_path(NODE, StatePart::Data), cluster.resolve_path("backup"));
+    crate::backup::create_backup(&data_directory, &backup_directory);
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    fs::write(data_directory.join("restored"), "").unwrap();
+
+    cluster.node_variables.push(("AWS_SECRET_ACCESS_KEY".into(), Some("wrong".into())));
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(NODE, "SignatureDoesNotMatch").await;
+    cluster.kill_nodes(&[NodeId(0)]).unwrap();
+    receipts.extend(cluster.append_lines(0, "needs the vote of the restored node").await);
+    assert_eq!(cluster.read_metric(NODE, "nuvale_history_complete").await, 0.0);
+
+    cluster.node_variables = server.list_variables();
+    restart_nodes(&mut cluster, &[NODE]).await;
+    wait_until("the history is complete", async || {
+        cluster.read_metric(NODE, "nuvale_history_complete").await == 1.0
+    })
+    .await;
+    cluster.assert_ledger_equals(&receipts).await;
+}
