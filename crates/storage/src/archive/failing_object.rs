@@ -43,21 +43,32 @@ impl FailureTracker {
 }
 
 impl Archive {
-    /// Call it after a throttled background read of `file`. Some stores answer 503 for an object that
-    /// they have lost.
-    pub fn record_throttled_read(self: &Arc<Self>, file: FileId) {
+    /// Call it after a throttled background read of `file` at `offset`. Some stores answer 503 for an
+    /// object that they have lost.
+    pub fn record_throttled_read(self: &Arc<Self>, file: FileId, offset: u64) {
         let (archive, chunk_count) = (self.clone(), (BACKGROUND_PART_BYTES / CHUNK_BYTES) as u64);
         let request = async move { Ok(archive.can_read_other_segment(file, chunk_count).await) };
         if self.bucket.spawn_request(request).wait_for_result().unwrap_or(false) {
-            self.throttled_files.lock().entry(file).or_insert_with(Instant::now);
+            let part_index = offset / BACKGROUND_PART_BYTES as u64;
+            self.throttled_files.lock().entry(file).or_insert((part_index, Instant::now()));
         } else {
             self.throttled_files.lock().remove(&file);
         }
     }
 
+    /// Call it after a successful background read of `file` at `offset`. Only the throttled part shows
+    /// progress, because a store may have lost that part alone.
+    pub fn record_successful_read(&self, file: FileId, offset: u64) {
+        let (mut files, part_index) =
+            (self.throttled_files.lock(), offset / BACKGROUND_PART_BYTES as u64);
+        if files.get(&file).is_some_and(|(index, _)| *index == part_index) {
+            files.remove(&file);
+        }
+    }
+
     /// Returns `error`, as a server error if `file` alone has been throttled for long.
     pub(super) fn classify_throttling(&self, file: FileId, error: ArchiveError) -> ArchiveError {
-        let duration = self.throttled_files.lock().get(&file).map(Instant::elapsed);
+        let duration = self.throttled_files.lock().get(&file).map(|(_, start)| start.elapsed());
         match error.fault {
             ArchiveFault::Throttled if duration >= Some(self.get_max_failure_duration()) => {
                 ArchiveError { fault: ArchiveFault::Unavailable, ..error }

@@ -174,8 +174,8 @@ pub(crate) struct Archive {
     pub min_voter_size: AtomicU64,
     /// With the offset at which a read has failed.
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
-    /// With the time since which each verification of that file alone has been throttled.
-    pub throttled_files: Mutex<BTreeMap<FileId, Instant>>,
+    /// With the index of a part that no verification has read since it alone was throttled, and that time.
+    throttled_files: Mutex<BTreeMap<FileId, (u64, Instant)>>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
     /// Without `damaged_file_count`.
     pub status: Mutex<ArchiveStatus>,

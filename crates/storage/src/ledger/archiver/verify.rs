@@ -26,12 +26,10 @@ pub(in crate::ledger) fn verify_archived_file(
     let (mut reader, mut verified_bytes) = (archive.open_file(file), 0);
     loop {
         let offset = damaged_offset.take().unwrap_or(verified_bytes);
-        match read_with_retries(&mut reader, offset, stop) {
+        let result = read_with_retries(&mut reader, offset, stop);
+        match result.inspect(|_| archive.record_successful_read(file, offset)) {
             Ok(_) if offset != verified_bytes => {}
-            Ok(bytes) if bytes.is_empty() => {
-                archive.throttled_files.lock().remove(&file);
-                return Ok(None);
-            }
+            Ok(bytes) if bytes.is_empty() => return Ok(None),
             Ok(bytes) => {
                 verified_bytes += bytes.len() as u64;
                 limit_rate(bytes.len())?;
@@ -39,7 +37,7 @@ pub(in crate::ledger) fn verify_archived_file(
             Err(error) if error.fault.is_damage() => return Ok(Some(error.fault)),
             Err(error) if error.fault == ArchiveFault::Throttled => {
                 stop.sleep(Duration::ZERO)?;
-                archive.record_throttled_read(file);
+                archive.record_throttled_read(file, offset);
                 return Err(error.into());
             }
             Err(error) => {

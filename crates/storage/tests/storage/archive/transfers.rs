@@ -123,3 +123,36 @@ fn a_failed_completion_of_an_upload_leaves_no_staging_file() {
     // The directory, and the staging file of an upload in progress.
     assert!(fs::read_dir(tiers.get_object_path("log")).unwrap().count() <= 2);
 }
+
+#[test]
+fn a_throttled_object_counts_as_lost_only_if_one_part_stays_throttled() {
+    for (readable_indexes, is_lost) in [([3, 3], false), ([0, 4], true)] {
+        let (tiers, mut history) = (Tiers::new(), History::with_blocks(1));
+        (0..170).for_each(|_| history.add_entries(build_stream(2, 7), &[[7; 2000]; 33]));
+        history.add_blocks(300);
+        // A verification reads a segment of this length in two parts, with three attempts for each.
+        let segment_bytes = 5_000_000;
+        let mut node = tiers.open(StorageOptions { segment_bytes, ..build_options() });
+        super::backups::commit_missing_blocks(&mut node, &history);
+        drop(node);
+        let mut read_indexes = 0..;
+        tiers.store.set_hook(move |request, path| {
+            let is_counted = request == Request::Read && path.ends_with("log/0000000000.segment");
+            match is_counted && !readable_indexes.contains(&read_indexes.next().unwrap()) {
+                true => Response::Error("503 Service Unavailable"),
+                false => Response::Normal,
+            }
+        });
+        // The second verification starts more than six timeouts after the first.
+        let options = tiers.change_options(|archive| {
+            archive.timeout = Duration::from_secs(2);
+            archive.retry_interval = 7 * archive.timeout;
+        });
+        let node = tiers.open(StorageOptions { segment_bytes, ..options });
+        let count_errors = |fault| get_status(&node).get_error_total(fault);
+        wait_until("two verifications have failed", || {
+            count_errors(ArchiveFault::Throttled) + count_errors(ArchiveFault::Unavailable) >= 6
+        });
+        assert_eq!(count_errors(ArchiveFault::Unavailable) > 0, is_lost);
+    }
+}
