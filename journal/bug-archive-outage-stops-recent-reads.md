@@ -33,6 +33,6 @@ to fail them, and a search from the end would not have helped.
 Once a search has taken 500 ms, the client also asks for the stream's length at that position, and accepts what `max_faulty + 1` nodes state. Those nodes already decide the range's
 positions, so this needs no further trust. A read without a time bound never uses it. A node computes the length from the rows after that position and the stream's head.
 
-**Cost:** Two fields in `ReadStream`, and up to 1 s per stream during an outage. A member with the ID of a former member gets no statement, as with a head, and still needs the archive.
+**Cost:** Two fields in `ReadStream`, and up to 1 s per stream during an outage. A member with the ID of a former member needed [a further fix](bug-reused-member-id-cannot-list.md).
 
 **Tests:** `test_a_member_lists_a_local_time_range_in_an_archive_outage`, `the_length_of_a_stream_is_known_at_any_size_and_needs_no_archive_at_a_recent_one`.

@@ -117,8 +117,8 @@ impl ReceiptReader {
         if positions.iter().all(Range::is_empty) {
             return self.client.check_member(self.stream.member_id).await.map(|()| VecDeque::new());
         }
-        let mut remaining =
-            self.sequences[0].start..self.client.find_stream_length(self.stream).await?;
+        let end_position = positions.last().map_or(0, |range| range.end);
+        let mut remaining = self.sequences[0].start..self.find_sequence_end(end_position).await?;
         let mut sequences = VecDeque::new();
         for range in positions {
             let start = self.find_sequence(remaining.clone(), range.start).await?;
@@ -128,18 +128,48 @@ impl ReceiptReader {
         Ok(sequences)
     }
 
+    /// A length of the stream that includes all readable entries below `end_position`.
+    async fn find_sequence_end(&self, end_position: u64) -> Result<u64, Error> {
+        let (client, stream) = (&self.client, self.stream);
+        let search = Box::pin(client.find_stream_length(stream));
+        let member_start = client.cluster().get_epochs().get_member_start(stream.member_id).0;
+        if member_start == 0 {
+            return search.await;
+        }
+        // C7: the nodes state no head to a member with a reused ID, so its search may need the archive.
+        match self.await_search_or_count(search, end_position).await {
+            // They refuse the search of a stream that only the former member has used.
+            Err(error @ Error::Refused { .. }) => {
+                let count_entries = |size| Box::pin(client.count_stream_entries(stream, size));
+                let former_count = count_entries(member_start).await?;
+                if count_entries(end_position).await? <= former_count { Ok(0) } else { Err(error) }
+            }
+            result => result,
+        }
+    }
+
     /// The first of `sequences` whose entry is at or above `position`, or their end.
     async fn find_sequence(&self, sequences: Range<u64>, position: u64) -> Result<u64, Error> {
+        let search = self.search_sequence(sequences.clone(), position);
+        let length = self.await_search_or_count(search, position).await?;
+        Ok(length.min(sequences.end).max(sequences.start))
+    }
+
+    /// The result of `search`. If that is slow, and the reader has a time bound, it may instead be the
+    /// number of the stream's entries below `position`, as the nodes state it.
+    async fn await_search_or_count(
+        &self,
+        search: impl Future<Output = Result<u64, Error>>,
+        position: u64,
+    ) -> Result<u64, Error> {
         let ask_nodes = async {
             tokio::time::sleep(SLOW_SEARCH_DURATION.min(self.client.0.options.timeout / 4)).await;
             Box::pin(self.client.count_stream_entries(self.stream, position)).await
         };
         tokio::select! {
-            result = self.search_sequence(sequences.clone(), position) => result,
+            result = search => result,
             // The same nodes decide the positions of a time range, so this needs no further trust.
-            Ok(length) = ask_nodes, if self.has_time_bound => {
-                Ok(length.min(sequences.end).max(sequences.start))
-            }
+            Ok(length) = ask_nodes, if self.has_time_bound => Ok(length),
         }
     }
 

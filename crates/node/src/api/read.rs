@@ -229,15 +229,13 @@ pub async fn read_stream(
     Ok(response)
 }
 
+/// C7: the length includes the entries of a former member with the same ID. The refusals of reads by
+/// sequence number reveal their count too.
 async fn read_stream_length(
     call: Call,
     stream: StreamKey,
     size: u64,
 ) -> Result<proto::ReadStreamResponse, Status> {
-    call.require(
-        get_visible_start(&call) == Position(0),
-        "the stream may be of a former member with the same ID",
-    )?;
     let count_entries = move |reader: LedgerReader<'_>| reader.count_stream_entries(stream, size);
     let length = Some(call.read_ledger(size_of::<u64>(), count_entries).await?);
     Ok(proto::ReadStreamResponse { length, ..Default::default() })

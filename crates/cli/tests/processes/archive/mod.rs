@@ -3,6 +3,7 @@
 mod copies;
 mod outage;
 mod retention;
+mod reused_id;
 mod s3;
 mod s3_server;
 mod uploads;

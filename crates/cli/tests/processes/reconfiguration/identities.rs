@@ -62,14 +62,13 @@ async fn commands_and_nodes_refuse_the_id_of_a_revoked_member() {
     assert!(error.contains(message), "{error}");
 }
 
-/// No command or node accepts the reuse any more, so a hand-made recovery proof creates the ledger.
-#[tokio::test]
-async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
-    let mut cluster = TestCluster::start(4).await;
+/// Gives `new.key` the ID of member 3, who has an entry in stream 0. No command or node accepts the reuse
+/// any more, so a hand-made recovery proof creates the ledger.
+pub async fn reuse_member_id(cluster: &mut TestCluster) {
     cluster.append_lines(3, "of the former member").await;
     cluster.change_configuration("--revoke member:3").await;
     cluster.append_lines(0, "of another member").await;
-    let (member, node_ids) = (generate_new_member(&cluster).await, cluster.list_nodes());
+    let (member, node_ids) = (generate_new_member(cluster).await, cluster.list_nodes());
     cluster.stop_nodes(&node_ids).await.unwrap();
     let cluster_file = cluster.resolve_path("cluster.toml");
     let (mut epochs, mut survivors) = (read_epochs(&cluster_file).unwrap(), BTreeMap::new());
@@ -82,13 +81,18 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
     let mut configuration = epochs.current().configuration().clone();
     configuration.members.push(member);
     let plan = RebuiltChain::new(&survivors).unwrap().build_plan(configuration);
-    let signatures = sign_as_operators(&cluster, |id, key| plan.sign(id, key));
+    let signatures = sign_as_operators(cluster, |id, key| plan.sign(id, key));
     let proof = plan.build_proof(epochs.current(), &signatures).unwrap();
     epochs.extend(Arc::new(proof)).unwrap();
     extend_epoch_file(&get_epoch_file(&cluster_file), &epochs).unwrap();
     cluster.reload_epochs().unwrap();
     cluster.start_and_wait().await;
+}
 
+#[tokio::test]
+async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
+    let mut cluster = TestCluster::start(4).await;
+    reuse_member_id(&mut cluster).await;
     let invoke =
         |arguments: &str| cluster.invoke_as_operator(&format!("{arguments} --key new.key"));
     invoke("append --timeout 60s --stream 1 --lines -").with_input("own").read_json().await;

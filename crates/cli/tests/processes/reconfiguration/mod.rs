@@ -6,7 +6,7 @@ pub mod disaster;
 mod epoch_file;
 pub mod equivocation;
 mod false_reports;
-mod identities;
+pub mod identities;
 mod join;
 pub mod lost_history;
 mod lost_state;
