@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_types::{Epoch, Height};
 
@@ -26,6 +26,8 @@ const MAX_CONCURRENT_RESTORES: usize = 4;
 /// A download skips this much after an altered chunk, and ends after `MAX_SKIPPED_PARTS`.
 const PART_BYTES: usize = 16 * CHUNK_BYTES;
 const MAX_SKIPPED_PARTS: usize = 8;
+/// After this, a round checks no further listed object. Each one that hangs delays uploads by three timeouts.
+const MAX_CHECK_DURATION: Duration = Duration::from_secs(10);
 
 /// Archived files whose local copies are empty or damaged, with their damaged blocks.
 type IncompleteFiles = BTreeMap<FileId, Vec<(Epoch, Height)>>;
@@ -43,10 +45,15 @@ impl Archiver {
         files.retain(|file| !incomplete.contains_key(file));
         files.sort_by_key(|file| Some(*file) <= self.last_checked_file);
         files.truncate(MAX_FILES_PER_ROUND);
-        self.last_checked_file = files.last().copied();
         files.extend(incomplete.keys());
-        let mut result = Ok(false);
+        let (mut result, start) = (Ok(false), Instant::now());
         for file in files {
+            if !incomplete.contains_key(&file) {
+                if start.elapsed() > MAX_CHECK_DURATION {
+                    continue;
+                }
+                self.last_checked_file = Some(file);
+            }
             match self.restore_file(file, evictor, &mut incomplete) {
                 Ok(false) => {}
                 Ok(true) => {
@@ -129,8 +136,9 @@ impl Archiver {
         };
         if !is_local {
             if !fault.is_damage() && fault != ArchiveFault::Unavailable {
-                // The object is likely intact, as in a storage class that needs a restore step.
-                return Ok(true);
+                // The object is likely intact, as in a storage class that needs a restore step, so it
+                // is not replaced. J5: it stays listed until it is readable, unless it is optional.
+                return Ok(matches!(file, FileId::Snapshot(_)));
             }
             if let FileId::Snapshot(_) = file {
                 // A rebuild starts at the snapshot before it instead.

@@ -106,3 +106,30 @@ fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_c
     fs::remove_file(copy.path().join("instance-id")).unwrap();
     assert_eq!(count_independent_copies([original, identify_storage(copy.path())]), 2);
 }
+
+#[test]
+fn an_unreadable_object_counts_as_damage_until_it_is_readable() {
+    let tiers = Tiers::with_history();
+    for response in [Response::Error("403 Forbidden"), Response::Hang] {
+        let round_count = Arc::new(Mutex::new(0));
+        let hook_count = round_count.clone();
+        tiers.store.set_hook(move |request, path| {
+            // Each round of the archiver reads this object once.
+            *hook_count.lock() += u32::from(path.ends_with("instance-id"));
+            match request == Request::Read && path.ends_with(SEGMENT) {
+                true => response,
+                false => Response::Normal,
+            }
+        });
+        let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(1)));
+        let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+        wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
+        let start_count = *round_count.lock();
+        wait_until("a whole round has run", || *round_count.lock() > start_count + 1);
+        assert!(get_status(&node).damaged_file_count > 0);
+
+        tiers.store.set_hook(|_, _| Response::Normal);
+        wait_until("the object is unlisted", || get_status(&node).damaged_file_count == 0);
+        assert_eq!(get_status(&node).restored_file_total, 0);
+    }
+}
