@@ -123,6 +123,8 @@ impl Ledger {
         max_queued_repairs: usize,
     ) -> Self {
         log.segments.tiers.archive.iter().for_each(|archive| archive.disable_read_retries());
+        // A node restarts itself after some repairs, often before any scrape of its metrics.
+        let found_damage_total = log.segments.has_recent_loss_marker().into();
         let (page_cache, header_cache) = match &history {
             Some(History { ledger, .. }) => {
                 (ledger.page_cache.clone(), ledger.header_cache.clone())
@@ -150,7 +152,7 @@ impl Ledger {
             pending_repairs_lock: Mutex::default(),
             evidence_files: EvidenceFiles::default(),
             unwritten_evidence_files: EvidenceFiles::default(),
-            status: Mutex::default(),
+            status: Mutex::new(StorageStatus { found_damage_total, ..Default::default() }),
         }
     }
 

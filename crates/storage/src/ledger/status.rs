@@ -12,7 +12,8 @@ pub struct StorageStatus {
     pub damaged_page_count: u64,
     /// Local files in which damage was found, until a check finds them intact.
     pub damaged_file_count: u64,
-    /// Damaged blocks, index pages and other ranges of the log.
+    /// Damaged blocks, index pages and other ranges of the log. Records that this or a recent start has
+    /// found lost count as one.
     pub found_damage_total: u64,
     /// Reads of a page that the disk failed.
     pub unreadable_page_total: u64,

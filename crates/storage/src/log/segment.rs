@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -27,6 +27,8 @@ const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
 pub(super) const PROBED_SEGMENT_COUNT: u32 = 1024;
 const DAMAGED_DIRECTORY: &str = "damaged";
 const LOSS_MARKER_NAME: &str = "lost-records.txt";
+/// The window of the alert `NuvaleStorageDamaged`.
+const RECENT_LOSS_DURATION: Duration = Duration::from_secs(3600);
 
 /// Chosen at random for each data directory, because offsets differ between the nodes of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -305,6 +307,13 @@ impl SegmentDirectory {
     pub fn write_loss_marker(&self, cause: &str) -> Result<(), StorageError> {
         let path = self.prepare_damaged_file(LOSS_MARKER_NAME)?;
         file::write_atomically(&path, format!("{cause}\n").as_bytes())
+    }
+
+    /// Whether a start has written the loss marker within `RECENT_LOSS_DURATION`.
+    pub fn has_recent_loss_marker(&self) -> bool {
+        let path = self.tiers.get_path(format!("{DAMAGED_DIRECTORY}/{LOSS_MARKER_NAME}"));
+        let write_time = fs::metadata(path).and_then(|metadata| metadata.modified());
+        write_time.is_ok_and(|time| time.elapsed().unwrap_or_default() < RECENT_LOSS_DURATION)
     }
 
     fn prepare_damaged_path(&self, start: LogOffset) -> Result<PathBuf, StorageError> {

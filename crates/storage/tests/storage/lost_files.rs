@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use nuvale_storage::{RecordKind, StorageError, StorageOptions};
 use tempfile::tempdir;
@@ -115,6 +116,23 @@ fn start_leaves_a_durable_sign_of_a_truncated_log() {
         assert!(node.storage.has_lost_records);
         assert!(directory.join("damaged/lost-records.txt").exists());
         catch_up(directory, node, history);
+    });
+}
+
+#[test]
+fn a_loss_that_a_start_finds_counts_as_damage_also_after_a_prompt_restart() {
+    visit_truncated_logs(|directory, _| {
+        let count_damage = || {
+            TestNode::open(directory, build_options())
+                .storage
+                .ledger
+                .get_status()
+                .found_damage_total
+        };
+        assert!(count_damage() > 0 && count_damage() > 0);
+        let marker = fs::File::open(directory.join("damaged/lost-records.txt")).unwrap();
+        marker.set_modified(UNIX_EPOCH).unwrap();
+        assert_eq!(count_damage(), 0);
     });
 }
 
