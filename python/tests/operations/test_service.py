@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from support import BINARY, REPOSITORY, run_command, wait_until
+from support import BINARY, REPOSITORY, LocalCluster, run_command, wait_until
 
 DEPLOY_DIRECTORY = REPOSITORY / "deploy"
 BOTH_EXECUTABLES = ["nuvale", "nuvale-enclave"]
@@ -112,6 +112,29 @@ def test_installation_syncs_the_keys(stopped_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     install_node(stopped_cluster, tmp_path / "root")
     assert {"host.key", "enclave.key", "counter"} <= set((tmp_path / "synced").read_text().split())
+
+
+@pytest.mark.parametrize("program", ["install", "rm"])
+def test_an_interrupted_installation_can_be_repeated(
+    stopped_cluster: LocalCluster, tmp_path: Path, program: str
+) -> None:
+    if os.geteuid() != 0:
+        pytest.skip("only root can give files to other users")
+    source = stopped_cluster.directory / "nodes/0/enclave/counter"
+    root, content = tmp_path / "root", source.read_bytes()
+    # Simulates a kill within `install`, which leaves an empty copy, or before `rm`.
+    truncation = f'/usr/bin/install "$@"; truncate -s 0 {root}/var/lib/*/0/enclave/counter*'
+    (tmp_path / program).write_text(
+        f'#!/bin/sh\ncase "$*" in *{source}*) ;; *) exec /usr/bin/{program} "$@" ;; esac\n'
+        f"{truncation if program == 'install' else ''}\nexit 137\n"
+    )
+    (tmp_path / program).chmod(0o755)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        install_node(stopped_cluster, root, expected_code=137)
+    install_node(stopped_cluster, root)
+    [installed] = (root / "var/lib/nuvale-enclave/0/enclave").iterdir()
+    assert (installed.name, installed.read_bytes(), source.exists()) == ("counter", content, False)
 
 
 def test_installation_includes_the_files_of_a_recovery_plan(stopped_cluster, tmp_path):
