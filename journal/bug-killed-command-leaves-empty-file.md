@@ -10,4 +10,5 @@
 
 **Cost.** A kill can leave an unused `.tmp` file, with the mode of the final file.
 
-**Test.** `a_rotation_can_be_repeated_after_a_kill_at_its_first_write`.
+**Test.** `a_rotation_can_be_repeated_after_a_kill_at_its_first_write`, whose kill is a SIGXFSZ. Both fallbacks were run once, with errors that strace injected:
+the key had the mode 0600, and an existing file stayed unchanged, also if the first check missed it.

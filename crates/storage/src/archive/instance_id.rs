@@ -5,21 +5,39 @@
 //! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 
 use nuvale_types::{Digest, generate_random_bytes};
-use object_store::PutMode;
+use object_store::{ObjectStoreExt, PutMode};
 
-use super::{Archive, ArchiveError, ArchiveWriter};
+use super::{Archive, ArchiveError, ArchiveWriter, Bucket};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
+/// A directory's ID is reported for this long after its read.
+const MAX_READ_AGE: Duration = Duration::from_secs(60);
+/// A younger file may have replaced one that another node still reports, for `MAX_READ_AGE` after the
+/// minute for which an NFS client caches it. The rest allows for the clock of the file server.
+const MIN_FILE_AGE: Duration = Duration::from_secs(180);
+
+/// Whether all nodes that share `bucket` report the object that was just read, or none.
+async fn is_reportable(bucket: &Bucket) -> Result<bool, ArchiveError> {
+    if bucket.find_directory().is_none() {
+        return Ok(true);
+    }
+    let path = bucket.get_path(INSTANCE_ID_OBJECT);
+    let metadata = bucket.run_request(INSTANCE_ID_OBJECT, bucket.get_store()?.head(&path)).await?;
+    Ok(SystemTime::from(metadata.last_modified).elapsed().is_ok_and(|age| age >= MIN_FILE_AGE))
+}
 
 impl Archive {
-    /// The digests of the URL and of the object. `None` after an error.
+    /// The digests of the URL and of the object. `None` after an error, and for a new file.
     pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
         let bucket = self.bucket.clone();
-        let request =
-            async move { bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await };
+        let request = async move {
+            let bytes = bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await?;
+            Ok(if bytes.is_some() && is_reportable(&bucket).await? { bytes } else { None })
+        };
         let bytes = self.bucket.spawn_request(request).wait_for_result().ok()??;
         Some((self.compute_url_digest(), Digest::hash_parts(&[&bytes])))
     }
@@ -36,12 +54,16 @@ impl Archive {
 impl ArchiveWriter {
     /// Updates [`super::ArchiveStatus::instance_id`]. An error only clears it, so that fewer copies count.
     pub fn refresh_instance_id(&mut self) {
+        let start = Instant::now();
         let instance_id = self.read_or_create_instance_id().unwrap_or_else(|error| {
             tracing::debug!(%error, "cannot read or create the archive's instance ID");
             None
         });
         let url_digest = self.archive.compute_url_digest();
-        self.archive.status.lock().instance_id = instance_id.map(|id| (url_digest, id));
+        let mut status = self.archive.status.lock();
+        status.instance_id = instance_id.map(|id| (url_digest, id));
+        status.instance_id_expiry =
+            self.archive.bucket.find_directory().map(|_| start + MAX_READ_AGE);
     }
 
     /// Returns `None` after a write, because a concurrent write of another node may replace the object.
@@ -57,7 +79,9 @@ impl ArchiveWriter {
             self.put_object(INSTANCE_ID_OBJECT.into(), text.into())
                 .inspect_err(|error| self.may_create_instance_id = error.fault.is_transient())?;
         }
-        Ok(bytes.map(|bytes| Digest::hash_parts(&[&bytes])))
+        let Some(bytes) = bytes else { return Ok(None) };
+        let request = async { Ok(is_reportable(&self.archive.bucket).await) };
+        Ok(self.run_request(request)??.then(|| Digest::hash_parts(&[&bytes])))
     }
 
     /// Never replaces the file, because another client of a network file system may have cached it.

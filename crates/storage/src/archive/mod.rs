@@ -106,6 +106,7 @@ pub struct ArchiveStatus {
     /// differs use separate servers or directories, even if their `archive_id` is equal. For a
     /// directory, the first is zero.
     pub instance_id: Option<(Digest, Digest)>,
+    instance_id_expiry: Option<Instant>,
     pub archived_bytes: u64,
     /// Of the segments and table files in the data directory.
     pub local_bytes: u64,
@@ -231,7 +232,10 @@ impl Archive {
 
     pub fn get_status(&self) -> ArchiveStatus {
         let damaged_file_count = self.damaged_files.lock().len() as u64;
-        ArchiveStatus { damaged_file_count, ..*self.status.lock() }
+        let status = *self.status.lock();
+        let is_current = status.instance_id_expiry.is_none_or(|expiry| Instant::now() < expiry);
+        let instance_id = status.instance_id.filter(|_| is_current);
+        ArchiveStatus { damaged_file_count, instance_id, ..status }
     }
 
     /// The names of the objects with the bytes and with the tags of `file`.

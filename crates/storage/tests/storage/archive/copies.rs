@@ -92,6 +92,9 @@ fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_c
     let identify_storage = |path: &Path| {
         let url = format!("file://{}", path.display());
         let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        let id_path = path.join("instance-id");
+        wait_until("the instance ID exists", || id_path.exists());
+        File::open(id_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
         let instance_id = node.storage.ledger.read_archive_instance_id();
         assert_eq!(get_status(&node).instance_id, instance_id);
@@ -105,6 +108,26 @@ fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_c
     let copy = copy_directory(&tiers.get_archive_path());
     fs::remove_file(copy.path().join("instance-id")).unwrap();
     assert_eq!(count_independent_copies([original, identify_storage(copy.path())]), 2);
+}
+
+/// Another node of the directory may still report the earlier one.
+#[test]
+fn the_replacement_of_a_deleted_instance_id_is_not_reported_while_it_is_new() {
+    let tiers = Tiers::with_history();
+    let (node, id_path) =
+        (tiers.open(tiers.build_options()), tiers.get_archive_path().join("instance-id"));
+    File::open(&id_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
+    fs::remove_file(&id_path).unwrap();
+    wait_until("the file is created again", || id_path.exists());
+    assert_eq!(node.storage.ledger.read_archive_instance_id(), None);
+    let (sender, marker_reads) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        path.ends_with("ledger-id").then(|| sender.send(()));
+        Response::Normal
+    });
+    wait_until("several rounds have run", || marker_reads.len() > 10);
+    assert_eq!(get_status(&node).instance_id, None);
 }
 
 #[test]
