@@ -113,7 +113,9 @@ class Verifier:
             require(is_conflict, "the statements do not conflict")
 
     def verify_epoch_proofs(self, document: Json) -> None:
-        for proof in document.get("epoch_proofs", []):
+        proofs = document.get("epoch_proofs", [])
+        require(isinstance(proofs, list), "epoch_proofs is not a list")
+        for proof in proofs:
             self._verify_epoch_proof(proof)
 
     def _verify_epoch_proof(self, proof: Json) -> None:

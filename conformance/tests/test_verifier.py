@@ -116,6 +116,14 @@ def test_too_few_votes_do_not_commit(
         load_verifier(cluster_file).verify_document(receipt)
 
 
+@pytest.mark.parametrize("epoch_proofs", ["", {}])
+def test_epoch_proofs_must_be_a_list(output: Output, epoch_proofs: object) -> None:
+    cluster_file, documents = output
+    receipt = documents["fast"] | {"epoch_proofs": epoch_proofs}
+    with pytest.raises(InvalidError, match="epoch_proofs"):
+        load_verifier(cluster_file).verify_document(receipt)
+
+
 def test_one_statement_twice_is_not_evidence(output: Output) -> None:
     cluster_file, documents = output
     evidence = documents["evidence"] | {"second": documents["evidence"]["first"]}
