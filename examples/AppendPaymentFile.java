@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -24,6 +25,9 @@ import java.util.concurrent.TimeoutException;
  */
 public record AppendPaymentFile(HttpClient client, URI gateway, String token, long streamId) {
     private static final int LINES_PER_REQUEST = 500;
+    /** A request ends with the line that reaches this length. The gateway's limit is 32 MiB. */
+    private static final int BYTES_PER_REQUEST = 16 << 20;
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
@@ -43,6 +47,13 @@ public record AppendPaymentFile(HttpClient client, URI gateway, String token, lo
     private void appendFile(Path file, long firstSequence) throws IOException, InterruptedException {
         try (var input = new BufferedInputStream(Files.newInputStream(file))) {
             var lines = new ByteArrayOutputStream();
+            // The gateway skips the mark, so it does not make the first line an entry.
+            input.mark(BYTE_ORDER_MARK.length);
+            if (Arrays.equals(input.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+                lines.write(BYTE_ORDER_MARK);
+            } else {
+                input.reset();
+            }
             for (long sequence = firstSequence; copyLines(input, lines); ) {
                 String receipts = appendLines(lines.toByteArray(), sequence);
                 System.out.print(receipts);
@@ -69,6 +80,9 @@ public record AppendPaymentFile(HttpClient client, URI gateway, String token, lo
             output.write(value);
             if (value == '\n' && hasContent) {
                 entryCount++;
+                if (output.size() >= BYTES_PER_REQUEST) {
+                    break;
+                }
             }
             lineLength = value == '\n' ? 0 : lineLength + 1;
             hasContent = lineLength > (value == '\r' ? 1 : 0);

@@ -20,13 +20,15 @@ BATCH_SIZE = 10_000
 
 
 def recover_receipts(receipts: BinaryIO) -> int:
-    """Removes a line that a crash left incomplete, and returns the number of complete lines."""
+    """Truncates `receipts` at its first incomplete line, and returns the remaining line count."""
     receipts.seek(0)
     line_count = byte_count = 0
     for line in receipts:
-        if line.endswith(b"\n"):
-            line_count += 1
-            byte_count += len(line)
+        # After a power loss, a page that was not written can read as NUL bytes.
+        if not line.endswith(b"\n") or b"\0" in line:
+            break
+        line_count += 1
+        byte_count += len(line)
     receipts.truncate(byte_count)
     return line_count
 

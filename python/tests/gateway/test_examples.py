@@ -65,6 +65,31 @@ def test_the_java_example_splits_a_file_as_the_gateway_does(
 
 
 @needs_java
+def test_the_java_example_accepts_a_byte_order_mark_without_entries(
+    gateway: Gateway, stream_id: int, tmp_path: Path
+) -> None:
+    payment_file = tmp_path / "payments.txt"
+    payment_file.write_bytes(b"\xef\xbb\xbf\r\n")
+    assert run_command(*build_java_command(gateway, stream_id, payment_file)) == ""
+
+
+@needs_java
+def test_the_java_example_keeps_large_entries_below_the_request_limit(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    setting, next_file = "max_entry_bytes = 1000000", tmp_path / "next.toml"
+    next_file.write_text(
+        re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    )
+    cluster.change_configuration("--from", next_file)
+    gateway, payment_file = Gateway(cluster).start_process(), tmp_path / "payments.txt"
+    payloads = [b"%02d" % index * 500_000 for index in range(35)]
+    payment_file.write_bytes(b"\r\n".join(payloads))
+    run_command(*build_java_command(gateway, 0, payment_file))
+    assert gateway.read_payloads(0) == payloads
+
+
+@needs_java
 def test_the_java_example_rejects_a_file_with_cr_line_ends(
     gateway: Gateway, stream_id: int, tmp_path: Path
 ) -> None:

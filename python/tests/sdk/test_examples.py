@@ -65,6 +65,21 @@ def test_python_bank_resumes_without_a_duplicate(shared_cluster, client, stream_
     assert nuvale.Cluster(shared_cluster.cluster_file).verify_lines(lines) == LINE_COUNT
 
 
+def test_python_bank_replaces_receipts_in_unwritten_pages(shared_cluster, stream_id, tmp_path):
+    instructions_file, receipts_file = tmp_path / "instructions.txt", tmp_path / "receipts.jsonl"
+    instructions_file.write_text("".join(f"pay {index}\n" for index in range(100)))
+    command = [sys.executable, PYTHON_EXAMPLES / "resume_file.py", *get_identity(shared_cluster)]
+    command += [stream_id, instructions_file, receipts_file]
+    run_command(*command)
+    # Simulates a power loss that kept the file's length and its later pages.
+    with receipts_file.open("r+b") as receipts:
+        receipts.seek(4096)
+        receipts.write(bytes(4096))
+    run_command(*command)
+    lines = receipts_file.read_bytes().splitlines()
+    assert nuvale.Cluster(shared_cluster.cluster_file).verify_lines(lines) == 100
+
+
 def test_rust_bank_resumes_without_a_duplicate(shared_cluster, client, stream_id, tmp_path):
     instructions_file, payloads = write_instructions(tmp_path)
     command = [RUST_EXAMPLES / "resume_file", *get_identity(shared_cluster)]
