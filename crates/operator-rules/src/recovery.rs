@@ -69,12 +69,13 @@ pub fn check_counter(counter: &Counter, recovered: &Recovered) -> Result<(), Sur
 pub struct UnloggedVotesError(Vec<u16>);
 
 /// S3: a node logs a block before it votes, so its vote in a certificate shows an earlier copy of its log
-/// even without its counter. Such a report does not count toward the survivors of `committee`.
+/// even without its counter. Such a report does not count toward the survivors of `committee`. Returns
+/// the IDs of those nodes.
 pub fn check_logged_votes(
     committee: &Committee,
     reports: &BTreeMap<NodeId, Recovered>,
     other_certificates: &[VerifiedCertificate],
-) -> Result<(), UnloggedVotesError> {
+) -> Result<Vec<u16>, UnloggedVotesError> {
     let lacks_vote = |&(node_id, report): &(&NodeId, &Recovered)| {
         let blocks =
             report.uncommitted_blocks.iter().map(|it| (it.block.header.epoch, it.id.height));
@@ -83,17 +84,24 @@ pub fn check_logged_votes(
             return false;
         }
         let log_end = blocks.fold(report.state.get_epoch_and_height(), Ord::max);
+        let logged_blocks = report.uncommitted_blocks.iter().map(|it| &it.block);
+        let last_view = logged_blocks.chain(&report.recent_blocks).map(|it| it.header.view).max();
         let certificates = reports.values().filter_map(|it| it.state.certificate());
         certificates.chain(other_certificates).any(|certificate| {
+            // A later view may have discarded the voted block, but none that its certificate commits.
+            let logged_height = match last_view > Some(certificate.header.view) {
+                true => certificate.committed_block().height,
+                false => certificate.header.height,
+            };
             certificate.header.epoch == committee.epoch()
                 && !certificate.header.is_recovery()
-                && (committee.epoch(), certificate.committed_block().height) > log_end
+                && (committee.epoch(), logged_height) > log_end
                 && certificate.votes.iter().any(|vote| vote.node_id == *node_id)
         })
     };
     let node_ids = Vec::from_iter(reports.iter().filter(lacks_vote).map(|(id, _)| id.0));
     let has_enough = reports.len() - node_ids.len() >= get_min_survivor_count(committee);
-    has_enough.then_some(()).ok_or(UnloggedVotesError(node_ids))
+    if has_enough { Ok(node_ids) } else { Err(UnloggedVotesError(node_ids)) }
 }
 
 /// `next` may keep the keys of a voting node only if `kinds` has an ordinary report of it.
@@ -138,5 +146,26 @@ pub fn check_known_epochs(plan: &RecoveryPlan, known_epochs: &EpochChain) -> Res
             Err(PlanError::ConflictingEpoch(known.epoch()))
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nuvale_execution::fixtures::Branch;
+    use nuvale_types::fixtures::{build_certificate, build_committee};
+
+    use super::*;
+
+    #[test]
+    fn a_log_is_outdated_without_a_voted_block_unless_it_has_a_later_view() {
+        let committee = build_committee(7, 1);
+        let prefix = Branch::new(committee.clone()).add_entries(&["first", "prepared"]);
+        let voted = prefix.add_entries(&["uncommitted"]).add_pipelined_entry("voted");
+        let certificate = build_certificate(&committee, *voted.find_tip_header().unwrap(), 5);
+        let certificates = [certificate.verify(&committee).unwrap()];
+        let later_view = prefix.enter_view(View(2)).add_entries(&["fork"]);
+        let logs = [&voted, &voted, &later_view, &prefix].map(Branch::replay_log);
+        let reports = (0..).map(NodeId).zip(logs).collect();
+        assert_eq!(check_logged_votes(&committee, &reports, &certificates), Ok(vec![3]));
     }
 }

@@ -83,7 +83,7 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
     let (next, is_started) =
         select_configuration(&mut chain, arguments, &survivors, &known_epochs)?;
     survivors.check_certificates(&chain)?;
-    check_logged_votes(
+    let outdated_ids = check_logged_votes(
         &reported_committee,
         &survivors.reports,
         &survivors.list_other_certificates(),
@@ -95,7 +95,13 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
              treat it as compromised; the plan keeps the block that a certificate commits"
         ));
     }
-    let survivor_count = survivors.reports.len();
+    if !outdated_ids.is_empty() {
+        print_progress(format_args!(
+            "warning: the logs of nodes {outdated_ids:?} lack blocks for which a certificate has \
+             their votes, so they do not count as survivors"
+        ));
+    }
+    let survivor_count = survivors.reports.len() - outdated_ids.len();
     print_progress(format_args!(
         "{survivor_count} survivors, of whose reports {} may be false or incomplete; {} entries are \
          kept beyond the last certificate",
