@@ -28,7 +28,8 @@ Earlier releases ignore the added part. Two stalled parts can buffer a transfer 
 
 **Two defects of the first fix.** A model reviewer saw a needless restart: any stall of 5 s before a recovery block started the search, so a slow transfer added a part. The search now needs a
 signed loss at the stalled block, or the answer of every other voter that it lacks that block. From reading, a faulty peer could also use up the 8 parts with true snapshots just below the target.
-A snapshot at the end of a signed loss is now exempt from that limit, and each gap has only one. Without a signed loss, a faulty voter can still prevent the search, and the node then stays incomplete.
+A snapshot at the end of a signed loss is now exempt from that limit, and each gap has only one.
+Without a signed loss, one voter [could then prevent the search](bug-one-voter-prevents-the-search.md).
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, `a_slow_transfer_after_a_recovery_adds_no_part`, the unit test
 `a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`.

@@ -71,10 +71,12 @@ pub(crate) fn open_stores(
         let store = replayed.start_threads(lock.clone(), history, role, send_count)?;
         let target = snapshot.state().compute_snapshot_id();
         let is_gap_accepted = Arc::<AtomicBool>::default();
+        let is_gap_refused = Arc::<AtomicBool>::default();
         history = Some(History {
             ledger: store.ledger.clone(),
             snapshot,
             is_gap_accepted: is_gap_accepted.clone(),
+            is_gap_refused: is_gap_refused.clone(),
         });
         let record_count = 0;
         writers.push(HistoryWriter {
@@ -83,6 +85,7 @@ pub(crate) fn open_stores(
             next_part,
             target,
             is_gap_accepted,
+            is_gap_refused,
             durable_counts,
             record_count,
         });
@@ -174,6 +177,7 @@ pub struct HistoryWriter {
     next_part: LogPart,
     target: SnapshotId,
     is_gap_accepted: Arc<AtomicBool>,
+    is_gap_refused: Arc<AtomicBool>,
     durable_counts: Receiver<Result<u64, StorageError>>,
     record_count: u64,
 }
@@ -209,14 +213,20 @@ impl HistoryWriter {
         self.store.ledger.get_indexed_size()
     }
 
-    /// J7: until the directory is closed, the blocks between this part and its target count as lost, and no
-    /// longer as missing. The part can still grow.
+    /// J7: until the directory is closed, a search by time passes over the blocks between this part and
+    /// its target. The part can still grow.
     pub fn accept_gap(&self) {
         self.is_gap_accepted.store(true, Ordering::Relaxed);
     }
 
     pub fn is_gap_accepted(&self) -> bool {
         self.is_gap_accepted.load(Ordering::Relaxed)
+    }
+
+    /// J7: an accepted gap counts as lost, and not as missing, only while the peers refuse its blocks.
+    /// Returns the previous value.
+    pub fn set_gap_refused(&self, is_refused: bool) -> bool {
+        self.is_gap_refused.swap(is_refused, Ordering::Relaxed)
     }
 
     /// J6: makes the next [`crate::open`] add a part that continues `snapshot`, which must lie between

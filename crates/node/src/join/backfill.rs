@@ -43,11 +43,21 @@ struct PartFetch<'writer> {
     progressed_at: Instant,
     /// The peers whose last answer since `progressed_at` is that they lack the next block.
     refusing_ids: BTreeSet<NodeId>,
+    /// When a peer last sent data of the next block.
+    served_at: Option<Instant>,
 }
 
 impl PartFetch<'_> {
     fn is_stalled(&self) -> bool {
         self.writer.is_gap_accepted() || self.progressed_at.elapsed() >= STALL_TIMEOUT
+    }
+
+    /// J7: the blocks exist, so the copy is incomplete without them.
+    fn record_served_block(&mut self) {
+        self.served_at = Some(Instant::now());
+        if self.writer.set_gap_refused(false) {
+            tracing::warn!("a peer serves lost blocks: the copy is incomplete until it has them");
+        }
     }
 }
 
@@ -110,28 +120,43 @@ impl Backfill {
 
     fn describe_gap(&self, fetch: &PartFetch<'_>, inserted_part_count: usize) -> Gap {
         let (epochs, last_block) = (self.ledger.get_epochs(), fetch.writer.get_epoch_and_height());
-        let voters = &epochs.current().configuration().nodes;
+        let (configuration, quorum) =
+            (epochs.current().configuration(), epochs.current().quorums().quorum);
         let lacks_block = |id| id == self.node_id || fetch.refusing_ids.contains(&id);
-        let refusals = match voters.iter().filter(|voter| lacks_block(voter.id)).count() {
-            _ if !fetch.is_stalled() => Refusals::Few,
-            count if count == voters.len() => Refusals::All,
-            count if count >= epochs.current().quorums().quorum => Refusals::Quorum,
-            _ => Refusals::Few,
+        let voter_count = configuration.nodes.iter().filter(|voter| lacks_block(voter.id)).count();
+        // A peer at its limit of reads refuses too.
+        let is_served = fetch.served_at.is_some_and(|time| time.elapsed() < STALL_TIMEOUT);
+        let refusals = if !fetch.is_stalled() || is_served || voter_count < quorum {
+            Refusals::Few
+        } else if !self.client.peers.list_connected().into_iter().all(lacks_block) {
+            Refusals::Quorum
+        } else if !configuration.iter_all_nodes().all(|node| lacks_block(node.id)) {
+            Refusals::Connected
+        } else {
+            Refusals::All
         };
-        let (size, last_lost_block) =
-            (fetch.writer.get_size(), self.losses.skip_lost_blocks(last_block));
-        Gap { last_block, size, last_lost_block, refusals, inserted_part_count }
+        Gap {
+            last_block,
+            size: fetch.writer.get_size(),
+            last_lost_block: self.losses.skip_lost_blocks(last_block),
+            has_lost_block: self.losses.contains_block(last_block),
+            refusals,
+            stall_duration: fetch.progressed_at.elapsed(),
+            inserted_part_count,
+        }
     }
 
     /// J7. The transfer continues, because a restored backup may have the blocks.
     fn accept_lost_gap(&self, fetch: &PartFetch<'_>, inserted_count: usize) {
         let (writer, target) = (&fetch.writer, fetch.writer.target());
-        if !writer.is_gap_accepted()
-            && self.describe_gap(fetch, inserted_count).is_lost_until(target)
-        {
+        let gap = self.describe_gap(fetch, inserted_count);
+        if !gap.is_lost_until(target) {
+            return;
+        }
+        writer.accept_gap();
+        if gap.is_refused() && !writer.set_gap_refused(true) {
             let positions = writer.get_size()..target.size;
             tracing::warn!(?positions, "the copy counts as complete without lost blocks");
-            writer.accept_gap();
         }
     }
 
@@ -164,9 +189,12 @@ impl Backfill {
     ) -> anyhow::Result<bool> {
         if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
             match page.page.content {
-                PageContent::Unavailable => fetch.refusing_ids.insert(sender),
-                _ => fetch.refusing_ids.remove(&sender),
-            };
+                PageContent::Unavailable => _ = fetch.refusing_ids.insert(sender),
+                _ => {
+                    fetch.refusing_ids.remove(&sender);
+                    fetch.record_served_block();
+                }
+            }
         }
         let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
         // J6: one faulty peer may have sent that snapshot, and must not stop this node.
@@ -184,6 +212,7 @@ impl Backfill {
             let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
             self.fetched_bytes.inc_by(bytes as u64);
             fetch.refusing_ids.clear();
+            fetch.record_served_block();
             fetch.progressed_at = Instant::now();
         }
         if fetch.fetcher.is_complete() {
@@ -248,5 +277,6 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         fetcher,
         progressed_at: Instant::now(),
         refusing_ids: BTreeSet::new(),
+        served_at: None,
     }))
 }

@@ -1,16 +1,25 @@
 //! J6 and J7: what a node concludes about the blocks between a part of its history and that part's target.
 
+use std::time::Duration;
+
 use nuvale_execution::SnapshotId;
 use nuvale_types::{Epoch, Height};
 
 /// J6: bounds the restarts that a faulty peer can cause.
 const MAX_INSERTED_PARTS: usize = 8;
 
-/// The voters that lack the gap's first block, this node included.
+/// J6: after a stall this long, a peer that has not refused the next block counts as faulty.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(300);
+
+/// The nodes that lack the gap's first block, this node included. Each level includes the previous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Refusals {
     Few,
+    /// Of the voters.
     Quorum,
+    /// Every connected peer.
+    Connected,
+    /// Every voting and standby node.
     All,
 }
 
@@ -21,21 +30,32 @@ pub struct Gap {
     pub size: u64,
     /// The blocks after `last_block` up to this one are in signed losses.
     pub last_lost_block: (Epoch, Height),
+    /// `last_block` is in a signed loss itself, so some node has had a copy of lost blocks.
+    pub has_lost_block: bool,
     pub refusals: Refusals,
+    /// Since the part's last commit, or the start of its transfer.
+    pub stall_duration: Duration,
     /// Of the whole log.
     pub inserted_part_count: usize,
 }
 
 impl Gap {
-    /// J7: whether the copy is complete without the blocks up to `target`.
+    /// J7: whether the copy may be complete without the blocks up to `target`.
     pub fn is_lost_until(&self, target: SnapshotId) -> bool {
         (target.epoch, target.height) <= self.last_lost_block
             || self.refusals >= Refusals::Quorum && target.size == self.size
     }
 
-    /// J6: a slow transfer, or one whose only source is down, needs no search.
+    /// J7: whether no node is expected to have the first block. The source of a lost block may be down.
+    pub fn is_refused(&self) -> bool {
+        self.refusals >= if self.has_lost_block { Refusals::All } else { Refusals::Connected }
+    }
+
+    /// J6: a slow transfer needs no search.
     pub fn needs_search(&self) -> bool {
-        self.last_lost_block > self.last_block || self.refusals == Refusals::All
+        self.last_lost_block > self.last_block
+            || self.refusals >= Refusals::Connected
+            || self.refusals == Refusals::Quorum && self.stall_duration >= MAX_STALL_DURATION
     }
 
     /// J6: a snapshot that leaves only lost blocks in the gap ends its search, so no limit applies to it.
@@ -56,7 +76,9 @@ mod tests {
         last_block: (Epoch(0), Height(10)),
         size: 100,
         last_lost_block: (Epoch(0), Height(20)),
+        has_lost_block: false,
         refusals: Refusals::Few,
+        stall_duration: Duration::ZERO,
         inserted_part_count: MAX_INSERTED_PARTS,
     };
 
@@ -69,6 +91,14 @@ mod tests {
         assert!(GAP.needs_search());
         let heights = (0..30).filter(|height| GAP.accepts_snapshot(build_id(*height, 200)));
         assert_eq!(Vec::from_iter(heights), [20]);
+    }
+
+    #[test]
+    fn a_voter_that_is_down_or_never_refuses_does_not_prevent_the_search() {
+        let unlisted = Gap { last_lost_block: GAP.last_block, refusals: Refusals::Quorum, ..GAP };
+        assert!(!unlisted.needs_search());
+        assert!(Gap { refusals: Refusals::Connected, ..unlisted }.needs_search());
+        assert!(Gap { stall_duration: MAX_STALL_DURATION, ..unlisted }.needs_search());
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub(crate) struct History {
     pub snapshot: JoinSnapshot,
     /// See [`crate::HistoryWriter::accept_gap`].
     pub is_gap_accepted: Arc<AtomicBool>,
+    /// See [`crate::HistoryWriter::set_gap_refused`].
+    pub is_gap_refused: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +30,7 @@ pub struct HistoryStatus {
     pub snapshot_size: u64,
     /// Those that the node has yet to fetch.
     pub missing_entry_count: u64,
-    /// Those that a recovery has accepted as lost (J7).
+    /// Those that a recovery has accepted as lost, and that no peer serves (J7).
     pub lost_entry_count: u64,
     /// Whether it has executed every block that is not lost.
     pub is_complete: bool,
@@ -107,7 +109,8 @@ impl History {
 
     fn get_status(&self) -> HistoryStatus {
         let earlier = self.ledger.find_history_status();
-        let (is_lost, gap_entry_count) = (self.is_gap_lost(), self.count_gap_entries());
+        let is_lost = self.is_gap_lost() && self.is_gap_refused.load(Ordering::Relaxed);
+        let gap_entry_count = self.count_gap_entries();
         let lost_count = if is_lost { gap_entry_count } else { 0 };
         HistoryStatus {
             snapshot_size: self.get_size(),

@@ -543,6 +543,8 @@ fn a_search_by_time_fails_only_within_lost_blocks() {
                 assert_eq!(spans[0].timestamp_ms, leaf_times_ms[position as usize]);
             }
         }
+        reader.answer_challenge(Digest::ZERO, size).unwrap_err();
+        node.storage.history[0].set_gap_refused(true);
         reader.answer_challenge(Digest::ZERO, size).unwrap();
     }
 }

@@ -80,6 +80,40 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
     wait_for_complete_copies(&cluster, &[0, 1]).await;
 }
 
+/// Node 4 gets the log of lost node 2. The others fetch only a first page of it.
+#[tokio::test]
+async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
+    let mut cluster = recover_with_lost_history().await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    for node_id in [0, 1, 5].map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        let settings_file = cluster.get_directory().get_settings_file(node_id);
+        fs::write(settings_file, "[join]\nhistory_bytes_per_second = 1000").unwrap();
+        cluster.start_and_wait().await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    let holder_id = NodeId(4);
+    cluster.stop_nodes(&[holder_id]).await.unwrap();
+    let [backup, data_directory] =
+        [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
+    cluster.wipe_state(holder_id, &[StatePart::Data]).unwrap();
+    fs::create_dir_all(&data_directory).unwrap();
+    fs::rename(backup.join("log"), data_directory.join("log")).unwrap();
+    cluster.start_restored_node(holder_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    let read = format!("read --from {} --count 1 --node 4 --timeout 60s", LOST_ENTRY_COUNT - 1);
+    cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
+
+    wait_until("only the restored node has a complete copy", async || {
+        let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
+        let nodes = status[0]["nodes"].as_array().unwrap().iter();
+        nodes.filter(|node| node["missing_entry_count"].as_u64() > Some(0)).count() == 3
+    })
+    .await;
+    assert_selection_by_time(&cluster).await;
+    cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
+}
+
 async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
     wait_until("the nodes lack only lost blocks", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();

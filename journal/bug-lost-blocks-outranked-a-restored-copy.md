@@ -1,0 +1,22 @@
+# The only holder of restored entries could be wiped or removed
+
+**Found by** a model reviewer of J7. No release had that rule.
+
+**Symptom.** After `--accept-lost-history`, a backup with the lost entries was restored on one of seven nodes. While the other six were still fetching them, `status --verify`
+counted seven complete copies and `configuration submit` removed the holder. The entries were then unreadable again.
+
+**Cause.** A signed loss says that no node had the blocks at the plan. Nodes used it for good, without asking a peer.
+
+**Fix.** Passing over a gap in a search by time is now separate from counting the copy as complete. The latter needs the refusals of a quorum and of every connected peer, and ends when
+a peer sends any of the gap's first block. A node that has fetched a lost block knows that a source has existed, also after a restart, so it needs the refusal of every node.
+
+**Rejected.**
+- Withdrawing the whole acceptance: selections by time would fail during the days of the transfer.
+- Counting only the nodes with the fewest lost entries: it changes the health report's format, and a mere claim would decide.
+
+**Cost.** After an accepted loss, a connected peer that never refuses keeps the copies incomplete until it is stopped. After a restored backup that has only some of the lost blocks,
+a node that is down does the same for nodes that restart.
+
+**What remains.** A holder goes unnoticed if it lacks the gap's first block or cannot read its archive, or if it is down before any node has fetched a block from it.
+
+**Test.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks`.
