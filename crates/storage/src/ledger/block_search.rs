@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use nuvale_types::Height;
+use nuvale_types::{Epoch, Height};
 
 use super::LedgerReader;
+use crate::file_id::FileId;
 use crate::index::{BlockRow, TableId};
 use crate::{LogOffset, StorageError};
 
@@ -29,21 +30,40 @@ impl LedgerReader<'_> {
 
     /// The first row whose block ends after `offset`. For a recent block it reads no archived row.
     pub(super) fn find_block_row(self, offset: LogOffset) -> Result<u64, StorageError> {
-        let ends_later = |reader: Self, row| {
+        self.search_local_first(self.ledger.get_rows(TableId::Blocks), |reader, row| {
             Ok(reader.read_row::<BlockRow>(TableId::Blocks, row)?.extent.get_end() > offset)
-        };
-        // The first search takes each archived row for an earlier one, and the second checks that.
-        let mut rows = self.ledger.get_rows(TableId::Blocks);
-        rows.end =
-            search_range(rows.clone(), |row| match ends_later(self.without_archive(), row) {
+        })
+    }
+
+    /// Like [`search_range`]. It reads no archive if the result and its predecessor are recent.
+    pub(super) fn search_local_first(
+        self,
+        mut range: Range<u64>,
+        is_reached: impl Fn(Self, u64) -> Result<bool, StorageError>,
+    ) -> Result<u64, StorageError> {
+        // The first search takes each archived item for an earlier one, and the second checks that.
+        range.end =
+            search_range(range.clone(), |index| match is_reached(self.without_archive(), index) {
                 Err(StorageError::MissingHistory) => Ok(false),
                 Ok(false) => {
-                    rows.start = row + 1;
+                    range.start = index + 1;
                     Ok(false)
                 }
                 result => result,
             })?;
-        search_range(rows, |row| ends_later(self, row))
+        search_range(range, |index| is_reached(self, index))
+    }
+
+    /// Fails like [`LedgerReader::check_file_access`] for the row or the segment of a committed block.
+    pub(super) fn check_block_access(
+        self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Result<(), StorageError> {
+        let (ledger, rows) = self.ledger.locate_block_rows(epoch, height)?;
+        let reader = LedgerReader { ledger, ..self };
+        let row: BlockRow = reader.read_row(TableId::Blocks, rows.start)?;
+        reader.check_file_access(FileId::Segment(row.extent.offset.segment))
     }
 }
 

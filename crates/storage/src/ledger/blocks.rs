@@ -175,7 +175,7 @@ impl Ledger {
     }
 
     /// The store that has a committed block, and its rows from that block to the end of the epoch.
-    fn locate_block_rows(
+    pub(super) fn locate_block_rows(
         &self,
         epoch: Epoch,
         height: Height,

@@ -92,6 +92,8 @@ pub struct Ledger {
     /// By epoch and height.
     header_cache: Arc<Cache<(Epoch, u64), Header>>,
     time_index: Mutex<TimeIndex>,
+    /// The content of its file, or `None` for a part of the history.
+    saved_time_index: Mutex<Option<TimeIndex>>,
     recent_batches: RwLock<RecentBatches>,
     damaged_blocks: Mutex<BTreeSet<(Epoch, Height)>>,
     damaged_pages: Mutex<BTreeSet<(TableId, u64)>>,
@@ -141,6 +143,7 @@ impl Ledger {
             page_cache,
             header_cache,
             time_index: Mutex::default(),
+            saved_time_index: Mutex::default(),
             recent_batches: RwLock::default(),
             damaged_blocks: Mutex::default(),
             damaged_pages: Mutex::default(),

@@ -42,7 +42,7 @@ impl<'read> LedgerReader<'read> {
         self.ledger
     }
 
-    /// Fails with [`StorageError::MissingHistory`] where a read of entries or hashes needs the archive.
+    /// Fails with [`StorageError::MissingHistory`] where a read of entries, hashes or headers needs the archive.
     pub fn without_archive(self) -> Self {
         Self { may_read_archive: false, ..self }
     }

@@ -143,6 +143,20 @@ impl Ledger {
         self.files.directory.join("times")
     }
 
+    /// Does nothing for a part of the history. A failure is only logged, because the headers can be read again.
+    pub(super) fn save_time_index(&self) {
+        let mut saved = self.saved_time_index.lock();
+        let index = self.time_index.lock().clone();
+        if let Some(saved) = saved.as_mut().filter(|saved| **saved != index) {
+            let bytes =
+                file::encode_envelope(TIME_INDEX_MAGIC, &(self.log.segments.log_id, &index));
+            match file::write_atomically(&self.get_time_index_path(), &bytes) {
+                Ok(()) => *saved = index,
+                Err(error) => tracing::warn!(%error, "cannot save the time index"),
+            }
+        }
+    }
+
     /// A crash may have lost the certificate of the last blocks that the file covers.
     fn load_time_index(&self) -> Option<TimeIndex> {
         let (path, last_heights) = (self.get_time_index_path(), self.list_last_heights());
@@ -159,8 +173,9 @@ pub(super) fn start_time_indexer(
     ledger: Arc<Ledger>,
     save_interval: Duration,
 ) -> Result<Worker<Infallible>, StorageError> {
-    let mut saved = ledger.load_time_index().unwrap_or_default();
+    let saved = ledger.load_time_index().unwrap_or_default();
     ledger.time_index.lock().clone_from(&saved);
+    *ledger.saved_time_index.lock() = Some(saved);
     Worker::spawn("time-index", bounded(0), move |receiver| {
         lower_thread_priority();
         let stop = StopSignal(receiver);
@@ -172,15 +187,7 @@ pub(super) fn start_time_indexer(
                 }
                 result => result,
             };
-            let index = ledger.time_index.lock().clone();
-            if index != saved {
-                let bytes =
-                    file::encode_envelope(TIME_INDEX_MAGIC, &(ledger.log.segments.log_id, &index));
-                match file::write_atomically(&ledger.get_time_index_path(), &bytes) {
-                    Ok(()) => saved = index,
-                    Err(error) => tracing::warn!(%error, "cannot save the time index"),
-                }
-            }
+            ledger.save_time_index();
             if result.is_err() {
                 return;
             }

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use nuvale_types::{Epoch, Header, Height};
 
-use super::block_search::search_range;
 use super::time_index::Run;
 use super::{Ledger, LedgerReader};
 use crate::StorageError;
@@ -218,14 +217,17 @@ impl LedgerReader<'_> {
         }))
     }
 
-    /// The first of `heights` for which `is_reached` holds, or their end.
+    /// The first of `heights` for which `is_reached` holds, or their end. For a recent block it reads no
+    /// archived header.
     fn search_heights(
         self,
         epoch: Epoch,
         heights: Range<u64>,
         is_reached: impl Fn(&Header) -> bool,
     ) -> Result<u64, StorageError> {
-        search_range(heights, |height| self.probe_header(epoch, height, &is_reached))
+        self.search_local_first(heights, |reader, height| {
+            reader.probe_header(epoch, height, &is_reached)
+        })
     }
 
     /// The size after the last block that a leader proposed before `epoch`. Any later leaf before `epoch`
@@ -266,6 +268,9 @@ impl LedgerReader<'_> {
             return Ok(header);
         }
         self.check_disk_access()?;
+        if !self.may_read_archive {
+            self.check_block_access(epoch, Height(heights.start))?;
+        }
         let headers = self.ledger.read_headers(epoch, heights)?;
         for header in &headers {
             self.ledger.header_cache.insert((epoch, header.height.0), *header);

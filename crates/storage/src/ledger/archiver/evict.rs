@@ -77,6 +77,10 @@ impl Evictor {
             }
             let is_damaged = self.archive.damaged_files.lock().contains_key(&file);
             if !is_damaged && self.find_fault(file)?.is_none() {
+                // Otherwise a start after a crash would need the archive for the headers of `archived`.
+                if evicted_count == 0 {
+                    ledger.save_time_index();
+                }
                 self.remove_local_file(ledger, file)?;
                 (local_bytes, evicted_count) = (local_bytes - file_bytes, evicted_count + 1);
             }
