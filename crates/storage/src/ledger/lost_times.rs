@@ -40,6 +40,20 @@ impl Ledger {
         runs
     }
 
+    /// A recovery block has no time. Lost blocks before one count as earlier than the next proposed block.
+    pub(super) fn bound_lost_runs(&self, runs: &mut [Run]) {
+        let mut bound_ms = u64::MAX;
+        for run in runs.iter_mut().rev() {
+            if self.find_lost_gap(run.epoch, run.heights.start).is_none() {
+                bound_ms = run.first_ms.saturating_sub(1);
+            } else if run.last_ms == u64::MAX {
+                run.last_ms = bound_ms;
+            } else {
+                bound_ms = run.last_ms;
+            }
+        }
+    }
+
     pub(super) fn find_lost_gap(&self, epoch: Epoch, height: u64) -> Option<&History> {
         self.iter_lost_gaps().find(|history| history.get_gap_heights(epoch).contains(&height))
     }

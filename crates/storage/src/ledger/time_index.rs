@@ -107,6 +107,7 @@ impl Ledger {
         index.truncate_runs(&last_heights);
         index.insert_lost_runs(self.list_lost_runs(&last_heights));
         if index.find_gap(&last_heights).is_none() {
+            self.bound_lost_runs(&mut index.0);
             return Ok(index.0);
         }
         Err(match self.find_history_status().is_some_and(|history| !history.is_complete) {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use nuvale_execution::fixtures::ChainBuilder;
 use nuvale_execution::{Commit, ExecutedBlock, FullBlock, LogRecord};
-use nuvale_storage::{Ledger, StorageError};
+use nuvale_storage::{Ledger, StorageError, install_join_snapshot};
 use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
 use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
 
 use crate::harness::{
     History, TestNode, build_genesis, build_options, build_records, build_stream, wait_until,
 };
+use crate::join::build_snapshot;
 
 /// Returns the history and each leaf's block time. The epoch ends with each hundredth block.
 fn build_history(times_ms: impl IntoIterator<Item = u64>) -> (History, Vec<u64>) {
@@ -200,4 +201,32 @@ fn a_recovery_record_has_the_next_block_time_before_and_after_a_restart() {
     assert_times(&node);
     drop(node);
     assert_times(&TestNode::open(directory.path(), build_options()));
+}
+
+#[test]
+fn a_search_by_time_works_after_lost_blocks_that_end_with_a_recovery() {
+    let (mut history, _) = build_history([10, 20, 30]);
+    let recovery = commit_recovery(&mut history.builder);
+    let start_size = recovery.certificate.checkpoint().size;
+    history.commits.push(recovery);
+    let snapshot = build_snapshot(&history, history.commits.len());
+    let commits = [50, 60].map(|timestamp_ms| {
+        history.builder.timestamp_ms = timestamp_ms;
+        history.builder.commit_entries(build_stream(0, 9), &["entry"])
+    });
+    let directory = tempfile::tempdir().unwrap();
+    install_join_snapshot(directory.path(), &snapshot).unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.storage.history[0].append_commits(&history.commits[..1]).unwrap();
+    node.storage.history[0].accept_gap();
+    node.commit(&commits);
+    let reader = node.storage.ledger.get_reader();
+    wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
+    // The recovery record has the time of the next block.
+    for (since_ms, start) in [(50, start_size - 1), (51, start_size + 1), (61, start_size + 2)] {
+        let ranges = reader.find_positions(since_ms..u64::MAX, u64::MAX).unwrap();
+        assert!(ranges.into_iter().flatten().eq(start..start_size + 2), "since_ms is {since_ms}");
+    }
+    assert_eq!(reader.list_block_spans([start_size]).unwrap()[0].timestamp_ms, 50);
+    reader.find_positions(25..u64::MAX, u64::MAX).unwrap_err();
 }
