@@ -73,6 +73,8 @@ impl ReplayedStore {
             writer.manifest().check_block_rows(&recovery.index.first_block_rows)?;
             writer.load_damage_list()?;
             writer.load_saved_status()?;
+        } else if let Some(writer) = manifest_writer.filter(|_| !options.refuses_lost_records) {
+            writer.load_damage_list()?;
         }
         let space = DiskSpace::new(data_directory, &options);
         Ok(Self { recovery, segments, archive_writer, space, options })

@@ -18,7 +18,7 @@ pub(super) struct StoredDamageList {
 }
 
 impl ArchiveWriter {
-    /// Only an archiver unlists a file, so a node without one neither reads nor writes the list.
+    /// Without this call, as in an export, the list is not written either.
     pub fn load_damage_list(&self) -> Result<(), StorageError> {
         let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
         let path = part.get_path(&self.data_directory, FILE_NAME);

@@ -51,6 +51,7 @@ use crate::file_id::FileId;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a command repeats a failed request.
 const COMMAND_RETRY_DURATION: Duration = Duration::from_secs(60);
+pub(crate) const DEFAULT_MIN_LISTING_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct ArchiveOptions {
@@ -87,7 +88,7 @@ impl ArchiveOptions {
             scrub_bytes_per_second: None,
             timeout: Duration::from_secs(10),
             retry_interval: Duration::from_secs(2),
-            min_listing_pause: Duration::from_secs(10),
+            min_listing_pause: DEFAULT_MIN_LISTING_PAUSE,
             store: None,
         }
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::Ledger;
 use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::archive::Archive;
+use crate::archive::{Archive, DEFAULT_MIN_LISTING_PAUSE};
 use crate::file::restore_content;
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY};
 use crate::join::encode_snapshot_file;
@@ -57,8 +57,11 @@ pub(super) fn start_archive_scrubbers(
     options: &StorageOptions,
 ) -> Result<Vec<Worker<Infallible>>, StorageError> {
     let (rate, pause, mut workers) = (options.scrub_bytes_per_second, options.scrub_pause, vec![]);
-    if let Some(options) = &options.archive {
-        workers.push(start_archive_listing(archives.clone(), options.min_listing_pause)?);
+    // An export reports no health.
+    if !options.refuses_lost_records {
+        let min_pause =
+            (options.archive.as_ref()).map_or(DEFAULT_MIN_LISTING_PAUSE, |it| it.min_listing_pause);
+        workers.push(start_archive_listing(archives.clone(), min_pause)?);
     }
     let rate = options.archive.as_ref().and_then(|archive| archive.scrub_bytes_per_second).or(rate);
     if rate != Some(0) {

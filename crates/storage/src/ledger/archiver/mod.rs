@@ -126,7 +126,9 @@ fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallibl
                 {
                     tracing::warn!(%error, "cannot save the archive's status");
                 }
-                if let Err(Interruption::Failed(error)) = unlist_intact_files(archive, &stop) {
+                if let Err(Interruption::Failed(error)) =
+                    unlist_intact_files(archive, status_writer.as_mut(), &stop)
+                {
                     tracing::warn!(%error, "cannot check the damaged objects again");
                 }
             }
@@ -135,15 +137,26 @@ fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallibl
 }
 
 /// The fault may have been an unmounted directory, or the operator has restored the object.
-fn unlist_intact_files(archive: &Arc<Archive>, stop: &StopSignal) -> Result<(), Interruption> {
+fn unlist_intact_files(
+    archive: &Arc<Archive>,
+    mut writer: Option<&mut ArchiveWriter>,
+    stop: &StopSignal,
+) -> Result<(), Interruption> {
     let mut pacer = Pacer::new(BYTES_PER_SECOND_PER_WAITING_SEGMENT, Instant::now());
     let files: Vec<_> = archive.damaged_files.lock().keys().copied().collect();
     for file in files {
         stop.sleep(Duration::ZERO)?;
         let limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
-        if verify_archived_file(archive, file, stop, limit_rate)?.is_none() {
-            archive.damaged_files.lock().remove(&file);
+        match (verify_archived_file(archive, file, stop, limit_rate)?, file, &mut writer) {
+            (None, ..) => {}
+            // A copy is complete without a snapshot, so the manifest drops it, as in a restoration.
+            (Some(fault), FileId::Snapshot(_), Some(writer)) if fault.is_damage() => {
+                archive.check_marker()?;
+                writer.update_manifest(|manifest| manifest.files.remove_file(file))?;
+            }
+            _ => continue,
         }
+        archive.damaged_files.lock().remove(&file);
     }
     Ok(())
 }

@@ -156,3 +156,20 @@ fn an_unreadable_object_counts_as_damage_until_it_is_readable() {
         assert_eq!(get_status(&node).restored_file_total, 0);
     }
 }
+
+#[test]
+fn a_node_without_archiving_counts_a_missing_object_also_after_a_restart() {
+    let tiers = Tiers::with_history();
+    let (path, moved_path) = (tiers.get_object_path(SEGMENT), tiers.root.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    fs::remove_dir_all(tiers.get_object_path("snapshots")).unwrap();
+    let node = tiers.open(build_options());
+    wait_until("the listing has found a snapshot too", || {
+        get_status(&node).get_error_total(ArchiveFault::Missing) > 1
+    });
+    drop(node);
+    let node = tiers.open(build_options());
+    assert!(get_status(&node).damaged_file_count > 0);
+    fs::rename(moved_path, path).unwrap();
+    wait_until("the lost snapshots do not count", || get_status(&node).damaged_file_count == 0);
+}
