@@ -169,6 +169,30 @@ def test_a_truncated_list_verifies_only_with_its_rest(gateway: Gateway, stream_i
     assert fetch_list("from_sequence=4") == b""
 
 
+def test_later_responses_do_not_complete_a_list_across_a_gap(
+    gateway: Gateway, stream_id: int
+) -> None:
+    def fetch_list(query: str) -> bytes:
+        return gateway.send_request("GET", f"/streams/{stream_id}/entries?{query}").body
+
+    lines = gateway.put_entries(stream_id, 0, b"a\nb\nc\nd\ne\nf\n").body.splitlines(keepends=True)
+    before_gap = b"".join([*lines[:2], lines[3]])
+    cases = [
+        (before_gap + fetch_list("from_sequence=4"), 422),
+        (before_gap + fetch_list("from_sequence=3"), 422),
+        (before_gap + lines[3] + lines[4], 422),
+        (before_gap + fetch_list("from_sequence=1"), 200),
+        # A time range without sequence 2.
+        (before_gap + b"".join(lines[4:]), 200),
+        (
+            before_gap + fetch_list("from_sequence=1&count=1").replace(b" \t }", b"}") + lines[5],
+            200,
+        ),
+    ]
+    statuses = [gateway.send_request("POST", "/verify", text).status for text, _ in cases]
+    assert statuses == [expected_status for _, expected_status in cases]
+
+
 def test_a_line_of_nul_bytes_is_invalid(gateway: Gateway, stream_id: int) -> None:
     text = gateway.put_entry(stream_id, 0, b"a").body + bytes(100)
     response = gateway.send_request("POST", "/verify", text)

@@ -34,12 +34,18 @@ struct ListGroup {
     lists: BTreeMap<u64, OpenList>,
     /// The index that continues the previous line.
     next_index: Option<u64>,
+    /// The keys in `lists` of those that the latest lines may continue after a gap, as in a time range.
+    /// Those lines may be of another source, so a list counts as continued only if they reach an end marker.
+    gap_indexes: Vec<u64>,
     /// Whether the previous line is of a source that writes no markers.
     is_unmarked: bool,
 }
 
 impl ListGroup {
     fn record_index(&mut self, index: u64, started: Option<OpenList>) {
+        if started.is_some() || self.next_index.is_none_or(|next_index| index < next_index) {
+            self.gap_indexes.clear();
+        }
         let mut list = self.lists.remove(&index).map(|it| OpenList { is_confirmed: true, ..it });
         if let Some(started) = started {
             let previous_index =
@@ -53,10 +59,11 @@ impl ListGroup {
             // A time range can leave gaps in a list. A first receipt before a gap is a selected one.
             let is_continued =
                 |it: &u64| *it < index && self.lists.get(it).is_some_and(|it| it.is_confirmed);
-            list = self.next_index.filter(is_continued).and_then(|it| self.lists.remove(&it));
+            self.gap_indexes.extend(self.next_index.filter(is_continued));
         }
         let next_index = index.saturating_add(1);
-        (self.next_index, self.is_unmarked) = (Some(next_index), list.is_none());
+        (self.next_index, self.is_unmarked) =
+            (Some(next_index), list.is_none() && self.gap_indexes.is_empty());
         if let Some(list) = list {
             self.lists.entry(next_index).or_insert(list).is_confirmed |= list.is_confirmed;
         }
@@ -85,11 +92,13 @@ impl OpenLists {
         let group = self.0.entry(key).or_default();
         match index {
             Some(index) => group.record_index(index, started),
-            None if started.is_some() => group.next_index = None,
+            None if started.is_some() => (group.next_index, group.gap_indexes) = (None, Vec::new()),
             None => {}
         }
         if trim_line(content).ends_with(LIST_END_MARKER) {
-            group.next_index.and_then(|next_index| group.lists.remove(&next_index));
+            for index in group.gap_indexes.drain(..).chain(group.next_index) {
+                group.lists.remove(&index);
+            }
         }
         if group.lists.is_empty() {
             self.0.remove(&key);
