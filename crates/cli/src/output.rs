@@ -18,6 +18,7 @@ use rustix::io::retry_on_intr;
 use serde::Serialize;
 
 use crate::blocking_stream::BlockingStream;
+use crate::exit::UnavailableError;
 
 /// The lines that one thread formats at a time.
 const LINES_PER_JOB: usize = 128;
@@ -50,7 +51,10 @@ pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
             IS_STDOUT_CLOSED.store(true, Ordering::Relaxed);
             Ok(())
         }
-        result => result.context("cannot write to stdout"),
+        // Exit code 1 would be a verdict on the input or the ledger.
+        result => {
+            result.context("cannot write to stdout").map_err(|it| UnavailableError(it).into())
+        }
     }
 }
 

@@ -100,6 +100,14 @@ async fn epoch_proofs_of_an_earlier_line_apply_to_later_lines() {
 }
 
 #[tokio::test]
+async fn a_failed_write_to_stdout_is_no_verdict() {
+    let fixture = Fixture::create();
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let verify = fixture.build_verify(fixture.receipt.to_string());
+    verify.with_stdout(full_disk).expect_error(3, "cannot write to stdout").await;
+}
+
+#[tokio::test]
 async fn rejects_any_altered_field_and_names_the_line() {
     let fixture = Fixture::create();
     let (receipt, evidence) = (&fixture.receipt, &fixture.evidence);
