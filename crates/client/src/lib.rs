@@ -34,6 +34,7 @@ mod copy_verification;
 mod documents;
 mod entry_limits;
 mod error;
+mod follower_lag;
 mod line_formatter;
 mod line_reader;
 mod member_reader;

@@ -77,6 +77,9 @@ impl Client {
         let read =
             |node: Node| async move { Ok((node.id, node.read(from, count, min_size).await?)) };
         let (origin, page) = self.retry_with_wait(wait, read).await?;
+        if is_long_poll && !self.is_pinned() {
+            self.start_lag_check(origin);
+        }
         match self.is_pinned() {
             true => Box::pin(self.check_pinned_page(origin, page)).await,
             false => self.confirm_page(origin, page).await,

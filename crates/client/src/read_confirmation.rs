@@ -3,6 +3,8 @@
 //! A leaf hash does not show whose entry it is, so no proof tells a reader that it may not see the
 //! leaf. Of `max_faulty + 1` nodes one is honest, and sends every content that the reader may see.
 
+use std::time::Instant;
+
 use nuvale_types::NodeId;
 
 use crate::client::Node;
@@ -12,6 +14,7 @@ use crate::{Client, Error, Leaf, Page};
 pub(crate) struct ConfirmationState {
     /// The nodes that confirmed the last answer, and are asked first.
     pub responsive_nodes: Vec<NodeId>,
+    pub last_lag_check_time: Option<Instant>,
 }
 
 impl Leaf {

@@ -25,6 +25,23 @@ async fn a_follower_with_a_short_timeout_leaves_a_node_that_is_cut_off() {
 }
 
 #[tokio::test]
+async fn a_node_with_old_certificates_does_not_hold_a_follower_back() {
+    let (mock, mut prefixes) = (MockCluster::start().await, Vec::new());
+    mock.lock_ledger().page_length = 200;
+    prefixes.push(mock.lock_ledger().clone());
+    for payload in build_payloads("entry", 200) {
+        mock.lock_ledger().commit_entries(STREAM, &[payload]);
+        prefixes.push(mock.lock_ledger().clone());
+    }
+    mock.set_behavior(0, Behavior::ServeShortestPrefix(prefixes.into()));
+    let (mut follower, mut page_count) = (mock.build_client().follow(Position(0), 200, 0), 0);
+    while follower.next_page().await.unwrap().is_some() {
+        page_count += 1;
+    }
+    assert!(page_count < 200, "each page had one leaf");
+}
+
+#[tokio::test]
 async fn readers_leave_a_node_that_shortens_its_pages() {
     let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 200));
     mock.lock_ledger().commit_entries(STREAM, &payloads);

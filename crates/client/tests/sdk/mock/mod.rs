@@ -61,6 +61,8 @@ pub enum Behavior {
     HideStreams,
     /// Serves this ledger, and ignores the size that the client requires.
     Serve(Arc<Mutex<MockLedger>>),
+    /// Answers a read after 100 ms from the shortest prefix that it allows. The index is the prefix's size.
+    ServeShortestPrefix(Arc<Vec<MockLedger>>),
     /// Has voted for the whole ledger and committed only this prefix, as during a leader change.
     AwaitCommit(Arc<Mutex<MockLedger>>),
 }

@@ -147,6 +147,12 @@ impl Ledger for MockService {
         self.limit_page_length(&mut request.get_mut().max_count);
         self.wait_for_size(request.get_ref().freshness).await?;
         self.pass_read_barrier(request.get_ref().awaits_validated_blocks)?;
+        if let Behavior::ServeShortestPrefix(prefixes) = self.get_behavior() {
+            sleep(Duration::from_millis(100)).await;
+            let Freshness { known_size, min_size, .. } = request.get_ref().freshness.unwrap();
+            let prefix = &prefixes[known_size.max(min_size) as usize];
+            return Ok(Response::new(prefix.read(request.into_inner())));
+        }
         let from_position = request.get_ref().from_position;
         let mut response = self.get_ledger()?.lock().read(request.into_inner());
         self.0.leaf_count.fetch_add(response.leaves.len(), Ordering::Relaxed);

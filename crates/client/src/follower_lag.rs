@@ -1,0 +1,37 @@
+//! Keeps a faulty node from holding a follower on an old prefix.
+//!
+//! A node that answers each long poll under the oldest certificate that suffices sends only full pages. Of
+//! it and `max_faulty` others one is honest. Its certificate raises the highest checkpoint, which every later
+//! page must extend.
+
+use std::time::{Duration, Instant};
+
+use nuvale_types::{NodeId, Position};
+
+use crate::Client;
+use crate::client::Node;
+
+const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Call it when `origin` has answered a long poll. It asks the other nodes in the background, at most
+    /// once per [`LAG_CHECK_INTERVAL`], and not in the first.
+    pub(crate) fn start_lag_check(&self, origin: NodeId) {
+        let (mut state, now) = (self.0.confirmation.lock(), Instant::now());
+        if now < *state.last_lag_check_time.get_or_insert(now) + LAG_CHECK_INTERVAL {
+            return;
+        }
+        state.last_lag_check_time = Some(now);
+        let client = self.clone();
+        tokio::spawn(async move {
+            let mut node_ids = Vec::new();
+            let record_answer = |node_id, _| {
+                node_ids.push(node_id);
+                node_ids.clone()
+            };
+            let read = |node: Node| node.read(Position(0), 0, 0);
+            let required_count = client.count_required_confirmations(origin);
+            client.collect_confirmations(Some(origin), required_count, read, record_answer).await
+        });
+    }
+}
