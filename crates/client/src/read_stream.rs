@@ -27,6 +27,13 @@ pub(crate) enum CertificateChoice {
     Earliest,
 }
 
+pub(crate) fn get_requested_count(query: StreamQuery) -> u64 {
+    match query {
+        StreamQuery::Range { max_count, .. } => max_count,
+        StreamQuery::LastEntry => 1,
+    }
+}
+
 impl Client {
     /// Returns the receipt of one of this member's entries, or `None` if a quorum has no such entry.
     pub async fn get_receipt(
@@ -85,7 +92,7 @@ impl Client {
             self.inspect_stream_page(origin, &entries, expected_count, choice);
         }
         if choice == CertificateChoice::Earliest {
-            self.confirm_receipt_times(origin, &mut entries).await;
+            self.confirm_receipt_times(origin, &mut entries, max_count).await;
             self.check_fork()?;
         }
         Ok(entries)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
-use nuvale_flow::StreamQuery;
+use nuvale_flow::{StreamQuery, get_queue_cost};
 use nuvale_types::{NodeId, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -21,6 +21,8 @@ const MAX_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
 /// Nodes may lack block times while their archives are unreachable.
 const BLOCK_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
+/// A complete page of this length is checked by block times, because copies of it would fill a slow link.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 
 /// Nodes that are only slow to send a page answer a probe within this time.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
@@ -42,6 +44,7 @@ impl Client {
         &self,
         origin: NodeId,
         entries: &mut Vec<CommittedEntry>,
+        requested_count: u64,
     ) {
         if entries.is_empty() || self.is_pinned() || self.are_other_nodes_silent().await {
             return;
@@ -49,7 +52,10 @@ impl Client {
         let confirm = Box::pin(async {
             // In an archive, block times cost a node more than the page does.
             let payload_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
-            if is_short_page(entries.len(), payload_bytes)
+            let prefers_copies = (entries.len() as u64) < requested_count
+                || entries.iter().map(|entry| get_queue_cost(&entry.payload)).sum::<usize>()
+                    < MAX_COPIED_BYTES;
+            if prefers_copies && is_short_page(entries.len(), payload_bytes)
                 || self.0.is_confirmation_unavailable.load(Ordering::Relaxed)
                 || !self.are_certificates_timely(entries).await
             {

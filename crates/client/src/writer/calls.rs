@@ -15,7 +15,7 @@ use super::background::Operation;
 use super::call::Call;
 use super::event_loop::TaskHandle;
 use crate::committed::StreamProof;
-use crate::read_stream::CertificateChoice;
+use crate::read_stream::{CertificateChoice, get_requested_count};
 use crate::{Client, NodeError};
 
 /// A query counts as stalled once its node has been silent for one part in this many of the timeout.
@@ -147,7 +147,9 @@ impl Calls {
         self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
             let mut entries = node.clone().read_stream(stream, query, choice).await?;
             if choice == CertificateChoice::Earliest {
-                node.client.confirm_receipt_times(node.id, &mut entries).await;
+                node.client
+                    .confirm_receipt_times(node.id, &mut entries, get_requested_count(query))
+                    .await;
             }
             Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect()))
         }));

@@ -21,7 +21,7 @@ use super::sealer::Signer;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
-use crate::read_stream::CertificateChoice;
+use crate::read_stream::{CertificateChoice, get_requested_count};
 use crate::short_pages::is_short_page;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
 
@@ -216,9 +216,13 @@ impl Driver {
             CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
             CallEvent::Page(query, page) => {
                 let payload_bytes = page.iter().map(|entry| entry.payload.len()).sum();
-                let is_short = !page.is_empty() && is_short_page(page.len(), payload_bytes);
+                let is_short = (page.len() as u64) < get_requested_count(query)
+                    && is_short_page(page.len(), payload_bytes);
+                // An empty page or a refusal proves nothing, so neither resets the count.
+                if !page.is_empty() {
+                    self.short_page_count = if is_short { self.short_page_count + 1 } else { 0 };
+                }
                 self.writer.handle_page(call_id, query, page, read_time());
-                self.short_page_count = if is_short { self.short_page_count + 1 } else { 0 };
                 if self.short_page_count > MAX_SHORT_PAGES && !self.client.is_pinned() {
                     self.short_page_count = 0;
                     let error = NodeError::Unavailable("its pages are short".into());
@@ -226,7 +230,6 @@ impl Driver {
                 }
             }
             CallEvent::Response(response) => {
-                self.short_page_count = 0;
                 let refusals = response.refused.iter().map(|(_, refusal)| refusal);
                 if let Some(refusal) = refusals.max_by_key(|refusal| refusal.reason.is_permanent())
                 {
@@ -236,6 +239,7 @@ impl Driver {
                     }
                 }
                 if !response.appended.is_empty() {
+                    self.short_page_count = 0;
                     self.inbox.record_new_entry();
                 }
                 self.writer.handle_response(call_id, response, read_time());

@@ -162,3 +162,61 @@ async fn a_member_reader_succeeds_if_the_link_carries_one_page_within_the_timeou
     mock.get_link().limit_rate();
     assert_eq!(reader.next_page().await.unwrap().len(), entry_count);
 }
+
+/// Commits pages of 16 entries and 80 kB, whose certificates are close to their block times.
+fn commit_timely_pages(mock: &MockCluster, page_count: usize) -> Vec<Bytes> {
+    let (mut ledger, payloads) = (mock.lock_ledger(), vec![Bytes::from(vec![0; 5000]); 16]);
+    (ledger.chain.timestamp_ms, ledger.page_length) = (1, payloads.len());
+    (0..page_count).for_each(|_| ledger.commit_entries(STREAM, &payloads));
+    payloads
+}
+
+#[tokio::test]
+async fn a_complete_page_of_receipts_is_not_copied_from_further_nodes() {
+    // On a loaded machine, a response can be late enough to justify a probe.
+    for _ in 0..10 {
+        let mock = MockCluster::start().await;
+        commit_timely_pages(&mock, 1);
+        assert_eq!(mock.build_client().read_stream(STREAM, 0, 16).await.unwrap().len(), 16);
+        if (1..4).all(|node_index| mock.list_queried_sequences(node_index).is_empty()) {
+            return;
+        }
+    }
+    panic!("every read requested its page from further nodes");
+}
+
+#[tokio::test]
+async fn a_writer_stays_with_a_node_that_sends_every_requested_entry() {
+    // On a loaded machine, a handshake can be late enough to justify a move.
+    for _ in 0..5 {
+        let mock = MockCluster::start().await;
+        let payloads = commit_timely_pages(&mock, 10);
+        let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+        let timeout = Duration::from_secs(60);
+        let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
+        let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+        // No hedge can win, and a writer that leaves node 0 must return.
+        (1..4).for_each(|index| {
+            mock.set_behavior(index, Behavior::HidePositionsWithDelay(vec![], timeout))
+        });
+        for _ in 0..10 {
+            try_join_all(writer.append_many(payloads.clone())).await.unwrap();
+        }
+        if mock.count_append_calls(0) == 1 {
+            return;
+        }
+    }
+    panic!("every writer left node 0");
+}
+
+#[tokio::test]
+async fn empty_pages_do_not_keep_a_writer_on_a_node_that_shortens_its_pages() {
+    let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 200));
+    mock.lock_ledger().commit_entries(STREAM, &payloads);
+    mock.lock_ledger().page_length = payloads.len();
+    mock.set_behavior(0, Behavior::ShortenAndOmitPages);
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = mock.build_client().open_stream(STREAM.stream_id, options).await.unwrap();
+    try_join_all(writer.append_many(payloads)).await.unwrap();
+    assert!(mock.count_short_pages() < 40, "{} short pages", mock.count_short_pages());
+}

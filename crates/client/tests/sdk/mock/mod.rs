@@ -53,6 +53,8 @@ pub enum Behavior {
     IgnoreEvidenceRequests,
     /// Sends one leaf or entry per page.
     ShortenPages,
+    /// Sends one entry per page, and none in every eighth.
+    ShortenAndOmitPages,
     /// Sends this many entries per page: the last under the newest certificate, the others under their earliest.
     ShortenAndPostdatePages(u64),
     /// Leaves out the second block of the ledger.
@@ -77,6 +79,7 @@ pub struct MockNode {
     short_page_count: AtomicUsize,
     /// The `from_sequence` of each read by stream.
     queried_sequences: Mutex<Vec<u64>>,
+    append_call_count: AtomicUsize,
     barrier_count: AtomicUsize,
     stall_signal: Notify,
     link: Arc<link::SharedLink>,
@@ -113,6 +116,7 @@ impl MockCluster {
                 leaf_count: 0.into(),
                 short_page_count: 0.into(),
                 queried_sequences: Mutex::default(),
+                append_call_count: 0.into(),
                 barrier_count: 0.into(),
                 stall_signal: Notify::new(),
                 link: link.clone(),
@@ -163,6 +167,10 @@ impl MockCluster {
 
     pub fn count_short_pages(&self) -> usize {
         self.nodes.iter().map(|node| node.short_page_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn count_append_calls(&self, node_index: usize) -> usize {
+        self.nodes[node_index].append_call_count.load(Ordering::Relaxed)
     }
 
     pub fn list_queried_sequences(&self, node_index: usize) -> Vec<u64> {

@@ -124,6 +124,7 @@ impl Ledger for MockService {
         &self,
         request: Request<Streaming<AppendRequest>>,
     ) -> Answer<Self::AppendStream> {
+        self.0.append_call_count.fetch_add(1, Ordering::Relaxed);
         let mut requests = request.into_inner();
         let start = requests.message().await?.and_then(|request| request.start);
         let known_size = start.ok_or_else(|| Status::invalid_argument("no start"))?.known_size;
@@ -196,6 +197,10 @@ impl Ledger for MockService {
             !matches!(self.get_behavior(), Behavior::PostdateReceipts);
         if let Behavior::HideStreams = self.get_behavior() {
             request.max_count = 0;
+        }
+        if let Behavior::ShortenAndOmitPages = self.get_behavior() {
+            let page_index = self.0.short_page_count.fetch_add(1, Ordering::Relaxed);
+            request.max_count = u64::from(page_index % 8 != 7);
         }
         if let Behavior::ShortenAndPostdatePages(max_count) = self.get_behavior()
             && request.max_count > max_count
