@@ -13,3 +13,6 @@ length, so each commit during their wait restarts it, and in an outage all waiti
 **Cost:** A Python `append` behind a backlog of more than one timeout is now rejected as `not_sent`, also on a healthy ledger.
 
 **Test:** `waiting_calls_do_not_take_one_timeout_each_during_an_outage`.
+
+**Still open:** A Rust call that waits while others commit outlasts its timeout. Not restarting the timeout was considered and not tried: by reading the code, it rejects the end of any pipelined input that takes
+longer than one timeout on a healthy ledger, and an entry that waits for a long predecessor on a slow link. `known_issue_a_waiting_call_ends_within_its_timeout` is expected to fail.
