@@ -13,4 +13,7 @@ It now uses the counter's blocks, and treats every copy with `log.dirty` as poss
 
 **Cost.** A dirty log that is really truncated gives exit code 3 in place of 1, also beside its own counter.
 
+**Review.** A model reviewer read the change of the first test. Its old expectation, a complete log beside any listed counter, was the bug. The new one no longer checked that an unlisted key's
+counter is ignored, so the test now asserts that on `read_unlogged_blocks`.
+
 **Tests.** `the_counter_of_another_key_does_not_complete_a_dirty_log`, `blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_log`.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use nuvale_enclave::Counter;
 use nuvale_enclave::fixtures::encode_ring_file;
 use nuvale_execution::fixtures::Branch;
-use nuvale_execution::{Attachment, FullBlock, LogRecord};
+use nuvale_execution::{Attachment, CommittedState, FullBlock, LogRecord, Replay};
+use nuvale_storage::read_unlogged_blocks;
 use nuvale_types::encoding::encode;
 use nuvale_types::{Digest, Signature, View};
 
@@ -62,10 +63,12 @@ fn a_dirty_log_without_its_counter_may_be_incomplete() {
 fn the_counter_of_another_key_does_not_complete_a_dirty_log() {
     let genesis = build_genesis();
     let node = &genesis.configuration().nodes[1];
-    for key in [node.enclave_key, node.host_key] {
+    for (key, is_listed) in [(node.enclave_key, true), (node.host_key, false)] {
         let directory = Chain::with_blocks(build_genesis(), 3).write_directory();
         fs::write(directory.get_path().join("log.dirty"), "").unwrap();
         nuvale_enclave::create_counter(&directory.get_path().join("../enclave"), key).unwrap();
         assert!(directory.run_audit().may_be_incomplete());
+        let replay = Replay::new(CommittedState::new(genesis.clone()));
+        assert_eq!(read_unlogged_blocks(&directory.get_path(), &replay).is_some(), is_listed);
     }
 }
