@@ -11,7 +11,7 @@ failure, and a wiped node was not ready while it fetched its history.
 Different objects at one URL prove separate servers. The object cannot replace the bucket's ID, because two prefixes of one bucket would count
 twice. A node that cannot read it adds no copy.
 
-**Cost.** One small read per round, and 65 bytes per report. Nodes that create the object concurrently can report different ones for a round.
+**Cost.** One small read per round, and 65 bytes per report. A new object [counts only after 3 minutes](bug-shared-bucket-counts-twice.md).
 Servers with equal names still count once if their prefixes differ.
 
 **The check before a removal** at first still used the bucket's ID alone. Its answer now has the instance ID, from a new read, and it counts with the

@@ -10,7 +10,7 @@
 once it is 3 minutes old, and in health only for a minute after reading it.
 
 **Failed attempt.** Without those two limits, four real nodes that shared one directory, through a symbolic link and a FUSE mount too, counted as two copies for under a second
-after the file was deleted: one reported the new value while another still had the old. From reading, buckets have that window too, for one round of the archiver.
+after the file was deleted: one reported the new value while another still had the old. [Buckets had that window too](bug-shared-bucket-counts-twice.md).
 
 **Rejected.** An ID of all prefix names: nodes of different releases, or with listings of different ages, would count one directory twice.
 

@@ -14,24 +14,21 @@ use super::{Archive, ArchiveError, ArchiveWriter, Bucket};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
-/// A directory's ID is reported for this long after its read.
+/// An ID is reported for this long after its read.
 const MAX_READ_AGE: Duration = Duration::from_secs(60);
-/// A younger file may have replaced one that another node still reports, for `MAX_READ_AGE` after the
-/// minute for which an NFS client caches it. The rest allows for the clock of the file server.
+/// A younger object may have replaced one that another node still reports, for `MAX_READ_AGE` after the
+/// minute for which an NFS client caches it. The rest allows for the clock of the server.
 const MIN_FILE_AGE: Duration = Duration::from_secs(180);
 
 /// Whether all nodes that share `bucket` report the object that was just read, or none.
 async fn is_reportable(bucket: &Bucket) -> Result<bool, ArchiveError> {
-    if bucket.find_directory().is_none() {
-        return Ok(true);
-    }
     let path = bucket.get_path(INSTANCE_ID_OBJECT);
     let metadata = bucket.run_request(INSTANCE_ID_OBJECT, bucket.get_store()?.head(&path)).await?;
     Ok(SystemTime::from(metadata.last_modified).elapsed().is_ok_and(|age| age >= MIN_FILE_AGE))
 }
 
 impl Archive {
-    /// The digests of the URL and of the object. `None` after an error, and for a new file.
+    /// The digests of the URL and of the object. `None` after an error, and for a new object.
     pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
         let bucket = self.bucket.clone();
         let request = async move {
@@ -62,8 +59,7 @@ impl ArchiveWriter {
         let url_digest = self.archive.compute_url_digest();
         let mut status = self.archive.status.lock();
         status.instance_id = instance_id.map(|id| (url_digest, id));
-        status.instance_id_expiry =
-            self.archive.bucket.find_directory().map(|_| start + MAX_READ_AGE);
+        status.instance_id_expiry = Some(start + MAX_READ_AGE);
     }
 
     /// Returns `None` after a write, because a concurrent write of another node may replace the object.

@@ -171,15 +171,45 @@ fn no_archive_starts_in_an_unmounted_mount_point() {
     }
 }
 
+/// Opens a node with an S3 URL whose objects are files in `server_directory`.
+fn open_with_bucket(tiers: &Tiers, server_directory: &Path) -> TestNode {
+    let store = object_store::local::LocalFileSystem::new_with_prefix(server_directory).unwrap();
+    tiers.open(tiers.change_options(|archive| {
+        archive.url = "s3://ledger/archive".into();
+        archive.store = Some(Arc::new(store));
+    }))
+}
+
+/// Waits until a node has created the object, and makes it old enough to be reported.
+fn backdate_instance_id(server_directory: &Path) {
+    let path = server_directory.join("archive/instance-id");
+    wait_until("the instance ID exists", || path.exists());
+    File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+}
+
+/// Another node of the bucket may still report the earlier one.
+#[test]
+fn the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it_is_new() {
+    let (tiers, server) = (Tiers::new(), tempfile::tempdir().unwrap());
+    let mut node = open_with_bucket(&tiers, server.path());
+    super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
+    tiers.wait_until_evicted(&[SEGMENT]);
+    backdate_instance_id(server.path());
+    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
+    let path = server.path().join("archive/instance-id");
+    fs::remove_file(&path).unwrap();
+    wait_until("the object is created again", || path.exists());
+    assert_eq!(node.storage.ledger.read_archive_instance_id(), None);
+    wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
+}
+
 #[test]
 fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
-    let stores = [(); 2].map(|()| Arc::new(object_store::memory::InMemory::new()));
+    let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [first, shared, separate] = [0, 0, 1].map(|store_index| {
         let tiers = Tiers::new();
-        let node = tiers.open(tiers.change_options(|archive| {
-            archive.url = "s3://ledger/archive".into();
-            archive.store = Some(stores[store_index].clone());
-        }));
+        let node = open_with_bucket(&tiers, stores[store_index].path());
+        backdate_instance_id(stores[store_index].path());
         wait_until("the node has an instance ID", || get_status(&node).instance_id.is_some());
         get_status(&node).instance_id.unwrap()
     });
@@ -264,13 +294,11 @@ fn a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory() {
 
 #[test]
 fn a_challenge_distinguishes_separate_stores_with_equal_names() {
-    let stores = [(); 2].map(|()| Arc::new(object_store::memory::InMemory::new()));
+    let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [first, shared, separate] = [0, 0, 1].map(|store_index| {
         let tiers = Tiers::new();
-        let mut node = tiers.open(tiers.change_options(|archive| {
-            archive.url = "s3://ledger/archive".into();
-            archive.store = Some(stores[store_index].clone());
-        }));
+        let mut node = open_with_bucket(&tiers, stores[store_index].path());
+        backdate_instance_id(stores[store_index].path());
         super::backups::commit_missing_blocks(&mut node, &History::with_blocks(400));
         tiers.wait_until_evicted(&[SEGMENT]);
         let ledger = &node.storage.ledger;

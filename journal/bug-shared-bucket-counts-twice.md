@@ -1,0 +1,17 @@
+# Nodes that share a bucket briefly counted as two copies
+
+**Found by** the developers, from reading. Reproduced with four real nodes and MinIO.
+
+**Symptom.** After each of 8 deletions of `instance-id`, `nuvale_complete_copies` exceeded 1 on some node, for up to 2 s.
+
+**Cause.** One node reported the new object while another still reported the old one, which looks like separate servers. Only [directories](bug-separated-directories-count-once.md) were protected.
+
+**Fix.** Buckets follow the same rule. A node reports the object only once it is 3 minutes old, and in health only for a minute after reading it.
+
+**Rejected.** Writing the old value again: the runbook deletes a copied object to get a new one.
+
+**Cost.** One HEAD request per round of the archiver. Separate servers with equal names count once for their first 3 minutes, and a node adds no copy in health while its round takes over a minute.
+
+**What remains,** from reading. The age compares the server's clock with the node's, so a server that is about 2 minutes behind has the window again. So do nodes of earlier releases.
+
+**Test.** `the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it_is_new`, with a directory in place of the server. Two earlier tests of separate servers now backdate the object, and keep their assertions.
