@@ -12,6 +12,6 @@ If the search for the head is slow, a reader with a time bound uses the length a
 
 **Cost.** For such members only: up to 0.5 s more per stream in an outage, and two requests per stream of the former member.
 
-**What remains,** from reading. Its append to an own stream whose last entry is archived needs the archive. A stream with entries of both members can still be refused.
+**What remains,** from reading. Its append to an own stream whose last entry is archived needs the archive. A stream with entries of both members needed [a further fix](bug-stream-of-two-members-is-refused.md).
 
 **Test.** `a_member_with_a_reused_id_lists_its_entries_and_needs_no_archive_for_a_local_time_range`.

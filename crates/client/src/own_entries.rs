@@ -66,6 +66,14 @@ impl Client {
         newest.map_or(0, |newest| newest.sequence.saturating_add(1))
     }
 
+    /// C7: the position below which entries with this client's member ID are a former member's.
+    pub(crate) fn get_visible_start(&self) -> Position {
+        match self.find_role() {
+            Some(ClientRole::Member(id)) => self.cluster().get_epochs().get_member_start(id),
+            _ => Position(0),
+        }
+    }
+
     fn find_pinned_member(&self) -> Option<MemberId> {
         match self.0.options.pinned_node.and_then(|_| self.find_role()) {
             Some(ClientRole::Member(member_id)) => Some(member_id),
@@ -178,7 +186,7 @@ impl Client {
                 _ => gap.start.midpoint(gap.end).max(gap.end.saturating_sub(max_distance)),
             };
             max_distance = max_distance.saturating_mul(2);
-            locations.insert(index, self.retry(|node| node.locate_entry(stream, sequence)).await?);
+            locations.insert(index, self.locate_own_entry(stream, sequence).await?);
         }
         let end_index = locations.partition_point(|it| it.position < page.positions.end);
         let cursor = locations.iter().skip(end_index.saturating_sub(1)).take(2).copied().collect();
@@ -186,6 +194,25 @@ impl Client {
         let known = streams.entry(stream.stream_id).or_default();
         *known = KnownEntries { newest: locations.last().copied().max(known.newest), cursor };
         Ok(())
+    }
+
+    /// C7: if `sequence` is of a former member with the same ID, returns that member's last entry, at
+    /// position 0. Other nodes must confirm it, or the pinned node could hide an entry by a refusal.
+    async fn locate_own_entry(
+        &self,
+        stream: StreamKey,
+        sequence: u64,
+    ) -> Result<EntryLocation, Error> {
+        let result = self.retry(|node| node.locate_entry(stream, sequence)).await;
+        let visible_start = self.get_visible_start().0;
+        if matches!(result, Err(Error::Refused { .. })) && visible_start > 0 {
+            let client = self.get_unpinned_client();
+            let former_count = Box::pin(client.count_stream_entries(stream, visible_start)).await?;
+            if sequence < former_count {
+                return Ok(EntryLocation { sequence: former_count - 1, position: Position(0) });
+            }
+        }
+        result
     }
 }
 

@@ -109,6 +109,7 @@ impl ReceiptReader {
             Selection::Times(times) if !times.is_bounded() => {
                 let start = self.sequences[0].start;
                 let end = self.client.find_stream_length(self.stream).await?.max(start);
+                let start = self.find_sequence(start..end, 0).await?;
                 return Ok(VecDeque::from_iter(Some(start..end)));
             }
             Selection::Times(times) => self.client.find_positions(times).await?,
@@ -148,10 +149,19 @@ impl ReceiptReader {
         }
     }
 
-    /// The first of `sequences` whose entry is at or above `position`, or their end.
+    /// The first of `sequences` whose entry is readable and at or above `position`, or their end.
     async fn find_sequence(&self, sequences: Range<u64>, position: u64) -> Result<u64, Error> {
+        let visible_start = self.client.get_visible_start().0;
+        let position = position.max(visible_start);
         let search = self.search_sequence(sequences.clone(), position);
-        let length = self.await_search_or_count(search, position).await?;
+        let length = match self.await_search_or_count(search, position).await {
+            // C7: the search has probed an entry of the former member.
+            Err(Error::Refused { .. }) if visible_start > 0 => {
+                let client = self.client.get_unpinned_client();
+                Box::pin(client.count_stream_entries(self.stream, position)).await?
+            }
+            result => result?,
+        };
         Ok(length.min(sequences.end).max(sequences.start))
     }
 

@@ -8,7 +8,7 @@ mod idle_connections;
 pub mod peers;
 mod resources;
 mod revocation;
-mod submissions;
+pub mod submissions;
 
 use std::fs;
 

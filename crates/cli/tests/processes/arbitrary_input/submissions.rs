@@ -39,11 +39,28 @@ async fn read_responses(mut body: h2::RecvStream) -> Vec<AppendResponse> {
     responses
 }
 
+/// Sends `submissions` to node 0 in one call, without the checks of a client.
+pub async fn send_submissions(
+    cluster: &TestCluster,
+    key: &SigningKey,
+    submissions: Vec<Bytes>,
+) -> Vec<AppendResponse> {
+    let (ledger_id, node) =
+        (cluster.get_genesis().compute_digest(), &cluster.get_genesis().nodes[0]);
+    let start = Some(AppendStart { ledger_id: ledger_id.0.to_vec().into(), ..Default::default() });
+    let body = frame_message(AppendRequest { start, submissions }.encode_to_vec());
+
+    let tls = connect_tls(&node.client_address, key, node.host_key, b"h2").await;
+    let (connection, driver) = h2::client::handshake(tls).await.unwrap();
+    tokio::spawn(driver);
+    read_responses(send_call(connection, "Append", body).await.unwrap().into_body()).await
+}
+
 #[tokio::test]
 async fn bad_submissions_are_refused_with_their_reason() {
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, "first").await;
-    let (directory, node) = (cluster.get_directory(), cluster.get_genesis().nodes[0].clone());
+    let directory = cluster.get_directory();
     cluster.invoke_as_member(0, "read --node 0 --min-size 1").run().await.expect_exit_code(0);
     let [key, other_key] =
         [0, 1].map(|id| read_key_file(directory.get_member_key_file(MemberId(id))).unwrap());
@@ -84,14 +101,7 @@ async fn bad_submissions_are_refused_with_their_reason() {
     ];
     let mut submissions: Vec<_> = cases.iter().map(|(submission, ..)| submission.clone()).collect();
     submissions.push(sign(ledger_id, &key, stream(0, 6), 0, b"good"));
-    let start = Some(AppendStart { ledger_id: ledger_id.0.to_vec().into(), ..Default::default() });
-    let body = frame_message(AppendRequest { start, submissions }.encode_to_vec());
-
-    let tls = connect_tls(&node.client_address, &key, node.host_key, b"h2").await;
-    let (connection, driver) = h2::client::handshake(tls).await.unwrap();
-    tokio::spawn(driver);
-    let responses =
-        read_responses(send_call(connection, "Append", body).await.unwrap().into_body()).await;
+    let responses = send_submissions(&cluster, &key, submissions).await;
 
     let refusals = responses.iter().flat_map(|response| &response.refusals);
     let refusals: BTreeMap<_, _> =

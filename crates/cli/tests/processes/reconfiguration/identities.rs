@@ -10,12 +10,14 @@ use nuvale_client::ClientOptions;
 use nuvale_consensus::RebuiltChain;
 use nuvale_types::{
     ClientIdentity, ConfigurationChange, ConfigurationRecord, Epoch, MemberId, NodeId, OperatorId,
-    OperatorSignature, SigningKey,
+    OperatorSignature, Receipt, Salt, SigningKey, StreamHead, StreamId, StreamKey, Submission,
+    SubmissionHeader,
 };
 use serde_json::{Value, json};
 
 use super::false_reports::read_report;
-use crate::support::{TestCluster, get_numbers};
+use crate::arbitrary_input::submissions::send_submissions;
+use crate::support::{TestCluster, get_numbers, wait_until};
 
 fn sign_as_operators(
     cluster: &TestCluster,
@@ -107,6 +109,52 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
         outcome.stderr
     );
     cluster.audit_running_nodes("").await;
+}
+
+/// Release 0.1.0 let the new member continue the stream. A hand-made submission does that here.
+#[tokio::test]
+async fn a_member_with_a_reused_id_reads_its_part_of_a_stream_of_the_former_member() {
+    let mut cluster = TestCluster::start(4).await;
+    reuse_member_id(&mut cluster).await;
+    let list_as_auditor = async || cluster.invoke_as_auditor("list --member 3").read_json().await;
+    let former: Receipt = serde_json::from_value(list_as_auditor().await.remove(0)).unwrap();
+    let since = cluster.append_lines(0, "hidden").await.remove(0)["recorded_at"].take();
+    let header = SubmissionHeader {
+        stream: StreamKey { member_id: MemberId(3), stream_id: StreamId(0) },
+        previous: StreamHead { next_sequence: 1, last_leaf_hash: former.entry.compute_leaf_hash() },
+        salt: Salt([0; 16]),
+    };
+    let key = read_key_file(cluster.resolve_path("new.key")).unwrap();
+    let ledger_id = cluster.get_genesis().compute_digest();
+    let submission = Submission::sign(ledger_id, header, &["own"], &key).unwrap();
+    wait_until("the stream has an entry of each member", async || {
+        send_submissions(&cluster, &key, vec![submission.encoded().clone()]).await;
+        list_as_auditor().await.len() == 2
+    })
+    .await;
+    let invoke = |arguments: &str| {
+        cluster.invoke_as_operator(&format!("{arguments} --key new.key --timeout 60s"))
+    };
+    let receipt = invoke("append --stream 0 --lines -").with_input("own").read_json().await;
+    let size = receipt[0]["position"].as_u64().unwrap() + 1;
+
+    let since = since.as_str().unwrap();
+    let mut commands = vec![format!("read --node 0 --min-size {size}")];
+    for command in ["list", "list --stream 0", "export"] {
+        let bounds = ["", "--since 2000-01-01T00:00:00Z", &format!("--since {since}")];
+        commands.extend(bounds.map(|bound| format!("{command} {bound}")));
+    }
+    let mut failures = Vec::new();
+    for command in commands {
+        let outcome = invoke(&command).run().await;
+        let lines = outcome.stdout.lines().map(|line| serde_json::from_str(line).unwrap());
+        let entries = Vec::from_iter(lines.filter(|it: &Value| it.get("payload_base64").is_some()));
+        if outcome.exit_code != Some(0) || get_numbers(&entries, "sequence") != [1, 2] {
+            failures.push(format!("{command}: {}", outcome.stderr));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert_eq!(get_numbers(&list_as_auditor().await, "sequence"), [0, 1, 2]);
 }
 
 #[tokio::test]
