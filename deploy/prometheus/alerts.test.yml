@@ -407,6 +407,25 @@ tests:
             exp_annotations:
               summary: a does not keep up with archiving, so its disk fills.
 
+  - name: uploads that hang alert although their timeouts are minutes apart, until one succeeds
+    interval: 1m
+    input_series:
+      - series: 'nuvale_archive_errors_total{job="nuvale", instance="a", fault="slow"}'
+        values: 0 2 3 4x2 5x4 6x9 7x20
+      - series: 'nuvale_archive_failing{job="nuvale", instance="a"}'
+        values: 0 1x29 0x10
+    alert_rule_test:
+      - { eval_time: 10m, alertname: NuvaleArchiveErrors }
+      - &hung_upload_alert
+        eval_time: 12m
+        alertname: NuvaleArchiveErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, job: nuvale, instance: a, fault: slow }
+            exp_annotations:
+              summary: Requests of a to its archive keep failing (slow).
+      - { <<: *hung_upload_alert, eval_time: 30m }
+      - { eval_time: 32m, alertname: NuvaleArchiveErrors }
+
   - name: a clock stays wrong, another is corrected, and block times stay ahead
     interval: 30s
     input_series:

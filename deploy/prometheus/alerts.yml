@@ -176,8 +176,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks history, and fetches none."
 
+      # The timeout of an upload doubles when it expires, so `slow` errors can be over 5 minutes apart.
       - alert: NuvaleArchiveErrors
-        expr: increase(nuvale_archive_errors_total{fault!~"missing|truncated|altered"}[5m]) > 0
+        expr: >
+          increase(nuvale_archive_errors_total{fault!~"missing|truncated|altered"}[5m]) > 0
+          or (increase(nuvale_archive_errors_total{fault="slow"}[1h]) > 0 and ignoring (fault) nuvale_archive_failing == 1)
         for: 10m
         labels:
           severity: warning
