@@ -16,6 +16,8 @@ use crate::{ClusterHealth, Random, Timestamp};
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 /// How long requests avoid a node whose response was valid and slow.
 const SLOW_NODE_DURATION: Duration = Duration::from_secs(60);
+/// Near nodes share a site and can fail together, so after this many every second attempt is at a far one.
+const MAX_CONSECUTIVE_NEAR_ATTEMPTS: usize = 3;
 
 /// What the writers and requests of one client share.
 #[derive(Clone)]
@@ -149,7 +151,24 @@ impl Rotation {
         if committee.configuration().nodes.iter().all(|node| self.tried_nodes.contains(&node.id)) {
             self.tried_nodes.clear();
         }
-        self.choose_node_except(&self.tried_nodes, now)
+        match self.choose_node_except(&self.tried_nodes, now) {
+            node_id if node_id == self.get_preferred_node() => node_id,
+            node_id => self.find_due_far_node(&committee, now).unwrap_or(node_id),
+        }
+    }
+
+    /// An untried far node without a fault, if it is the turn of one.
+    fn find_due_far_node(&self, committee: &Committee, now: Timestamp) -> Option<NodeId> {
+        let health = self.router.health.lock_nodes();
+        let far_count = self.tried_nodes.iter().filter(|id| health.proximity.is_far(**id)).count();
+        if self.tried_nodes.len() - far_count < MAX_CONSECUTIVE_NEAR_ATTEMPTS + far_count {
+            return None;
+        }
+        let voters = committee.configuration().nodes.iter().map(|node| node.id);
+        voters
+            .filter(|id| health.proximity.is_far(*id) && !self.tried_nodes.contains(id))
+            .filter(|id| health.get_fault(*id, now).is_none())
+            .min_by_key(|id| health.rank_node(*id, self.seed))
     }
 
     pub fn choose_node_except(&self, excluded: &[NodeId], now: Timestamp) -> NodeId {

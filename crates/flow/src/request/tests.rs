@@ -115,3 +115,28 @@ fn refusal_needs_more_than_max_faulty_nodes() {
     let action = request.poll_action(Timestamp::ZERO);
     assert!(matches!(action, Some(RequestAction::Fail(RequestError::Refused(_)))));
 }
+
+#[test]
+fn request_reaches_a_far_node_while_a_near_site_is_silent() {
+    for (node_count, has_preferred_fault) in [(31, false), (100, false), (100, true)] {
+        let health = ClusterHealth::new(Arc::new(build_committee(node_count, 1)));
+        let is_near = |node_id: NodeId| node_id.0 >= node_count - (node_count - 1) / 3;
+        let rotation = Rotation::new(Router::new(health.clone(), None, None), 0);
+        for now in (0..4000).map(Timestamp::from_millis) {
+            let Some(node_id) = rotation.poll_round_trip_sample(now) else { continue };
+            let round_trip_ms = if is_near(node_id) { 1 } else { 10 };
+            health.record_round_trip(node_id, Duration::from_millis(round_trip_ms));
+        }
+        let now = Timestamp::from_secs(4);
+        if has_preferred_fault {
+            let preferred = rotation.get_preferred_node();
+            health.lock_nodes().record_fault(preferred, Fault::Unresponsive, now);
+        }
+        let actions = collect_actions(&mut start_request(&rotation.router, now), now + TIMEOUT);
+        let near_flags = actions.into_iter().filter_map(|action| match action {
+            RequestAction::Start(node_id) => Some(is_near(node_id)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(near_flags.take(6)), [true, true, true, false, true, false]);
+    }
+}
