@@ -17,7 +17,9 @@ The client takes that as an abstention if the node lacks history. It still needs
 
 **Cost.** While at most `f` voters have every block of the current epoch, a change needs `--lower-block-times`, even if all clocks are right.
 
-**What remains.** From reading: a node that starts from the snapshot of a recovery plan does not know the time of the last kept header until it has the history.
-Only the survivors then report a block time that the new epoch's headers have not reached.
+**The first fix was incomplete.** A model reviewer made a complete range gain entries after a recovery. The new nodes had every header of the epoch, but not the last one before it, at which block times start,
+and one survivor abstained. A node now needs that header too, and a commit since its join. The client ignores a voter that has not rejoined, and no longer checks the clocks if nothing can be lowered.
+So after a recovery, a change needs the option until `f + 1` voters have that header.
 
-**Test.** `test_voters_that_lack_the_highest_block_time_allow_no_change`.
+**Tests.** `test_voters_that_lack_the_highest_block_time_allow_no_change`, `the_block_time_is_unknown_without_the_last_header_before_a_recovery` and
+`a_recovering_voter_rules_out_no_decrease_and_a_joined_one_reports_no_clock`.

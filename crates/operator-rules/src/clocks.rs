@@ -23,6 +23,10 @@ pub fn check_clocks(
     statuses: &ReportedStatuses,
     operator_time_ms: u64,
 ) -> Result<(), ClockError> {
+    // Voters that lack history may report a time although nothing would be lowered.
+    if check_block_times(current, statuses).is_ok() {
+        return Ok(());
+    }
     let voters = current.configuration().nodes.iter();
     let mut times_ms: Vec<_> =
         voters.filter_map(|node| statuses.get(&node.id)?.lowered_block_time_ms).collect();
@@ -53,7 +57,8 @@ pub fn check_block_times(
         voters.partition(|status| status.lowered_block_time_ms.is_some());
     let max_faulty = current.quorums().max_faulty;
     let lowering_count = lowering.iter().filter(|status| !status.is_history_missing).count();
-    let is_safe = lowering_count <= max_faulty && others.len() > max_faulty;
+    let other_count = others.iter().filter(|status| status.has_rejoined).count();
+    let is_safe = lowering_count <= max_faulty && other_count > max_faulty;
     is_safe.then_some(()).ok_or(LoweredBlockTimeError)
 }
 
@@ -92,6 +97,22 @@ mod tests {
     fn missing_statuses_do_not_pass_the_check_of_block_times() {
         assert_eq!(check_ids(&[0, 1], &[]), Err(LoweredBlockTimeError));
         assert_eq!(check_ids(&[0, 1], &[2, 3, 7]), Err(LoweredBlockTimeError));
+    }
+
+    #[test]
+    fn a_recovering_voter_rules_out_no_decrease_and_a_joined_one_reports_no_clock() {
+        let committee = build_committee(7, 1);
+        let build_statuses =
+            |status: ReportedStatus| (0..3).map(|id| (NodeId(id), status.clone())).collect();
+        let recovering = ReportedStatus { has_rejoined: false, ..build_status(None) };
+        let joined = ReportedStatus { is_history_missing: true, ..build_status(Some(0)) };
+        let mut statuses: ReportedStatuses = build_statuses(joined);
+        statuses.extend((3..7).map(|id| (NodeId(id), build_status(None))));
+        let results = (
+            check_block_times(&committee, &build_statuses(recovering)),
+            check_clocks(&committee, &statuses, 100_000),
+        );
+        assert_eq!(results, (Err(LoweredBlockTimeError), Ok(())));
     }
 
     #[test]

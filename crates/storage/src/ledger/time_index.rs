@@ -124,15 +124,24 @@ impl Ledger {
     }
 
     /// Like [`Ledger::estimate_block_time_ms`], but `None` while the index lacks a block of the current
-    /// epoch, whose time may be the highest.
+    /// epoch or the last one before it, whose time may be the highest.
     pub fn find_block_time_ms(&self) -> Option<u64> {
         let (mut last_heights, mut index) =
             (self.list_last_heights(), self.time_index.lock().clone());
         index.insert_lost_runs(self.list_lost_runs(&last_heights));
         let ended_epoch_count = last_heights.len() - 1;
+        let previous_epoch = last_heights[..ended_epoch_count].iter().rposition(|it| *it > 0);
+        let has_start = previous_epoch.is_none_or(|epoch| {
+            let mut runs = index.0.iter().filter(|run| run.epoch.0 == epoch as u64);
+            runs.any(|run| run.heights.contains(&last_heights[epoch]))
+        });
         last_heights[..ended_epoch_count].fill(0);
+        // A joined part has no certificate before its first commit.
+        let indexed_height = self.index.read().get_epoch_and_height().1.0;
+        let has_tip = last_heights[ended_epoch_count] > 0 || indexed_height == 0;
         index.truncate_runs(&last_heights);
-        index.find_gap(&last_heights).is_none().then(|| self.estimate_block_time_ms())
+        (has_start && has_tip && index.find_gap(&last_heights).is_none())
+            .then(|| self.estimate_block_time_ms())
     }
 
     /// The time of the newest committed header. It reads no disk.

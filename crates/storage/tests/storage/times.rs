@@ -230,3 +230,21 @@ fn a_search_by_time_works_after_lost_blocks_that_end_with_a_recovery() {
     assert_eq!(reader.list_block_spans([start_size]).unwrap()[0].timestamp_ms, 50);
     reader.find_positions(25..u64::MAX, u64::MAX).unwrap_err();
 }
+
+#[test]
+fn the_block_time_is_unknown_without_the_last_header_before_a_recovery() {
+    let (mut history, _) = build_history([10, 20, 90]);
+    let recovery = commit_recovery(&mut history.builder);
+    history.commits.push(recovery);
+    let snapshot = build_snapshot(&history, history.commits.len());
+    history.builder.timestamp_ms = 50;
+    let commit = history.builder.commit_entries(build_stream(0, 9), &["entry"]);
+    let directory = tempfile::tempdir().unwrap();
+    install_join_snapshot(directory.path(), &snapshot).unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    let first_time_ms = node.storage.ledger.find_block_time_ms();
+    node.commit(&[commit]);
+    assert_eq!([first_time_ms, node.storage.ledger.find_block_time_ms()], [None, None]);
+    node.storage.history[0].append_commits(&history.commits).unwrap();
+    wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(90));
+}
