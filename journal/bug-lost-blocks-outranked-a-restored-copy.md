@@ -12,11 +12,15 @@ a peer sends any of the gap's first block. A node that has fetched a lost block 
 
 **Rejected.**
 - Withdrawing the whole acceptance: selections by time would fail during the days of the transfer.
-- Counting only the nodes with the fewest lost entries: it changes the health report's format, and a mere claim would decide.
+- Counting only the nodes with the fewest lost entries in readiness: it changes the health report's format, and a mere claim would decide.
 
 **Cost.** After an accepted loss, a connected peer that never refuses keeps the copies incomplete until it is stopped. After a restored backup that has only some of the lost blocks,
 a node that is down does the same for nodes that restart.
 
-**What remains.** A holder goes unnoticed if it lacks the gap's first block or cannot read its archive, or if it is down before any node has fetched a block from it.
+**A holder that no node notices.** One that lacks the gap's first block, or cannot read its archive, refuses like any other, and `submit` still removed it. So the status now has the number of lost entries.
+`status --verify` and the challenge of J5 count no node that has lost more than an active or standby node lacks. A false claim can only cause a refusal, which names the claimant.
 
-**Test.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks`.
+**What remains.** A holder that is down or recovering, or that lacks as many other entries, can still be removed. Nodes never fetch the later blocks of such a holder.
+A model reviewer showed the second cost above on real nodes: after a rolling restart none was ready. Dropping that rule would let a holder that crashes during the transfer be removed.
+
+**Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`.

@@ -64,6 +64,26 @@ pub struct NodeStatus {
     pub unavailable_node_ids: Vec<NodeId>,
     /// Set while a node that has joined from a snapshot fetches the history that precedes it.
     pub missing_entry_count: Option<u64>,
+    /// The entries that it lacks after an accepted loss, apart from `missing_entry_count`.
+    pub lost_entry_count: u64,
+}
+
+impl NodeReport {
+    /// J7: why this node's copy does not count, if it has lost more entries than a node of `reports` lacks.
+    pub fn describe_avoidable_loss(&self, reports: &[Self]) -> Option<String> {
+        let lost_count = self.status.as_ref().ok()?.lost_entry_count;
+        let holder = reports.iter().find(|report| {
+            report.status.as_ref().is_ok_and(|status| {
+                let missing_count = status.missing_entry_count.unwrap_or(0);
+                matches!(status.state, NodeState::Active | NodeState::Standby)
+                    && status.lost_entry_count.saturating_add(missing_count) < lost_count
+            })
+        })?;
+        Some(format!(
+            "node {} lacks lost entries that another node has: back up node {}",
+            self.node_id, holder.node_id
+        ))
+    }
 }
 
 impl NodeStatus {
@@ -227,6 +247,7 @@ impl Node {
             lowered_block_time_ms: status.lowered_block_time_ms,
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
             missing_entry_count: status.missing_entry_count,
+            lost_entry_count: status.lost_entry_count,
             summary: status.summary,
         })
     }

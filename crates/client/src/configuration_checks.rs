@@ -104,9 +104,15 @@ async fn run_challenge(
     let nonce = Digest(generate_random_bytes());
     let send_request =
         async |node_id| (node_id, client.challenge_verified_copy(node_id, nonce, size, true).await);
-    let mut requests: FuturesUnordered<_> =
-        challenge.remaining_ids().iter().copied().map(send_request).collect();
-    let mut failures = String::new();
+    let (mut node_ids, mut failures) = (challenge.remaining_ids().to_vec(), String::new());
+    let reports = client.get_status().await;
+    for report in &reports {
+        if let Some(cause) = report.describe_avoidable_loss(&reports) {
+            node_ids.retain(|node_id| *node_id != report.node_id);
+            failures += &format!("\n  {cause}");
+        }
+    }
+    let mut requests: FuturesUnordered<_> = node_ids.into_iter().map(send_request).collect();
     while challenge.check_copies().is_err()
         && let Some((node_id, result)) = requests.next().await
     {

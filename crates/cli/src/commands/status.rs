@@ -112,7 +112,16 @@ async fn verify_copies(client: &Client, reports: &[NodeReport]) -> Vec<NodeId> {
     };
     let answered = reports.iter().filter(|report| report.status.is_ok());
     let requests = answered.map(|report| verify_copy(report.node_id));
-    join_all(requests).await.into_iter().flatten().collect()
+    let mut node_ids = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+    // `--node` must not hide the node that has more.
+    let reports = client.get_status().await;
+    for report in &reports {
+        if let Some(cause) = report.describe_avoidable_loss(&reports) {
+            print_progress(format_args!("{cause}"));
+            node_ids.retain(|node_id| *node_id != report.node_id);
+        }
+    }
+    node_ids
 }
 
 fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummary {

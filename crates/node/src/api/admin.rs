@@ -82,6 +82,7 @@ impl Admin {
         // In this order, a commit between the reads cannot look like a decrease.
         let block_time_ms = ledger.find_block_time_ms();
         let last_header_ms = ledger.get_last_header_time_ms();
+        let history = ledger.find_history_status();
         proto::GetStatusResponse {
             lowered_block_time_ms: block_time_ms
                 .is_none_or(|time_ms| may_precede_block_time(time_ms, last_header_ms, clock_ms))
@@ -99,7 +100,8 @@ impl Admin {
                 .into_iter()
                 .map(|node_id| node_id.0.into())
                 .collect(),
-            missing_entry_count: (call.served.ledger.find_history_status())
+            lost_entry_count: history.map_or(0, |history| history.lost_entry_count),
+            missing_entry_count: history
                 .filter(|history| !history.is_complete)
                 .map(|history| history.missing_entry_count),
             ..build_health_status(call.served.membership.node_id, &self.health)

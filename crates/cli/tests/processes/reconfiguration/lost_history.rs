@@ -13,7 +13,10 @@ const KEPT_PAYLOAD: &str = "after the lost entries";
 
 /// Nodes 0 and 1 survive while they still fetch their history. Nodes 4 and 5 are new.
 async fn recover_with_lost_history() -> TestCluster {
-    let mut cluster = TestCluster::start(4).await;
+    lose_history(TestCluster::start(4).await).await
+}
+
+async fn lose_history(mut cluster: TestCluster) -> TestCluster {
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(LOST_ENTRY_COUNT)).await;
     let survivor_ids = [0, 1].map(NodeId);
     for node_id in survivor_ids {
@@ -80,7 +83,20 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
     wait_for_complete_copies(&cluster, &[0, 1]).await;
 }
 
-/// Node 4 gets the log of lost node 2. The others fetch only a first page of it.
+/// Node 4 gets the log of lost node 2.
+async fn restore_lost_log(cluster: &mut TestCluster) {
+    let holder_id = NodeId(4);
+    cluster.stop_nodes(&[holder_id]).await.unwrap();
+    let [backup, data_directory] =
+        [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
+    cluster.wipe_state(holder_id, &[StatePart::Data]).unwrap();
+    fs::create_dir_all(&data_directory).unwrap();
+    fs::rename(backup.join("log"), data_directory.join("log")).unwrap();
+    cluster.start_restored_node(holder_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+}
+
+/// The others fetch only a first page of the restored log.
 #[tokio::test]
 async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
     let mut cluster = recover_with_lost_history().await;
@@ -92,15 +108,7 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
         cluster.start_and_wait().await;
     }
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    let holder_id = NodeId(4);
-    cluster.stop_nodes(&[holder_id]).await.unwrap();
-    let [backup, data_directory] =
-        [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
-    cluster.wipe_state(holder_id, &[StatePart::Data]).unwrap();
-    fs::create_dir_all(&data_directory).unwrap();
-    fs::rename(backup.join("log"), data_directory.join("log")).unwrap();
-    cluster.start_restored_node(holder_id).unwrap();
-    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    restore_lost_log(&mut cluster).await;
     let read = format!("read --from {} --count 1 --node 4 --timeout 60s", LOST_ENTRY_COUNT - 1);
     cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
 
@@ -112,6 +120,31 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
     .await;
     assert_selection_by_time(&cluster).await;
     cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
+}
+
+/// The restored log lacks the first lost block too, so no other node notices its later ones.
+#[tokio::test]
+async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    cluster.kill_nodes(&[NodeId(2)]).unwrap();
+    cluster.wipe_state(NodeId(2), &[StatePart::Data]).unwrap();
+    let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 1";
+    fs::write(cluster.get_directory().get_settings_file(NodeId(2)), settings).unwrap();
+    cluster.start_and_wait().await;
+    let mut cluster = lose_history(cluster).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    restore_lost_log(&mut cluster).await;
+    cluster.start_standby_nodes(&[6]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    let read = "read --from 1000 --count 1 --node 4 --timeout 60s";
+    cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
+
+    cluster.prepare_change("--replace 4=6").await;
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 15s change.json");
+    submit.expect_error(1, "node 0 lacks lost entries that another node has").await;
+    let status = cluster.invoke_as_operator("status --verify --node 0");
+    status.expect_error(1, "node 0 lacks lost entries that another node has").await;
 }
 
 async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
