@@ -36,7 +36,7 @@ pub fn format_version() -> String {
     format!("nuvale-enclave {} (protocol {PROTOCOL_VERSION})", env!("CARGO_PKG_VERSION"))
 }
 
-/// `arguments` excludes the program's name. Exit code 2 is an unusable argument or file, and 3 a full disk.
+/// `arguments` excludes the program's name. Exit code 2 is an unusable argument or file, 3 a full disk, and 4 a thread limit.
 pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
     let (exit_code, message) = match parse_arguments(lexopt::Parser::from_args(arguments)) {
         Err(error) => (2, format!("{error}; see --help")),
@@ -47,6 +47,9 @@ pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
             Ok(()) => return ExitCode::SUCCESS,
             Err(error) if error.is_out_of_space() => {
                 (ProcessError::FULL_DISK_EXIT_CODE, error.to_string())
+            }
+            Err(error) if error.is_out_of_threads() => {
+                (ProcessError::THREAD_LIMIT_EXIT_CODE, error.to_string())
             }
             Err(error @ ProcessError::Io { .. }) => (1, error.to_string()),
             Err(error) => (2, error.to_string()),

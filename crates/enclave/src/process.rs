@@ -54,6 +54,12 @@ pub enum ProcessError {
 impl ProcessError {
     /// The exit code after [`ProcessError::is_out_of_space`]. A host that has started the process then waits.
     pub const FULL_DISK_EXIT_CODE: u8 = 3;
+    /// The exit code after [`ProcessError::is_out_of_threads`]. A running host then starts the process again.
+    pub const THREAD_LIMIT_EXIT_CODE: u8 = 4;
+
+    pub fn is_out_of_threads(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::WouldBlock)
+    }
 
     pub fn is_out_of_space(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_out_of_space(cause))

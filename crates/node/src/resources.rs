@@ -128,7 +128,7 @@ impl Resources {
         }
         let events = events.clone();
         let send_event = move |event| events.send_event(Event::EnclaveOpened(event));
-        let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event);
+        let mut enclave = EnclaveClient::new(options.enclave.clone(), identity, send_event)?;
         enclave.attach_session(session);
         health.publish_start_step(StartStep::LoadState);
         Ok(Self { storage, epochs, enclave, counter })

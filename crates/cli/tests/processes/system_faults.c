@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <netdb.h>
 #include <pthread.h>
+#include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -44,6 +45,14 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*
     if (is_fault_active("TEST_THREAD_LIMIT_FILE")) return EAGAIN;
     __typeof__(pthread_create) *original = dlsym(RTLD_NEXT, "pthread_create");
     return original(thread, attributes, run, argument);
+}
+
+// The process starts no child while the file that TEST_PROCESS_LIMIT_FILE names exists.
+int posix_spawnp(pid_t *pid, const char *file, const posix_spawn_file_actions_t *actions,
+                 const posix_spawnattr_t *attributes, char *const arguments[], char *const environment[]) {
+    if (is_fault_active("TEST_PROCESS_LIMIT_FILE")) return EAGAIN;
+    __typeof__(posix_spawnp) *original = dlsym(RTLD_NEXT, "posix_spawnp");
+    return original(pid, file, actions, attributes, arguments, environment);
 }
 
 static int has_path_suffix(int descriptor, const char *suffix) {

@@ -319,6 +319,29 @@ async fn nodes_at_their_thread_limit_serve_a_lagging_peer() {
 }
 
 #[tokio::test]
+async fn a_node_at_its_thread_limit_outlives_its_enclave() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let thread_limit_file = prepare_fault(&mut cluster, "TEST_THREAD_LIMIT_FILE");
+    let process_limit_file = cluster.resolve_path("process-limit");
+    let variable = Some(process_limit_file.display().to_string());
+    cluster.node_variables.extend([("TEST_PROCESS_LIMIT_FILE".into(), variable)]);
+    cluster.start_node(node_id).unwrap();
+    cluster.node_variables.clear();
+    [1, 2].into_iter().for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
+    cluster.append_lines(0, "needs the vote of node 0").await;
+    fs::write(&thread_limit_file, "").unwrap();
+    fs::write(&process_limit_file, "").unwrap();
+    cluster.kill_enclave(node_id).unwrap();
+    cluster.wait_for_log(node_id, "cannot start the enclave process").await;
+    // The process now starts, and its first thread does not.
+    fs::remove_file(process_limit_file).unwrap();
+    cluster.wait_for_log(node_id, "the enclave process ended with").await;
+    fs::remove_file(thread_limit_file).unwrap();
+    assert_eq!(cluster.append_lines(0, "needs it again").await[0]["position"], 1);
+    assert!(cluster.poll_exit().is_none());
+}
+
+#[tokio::test]
 async fn a_node_that_restarts_on_a_full_disk_serves_reads() {
     let mut cluster = TestCluster::start(4).await;
     cluster.kill_nodes(&[NodeId(3)]).unwrap();

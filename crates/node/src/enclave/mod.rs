@@ -4,7 +4,7 @@ mod channel;
 mod session;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context as _, ensure};
 use nuvale_api::event_loop::{Registry, Token};
@@ -21,14 +21,12 @@ const CHANNELS: [EnclaveChannel; 2] = [EnclaveChannel::Proposal, EnclaveChannel:
 /// Above the tokens of the peer connections.
 const FIRST_TOKEN: usize = 1 << 30;
 
-type OpenCallback = dyn Fn(anyhow::Result<Box<OpenedSession>>) + Send + Sync;
-
 /// Sends requests, reads the responses, and replaces a session that ends.
 pub struct EnclaveClient {
-    source: EnclaveSource,
     /// What the first session showed. A restarted enclave must have the same.
     identity: Identity,
-    on_opened: Arc<OpenCallback>,
+    /// To the thread that reconnects. It starts with the node, which may later reach a thread limit.
+    ended_sessions: mpsc::Sender<Option<EnclaveSession>>,
     session: Arc<Mutex<Option<EnclaveSession>>>,
     /// Indexed by `EnclaveChannel`.
     channels: Option<[Channel; 2]>,
@@ -39,14 +37,16 @@ impl EnclaveClient {
         source: EnclaveSource,
         identity: Identity,
         on_opened: impl Fn(anyhow::Result<Box<OpenedSession>>) + Send + Sync + 'static,
-    ) -> Self {
-        Self {
-            source,
-            identity,
-            on_opened: Arc::new(on_opened),
-            session: Arc::default(),
-            channels: None,
-        }
+    ) -> anyhow::Result<Self> {
+        let (ended_sessions, receiver) = mpsc::channel();
+        let replace_sessions = move || {
+            for session in receiver {
+                on_opened(reconnect_to_enclave(&source, identity, session).map(Box::new));
+            }
+        };
+        (std::thread::Builder::new().name("enclave-connect".into()).spawn(replace_sessions))
+            .context("cannot start the thread that reconnects to the enclave")?;
+        Ok(Self { identity, ended_sessions, session: Arc::default(), channels: None })
     }
 
     pub fn get_identity(&self) -> Identity {
@@ -95,33 +95,7 @@ impl EnclaveClient {
     pub fn replace_session(&mut self) {
         tracing::warn!("lost the connection to the enclave: reconnecting");
         self.channels = None;
-        let (source, on_opened, session) =
-            (self.source.clone(), self.on_opened.clone(), self.session.lock().take());
-        let expected = self.identity;
-        let spawned = std::thread::Builder::new().spawn(move || {
-            let check_identity = &|identity: &Identity| {
-                ensure!(
-                    (identity.key, identity.ledger_id) == (expected.key, expected.ledger_id),
-                    "it restarted with key {} of ledger {}, expected key {} of ledger {}",
-                    identity.key,
-                    identity.ledger_id,
-                    expected.key,
-                    expected.ledger_id
-                );
-                Ok(())
-            };
-            let options =
-                SessionOptions { check_identity, declare_lost_state: false, timeout: None };
-            let opened = session
-                .map_or(Ok(()), EnclaveSession::close)
-                .and_then(|()| EnclaveSession::open(&source, &options));
-            on_opened(opened.map(Box::new));
-        });
-        if let Err(error) = spawned {
-            (self.on_opened)(
-                Err(error).context("cannot start a thread to reconnect to the enclave"),
-            );
-        }
+        self.ended_sessions.send(self.session.lock().take()).ok();
     }
 
     /// Returns a function that waits for the current enclave's response, and delays no other request.
@@ -143,4 +117,26 @@ impl EnclaveClient {
             _ => None,
         })
     }
+}
+
+/// Closes `ended_session`, and waits for an enclave with the `expected` identity.
+fn reconnect_to_enclave(
+    source: &EnclaveSource,
+    expected: Identity,
+    ended_session: Option<EnclaveSession>,
+) -> anyhow::Result<OpenedSession> {
+    let check_identity = &|identity: &Identity| {
+        ensure!(
+            (identity.key, identity.ledger_id) == (expected.key, expected.ledger_id),
+            "it restarted with key {} of ledger {}, expected key {} of ledger {}",
+            identity.key,
+            identity.ledger_id,
+            expected.key,
+            expected.ledger_id
+        );
+        Ok(())
+    };
+    let options = SessionOptions { check_identity, declare_lost_state: false, timeout: None };
+    ended_session.map_or(Ok(()), EnclaveSession::close)?;
+    EnclaveSession::reopen_session(source, &options)
 }

@@ -13,11 +13,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, bail, ensure};
 use nuvale_consensus::EnclaveChannel;
 use nuvale_enclave::{
-    Counter, Identity, PROTOCOL_VERSION, Request, Response, read_frame, write_frame,
+    Counter, Identity, PROTOCOL_VERSION, ProcessError, Request, Response, read_frame, write_frame,
 };
 use parking_lot::Mutex;
 
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const THREAD_LIMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one attempt waits for the enclave's first frames and for its counter.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -113,6 +114,22 @@ impl EnclaveSession {
         }
     }
 
+    /// Like [`EnclaveSession::open`], and retries while a thread limit keeps the child from starting.
+    pub fn reopen_session(
+        source: &EnclaveSource,
+        options: &SessionOptions,
+    ) -> anyhow::Result<OpenedSession> {
+        loop {
+            match Self::open(source, options) {
+                Err(error) if is_thread_limit_error(&error) => {
+                    tracing::warn!("at the limit of threads or processes, retrying: {error:#}");
+                    std::thread::sleep(THREAD_LIMIT_RETRY_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+
     fn connect(path: &Path, options: &SessionOptions) -> anyhow::Result<OpenedSession> {
         let (control_stream, identity) = open_stream(path, options)?;
         let (proposal_stream, _) = open_stream(path, options)?;
@@ -199,6 +216,13 @@ fn keep_child_running(
     command.args(arguments).arg("--socket").arg(socket).stdin(Stdio::piped()).process_group(0);
     *child = Some(command.spawn().context("cannot start the enclave process")?);
     Ok(())
+}
+
+/// Whether the child, or one of its threads, could not start because of `EAGAIN`.
+fn is_thread_limit_error(error: &anyhow::Error) -> bool {
+    let exit_code = error.downcast_ref().and_then(|EnclaveExit(status)| status.code());
+    exit_code == Some(ProcessError::THREAD_LIMIT_EXIT_CODE.into())
+        || error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == ErrorKind::WouldBlock)
 }
 
 fn check_exit_status(status: ExitStatus) -> Result<(), EnclaveExit> {
