@@ -15,12 +15,16 @@ a peer sends any of the gap's first block. A node that has fetched a lost block 
 - Counting only the nodes with the fewest lost entries in readiness: it changes the health report's format, and a mere claim would decide.
 
 **Cost.** After an accepted loss, a connected peer that never refuses keeps the copies incomplete until it is stopped. After a restored backup that has only some of the lost blocks,
-a node that is down does the same for nodes that restart.
+a node that is down does the same for new and wiped nodes.
 
 **A holder that no node notices.** One that lacks the gap's first block, or cannot read its archive, refuses like any other, and `submit` still removed it. So the status now has the number of lost entries.
 `status --verify` and the challenge of J5 count no node that has lost more than an active or standby node lacks. A false claim can only cause a refusal, which names the claimant.
 
 **What remains.** A holder that is down or recovering, or that lacks as many other entries, can still be removed. Nodes never fetch the later blocks of such a holder.
-A model reviewer showed the second cost above on real nodes: after a rolling restart none was ready. Dropping that rule would let a holder that crashes during the transfer be removed.
 
-**Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`.
+**A defect of the first fix.** A model reviewer showed on real nodes that after a partial backup, one dead node and a rolling restart left no node ready, because refusals were only in memory.
+A node now stores the block whose successor all have refused, and forgets the refusal of a peer that disconnects. A new or wiped node still needs every node: without that rule, a holder
+that crashes during the transfer could be removed.
+
+**Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
+`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failure `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`.

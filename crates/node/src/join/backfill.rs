@@ -41,7 +41,7 @@ struct PartFetch<'writer> {
     writer: &'writer mut HistoryWriter,
     fetcher: HistoryFetcher,
     progressed_at: Instant,
-    /// The peers whose last answer since `progressed_at` is that they lack the next block.
+    /// The connected peers whose last answer since `progressed_at` is that they lack the next block.
     refusing_ids: BTreeSet<NodeId>,
     /// When a peer last sent data of the next block.
     served_at: Option<Instant>,
@@ -139,7 +139,7 @@ impl Backfill {
             last_block,
             size: fetch.writer.get_size(),
             last_lost_block: self.losses.skip_lost_blocks(last_block),
-            has_lost_block: self.losses.contains_block(last_block),
+            has_lost_block: self.losses.may_have_successor(last_block),
             refusals,
             stall_duration: fetch.progressed_at.elapsed(),
             inserted_part_count,
@@ -154,6 +154,12 @@ impl Backfill {
             return;
         }
         writer.accept_gap();
+        if gap.has_lost_block
+            && gap.is_refused()
+            && let Err(error) = self.losses.insert_backup_end(gap.last_block)
+        {
+            tracing::warn!(%error, "cannot store the last block that a backup has supplied");
+        }
         if gap.is_refused() && !writer.set_gap_refused(true) {
             let positions = writer.get_size()..target.size;
             tracing::warn!(?positions, "the copy counts as complete without lost blocks");
@@ -173,6 +179,7 @@ impl Backfill {
                 fetch.progressed_at = Instant::now();
             }
             let (now, peers) = (client.clock.read_time(), client.peers.list_connected());
+            fetch.refusing_ids.retain(|node_id| peers.contains(node_id));
             for (peer, request) in fetch.fetcher.poll_requests(now, &peers, bytes_per_second) {
                 client.send_request(peer, request);
             }

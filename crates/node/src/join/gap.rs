@@ -30,7 +30,8 @@ pub struct Gap {
     pub size: u64,
     /// The blocks after `last_block` up to this one are in signed losses.
     pub last_lost_block: (Epoch, Height),
-    /// `last_block` is in a signed loss itself, so some node has had a copy of lost blocks.
+    /// `last_block` is in a signed loss itself, so some node has had a copy of lost blocks, and not
+    /// every node has refused its successor yet.
     pub has_lost_block: bool,
     pub refusals: Refusals,
     /// Since the part's last commit, or the start of its transfer.

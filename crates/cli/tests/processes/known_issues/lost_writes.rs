@@ -1,4 +1,4 @@
-//! A known issue of a recovery from a log whose last durable writes are lost.
+//! Known issues of a recovery from logs that have lost durable writes.
 
 use std::fs;
 
@@ -7,6 +7,7 @@ use nuvale_types::NodeId;
 
 use super::expect_failure;
 use crate::reconfiguration::disaster::format_export;
+use crate::reconfiguration::lost_history::restore_partial_backup;
 use crate::support::TestCluster;
 
 /// The crash precedes the update of `log.end`. The other survivor was down, so no report has the lost vote.
@@ -42,6 +43,26 @@ async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() 
         let outcome = cluster.invoke_as_operator(&plan).run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
         outcome.exit_code == Some(1)
+    })
+    .await;
+}
+
+/// The node that is down could have the rest of the lost blocks, and the wipe has erased its refusal.
+#[tokio::test]
+async fn a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down() {
+    expect_failure(async {
+        let (mut cluster, node_id) = (restore_partial_backup().await, NodeId(0));
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        // After a wipe, the node would have the same blocks without this file.
+        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+        fs::remove_file(data_directory.join("recovery.backup-ends.json")).unwrap();
+        cluster.start_node(node_id).unwrap();
+        cluster.append_lines(0, "needs the vote of node 0").await;
+        let status = cluster.invoke_as_operator("status --verify --node 0 --timeout 10s");
+        let stderr = status.run().await.stderr;
+        let is_verified = stderr.contains("has verified its copy");
+        assert!(is_verified || stderr.contains("not yet fetched the whole history"), "{stderr}");
+        is_verified
     })
     .await;
 }

@@ -147,6 +147,39 @@ async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
     status.expect_error(1, "node 0 lacks lost entries that another node has").await;
 }
 
+/// Returns once all nodes have copied a backup that has only the first lost blocks. Node 5 is then killed.
+pub async fn restore_partial_backup() -> TestCluster {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(2));
+    cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
+    let read = "read --node 2 --count 0 --min-size 300 --timeout 60s";
+    cluster.invoke_as_auditor(read).read_json().await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let backup = cluster.back_up_state(node_id, &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    let mut cluster = lose_history(cluster).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.roll_back_state(&backup).unwrap();
+    restore_lost_log(&mut cluster).await;
+    for node_id in [0, 1].map(NodeId) {
+        wait_until("the node lacks only the entries after the backup", async || {
+            let lost_count = cluster.read_metric(node_id, "nuvale_history_lost_entries").await;
+            lost_count == LOST_ENTRY_COUNT as f64
+        })
+        .await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.kill_nodes(&[NodeId(5)]).unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down() {
+    let mut cluster = restore_partial_backup().await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    wait_for_complete_copies(&cluster, &[0, 1, 4]).await;
+}
+
 async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
     wait_until("the nodes lack only lost blocks", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
