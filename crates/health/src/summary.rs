@@ -191,6 +191,10 @@ pub fn amend_summary(summary: &str, unreachable_ids: &[NodeId]) -> String {
     }
 }
 
+pub fn is_no_action_summary(summary: &str) -> bool {
+    summary.ends_with(&describe_action(&[]))
+}
+
 fn describe_action(runbooks: &[&str]) -> String {
     match runbooks {
         [] => "No action is needed.".to_owned(),

@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{anyhow, ensure};
 use futures::future::join_all;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
-use nuvale_health::amend_summary;
+use nuvale_health::{amend_summary, is_no_action_summary};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
@@ -127,7 +127,9 @@ async fn verify_copies(client: &Client, reports: &[NodeReport]) -> Vec<NodeId> {
 fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummary {
     let nodes: Vec<_> = reports.iter().map(summarize_node).collect();
     let newest = find_confirmed_status(reports, max_faulty);
-    let median = find_median_status(reports);
+    let statuses = sort_statuses(reports);
+    let median_index = statuses.len().saturating_sub(1) / 2;
+    let median = statuses.get(median_index);
     let unreachable = reports.iter().filter(|report| report.status.is_err());
     let unreachable_ids = Vec::from_iter(unreachable.map(|report| report.node_id));
     ClusterSummary {
@@ -138,7 +140,8 @@ fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummar
             nodes.iter().filter_map(|node| node.committed_size).collect(),
             max_faulty,
         ),
-        summary: median.map(|status| amend_summary(&status.summary, &unreachable_ids)),
+        summary: select_summary(&statuses, median_index, max_faulty)
+            .map(|summary| amend_summary(summary, &unreachable_ids)),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         complete_node_count: median.and_then(|status| status.complete_node_count),
         complete_copy_count: median.and_then(|status| status.complete_copy_count),
@@ -167,8 +170,8 @@ fn find_confirmed_status(reports: &[NodeReport], max_faulty: usize) -> Option<&N
     in_view.clone().max_by_key(count_agreeing)
 }
 
-/// Orders the nodes by how well they find the cluster, so that no minority decides the summary.
-fn find_median_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
+/// Orders the nodes by how well they find the cluster, so that no minority decides the median's counts.
+fn sort_statuses(reports: &[NodeReport]) -> Vec<&NodeStatus> {
     let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
     let mut statuses: Vec<_> =
         statuses.filter(|status| status.tolerated_failure_count.is_some()).collect();
@@ -181,7 +184,24 @@ fn find_median_status(reports: &[NodeReport]) -> Option<&NodeStatus> {
             status.cause.is_none(),
         )
     });
-    statuses.get(statuses.len().saturating_sub(1) / 2).copied()
+    statuses
+}
+
+/// A faulty node can be the median and send any text, so this prefers a summary that more than
+/// `max_faulty` nodes send, and then one that needs action. It searches downwards from `median_index` first.
+fn select_summary<'a>(
+    statuses: &[&'a NodeStatus],
+    median_index: usize,
+    max_faulty: usize,
+) -> Option<&'a str> {
+    let summaries = Vec::from_iter(statuses.iter().map(|status| status.summary.as_str()));
+    let (lower, higher) = summaries.split_at_checked(median_index + 1)?;
+    let needs_action = |summary: &&&str| !is_no_action_summary(summary);
+    let is_confirmed =
+        |summary: &&&str| summaries.iter().filter(|other| other == summary).count() > max_faulty;
+    let mut candidates = lower.iter().rev().chain(higher.iter().filter(needs_action));
+    let confirmed = candidates.clone().find(is_confirmed);
+    confirmed.or_else(|| candidates.find(needs_action)).or(lower.last()).copied()
 }
 
 fn summarize_node(report: &NodeReport) -> NodeSummary {
@@ -279,6 +299,33 @@ mod tests {
                 Ok(NodeStatus { epoch, view, leader_id, committed_size: 99, ..Default::default() });
             let text = summarize_cluster(&reports, 1).to_string();
             assert!(text.starts_with("leader 0, view 1, epoch 0, 5 entries"), "{text}");
+        }
+    }
+
+    #[test]
+    fn one_faulty_node_does_not_decide_the_last_line() {
+        let expected = "Appends can commit. Runbook: Disk lost (docs/runbooks.md).";
+        let false_summaries = ["No action is needed.", "No action is needed", "Erase node 0."];
+        for (faulty_index, false_summary) in (0..4).flat_map(|i| false_summaries.map(|s| (i, s))) {
+            let mut reports = build_reports();
+            for (index, report) in reports.iter_mut().enumerate() {
+                let summary = if index == faulty_index { false_summary } else { expected };
+                report.status.as_mut().unwrap().summary = summary.to_owned();
+            }
+            let summary = summarize_cluster(&reports, 1).summary.unwrap();
+            assert_eq!(summary, expected, "faulty_index is {faulty_index}");
+        }
+    }
+
+    #[test]
+    fn one_faulty_node_does_not_hide_runbooks_on_which_the_others_differ() {
+        for faulty_index in 0..4 {
+            let mut reports = build_reports();
+            for index in (0..4).filter(|index| *index != faulty_index) {
+                reports[index].status.as_mut().unwrap().summary = format!("Runbook: {index}.");
+            }
+            let summary = summarize_cluster(&reports, 1).summary.unwrap();
+            assert!(summary.starts_with("Runbook"), "faulty_index is {faulty_index}: {summary}");
         }
     }
 
