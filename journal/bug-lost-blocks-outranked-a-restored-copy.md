@@ -27,4 +27,5 @@ A node now stores the block whose successor all have refused, and forgets the re
 that crashes during the transfer could be removed.
 
 **Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
-`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failure `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`.
+`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failures `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`
+and `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`.

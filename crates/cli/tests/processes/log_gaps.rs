@@ -9,10 +9,10 @@ use serde_json::Value;
 use crate::support::{TestCluster, wait_until};
 
 const DAMAGED_PAYLOAD: &str = "in the damaged block";
-const SET_ASIDE_MESSAGE: &str = "moving the rest of the log";
+pub const SET_ASIDE_MESSAGE: &str = "moving the rest of the log";
 
 /// Returns a stopped cluster, in which `node_ids` have one damaged block and no index, and the receipts.
-async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
+pub async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
     let mut cluster = TestCluster::start(4).await;
     let mut receipts = cluster.append_lines(0, DAMAGED_PAYLOAD).await;
     for _ in 0..3 {
@@ -32,7 +32,7 @@ async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>
     (cluster, receipts)
 }
 
-fn has_logged(cluster: &TestCluster, node_id: NodeId, text: &str) -> bool {
+pub fn has_logged(cluster: &TestCluster, node_id: NodeId, text: &str) -> bool {
     fs::read_to_string(cluster.get_log_file(node_id)).unwrap().contains(text)
 }
 

@@ -11,7 +11,7 @@ use crate::archive::known_issues::expect_failure;
 use crate::harness::*;
 
 /// Two directories with one log ID and all of `history`, and a snapshot at the end of each.
-fn write_continuations(history: &History) -> [TempDir; 2] {
+pub fn write_continuations(history: &History) -> [TempDir; 2] {
     let backup = tempdir().unwrap();
     TestNode::open(backup.path(), build_options()).commit(&history.commits[..5]);
     [60_000, 50_000].map(|segment_bytes| {

@@ -80,3 +80,39 @@ fn known_issue_a_replay_keeps_the_blocks_after_the_damaged_end_of_an_epoch() {
         node.storage.ledger.has_log_gaps()
     });
 }
+
+/// Of the large blocks, only the first is written. The log is then as if truncation had removed them all.
+#[test]
+fn known_issue_a_replay_keeps_the_blocks_after_more_than_512_mib_of_damage() {
+    expect_failure(|| {
+        const LARGE_BLOCK_COUNT: usize = 540;
+        let (directory, mut history) = (tempdir().unwrap(), History::with_blocks(4));
+        let payloads = vec![vec![7; 32 << 10]; 31];
+        (0..LARGE_BLOCK_COUNT).for_each(|_| history.add_entries(build_stream(2, 7), &payloads));
+        history.add_blocks(100);
+        let mut node = TestNode::open(directory.path(), build_options());
+        let mut records = Vec::from_iter(history.commits[..5].iter().flat_map(build_records));
+        // The certificate of the first large block would start the next segment.
+        records.pop();
+        records.extend(history.commits[4 + LARGE_BLOCK_COUNT..].iter().flat_map(build_records));
+        records.into_iter().for_each(|record| node.append(vec![record]).unwrap());
+        drop(node);
+        let records = read_records(directory.path());
+        let offset = records.iter().find(|it| it.extent.length > 1 << 19).unwrap().extent.offset;
+        let damaged_path = get_segment_path(directory.path(), offset.segment);
+        let file = fs::File::options().write(true).open(damaged_path).unwrap();
+        file.set_len(offset.byte.into()).unwrap();
+        fs::remove_dir_all(directory.path().join("index")).unwrap();
+
+        let node = open_node(directory.path());
+        let ledger = &node.storage.ledger;
+        assert!(ledger.list_damaged_blocks(None, usize::MAX).len() >= LARGE_BLOCK_COUNT);
+        while let [(epoch, height)] = ledger.list_damaged_blocks(None, 1)[..] {
+            assert!(ledger.repair_block(history.get_block(epoch, height)).unwrap());
+        }
+        ledger.close_log_gaps().unwrap();
+        drop(node);
+        let node = open_node(directory.path());
+        node.get_size() == history.leaves.len() as u64
+    });
+}

@@ -7,7 +7,7 @@ use nuvale_types::NodeId;
 
 use super::expect_failure;
 use crate::reconfiguration::disaster::format_export;
-use crate::reconfiguration::lost_history::restore_partial_backup;
+use crate::reconfiguration::lost_history::{restore_later_lost_blocks, restore_partial_backup};
 use crate::support::TestCluster;
 
 /// The crash precedes the update of `log.end`. The other survivor was down, so no report has the lost vote.
@@ -63,6 +63,24 @@ async fn a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_
         let is_verified = stderr.contains("has verified its copy");
         assert!(is_verified || stderr.contains("not yet fetched the whole history"), "{stderr}");
         is_verified
+    })
+    .await;
+}
+
+/// Only the status of node 4 would show that the other copies lack entries that it has.
+#[tokio::test]
+async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
+    expect_failure(async {
+        let mut cluster = restore_later_lost_blocks().await;
+        cluster.prepare_change("--replace 4=6").await;
+        cluster.stop_nodes(&[NodeId(4)]).await.unwrap();
+        let read = cluster.invoke_as_auditor("read --from 1000 --count 1 --timeout 2s");
+        let read_exit_code = read.run().await.exit_code;
+        assert!(matches!(read_exit_code, Some(0 | 3)), "{read_exit_code:?}");
+        let submit = cluster.invoke_as_operator("configuration submit --timeout 30s change.json");
+        let outcome = submit.run().await;
+        assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
+        read_exit_code == Some(0) || outcome.exit_code == Some(1)
     })
     .await;
 }

@@ -122,9 +122,9 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
     cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
 }
 
-/// The restored log lacks the first lost block too, so no other node notices its later ones.
-#[tokio::test]
-async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
+/// The log that node 4 gets lacks the first lost block too, so no other node notices its later ones.
+/// Node 6 is a standby.
+pub async fn restore_later_lost_blocks() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
     cluster.kill_nodes(&[NodeId(2)]).unwrap();
@@ -139,7 +139,12 @@ async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     let read = "read --from 1000 --count 1 --node 4 --timeout 60s";
     cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
+    cluster
+}
 
+#[tokio::test]
+async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
+    let cluster = restore_later_lost_blocks().await;
     cluster.prepare_change("--replace 4=6").await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 15s change.json");
     submit.expect_error(1, "node 0 lacks lost entries that another node has").await;
