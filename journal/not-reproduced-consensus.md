@@ -25,3 +25,7 @@ do not show that the failures there have ended.
 | 100 nodes refuse appends after a pause of 3 s | `peak.toml` on `measured` at half the rate | The longest append took 4.4 s. p99 was 1.6 s and falling when the load ended 6 s later |
 | p99 stays at 5 s after two of 100 nodes equivocate | The same | p99 reached 2.9 s, and was 0.3 s after 8 s and four leader changes |
 | Ten paused leaders of 31 stop commits for 2.8 s | `lan` at 3,000 appends/s | The longest stall was 0.7 s, and the longest append took 1.8 s |
+
+The first failure does appear at higher rates on `measured`. Of nine simulated runs at 60 to 100% of the rate, with seeds 0 to 2, the two with seed 1 at 85 and 100% failed 1,226 and 1,334 appends.
+That seed's machines are near their capacity at 85%: without the fault no append fails, but the longest takes 3.6 s. The expected failure is
+`known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds`. No fix was tried.

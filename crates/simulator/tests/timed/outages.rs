@@ -7,6 +7,8 @@ use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation, SimulationReport};
 use rayon::prelude::*;
 
+use crate::known_issues::report_outcome;
+
 const CONNECTION_COUNT: u64 = 700;
 /// Three seconds of the retry budget, and for each client a first connection for reads and two retries.
 const MAX_OPEN_COUNT: u64 = 3 * 7 * 100 + 3 * CONNECTION_COUNT;
@@ -57,4 +59,18 @@ fn outages_meet_the_limits_with_other_seeds() {
     cases
         .into_par_iter()
         .for_each(|((action, nodes), seed)| drop(check_outage(action, nodes, seed)));
+}
+
+/// At 127,500 appends a second on 4,000 connections. Without the fault, no append fails.
+#[test]
+fn known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
+    let workload = Workload::load(&directory.join("uniform.toml"), 0.85).unwrap();
+    let faults = FaultSchedule::load(&directory.join("faults/all-killed.toml")).unwrap();
+    let simulation = Simulation { faults, seed: 1, ..Simulation::new(profile, workload, 7) };
+    let report = simulation.run().unwrap();
+    println!("{report}");
+    assert!(report.clients.seconds[2].latency.p99_ms < 1000.0, "{report}");
+    report_outcome(report.clients.total.failed_count == 0);
 }
