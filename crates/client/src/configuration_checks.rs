@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::join_all;
 use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_block_times, check_clocks,
     check_promotions, check_readiness, find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, NodeId, generate_random_bytes};
+use tokio::task::JoinSet;
 
-use crate::{Client, Error, NodeState};
+use crate::{ChallengeAnswer, Client, Error, NodeState};
 
 /// A standby node has caught up if it holds what the voting nodes held this long ago.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A node whose answer to a challenge changes more often does not count.
+const MAX_ANSWER_CHANGES: usize = 2;
 
 type NodeVersions = BTreeMap<NodeId, String>;
 
@@ -95,39 +98,128 @@ async fn fetch_statuses(
     statuses.collect()
 }
 
-/// Stops at the first answers that suffice.
 async fn run_challenge(
     client: &Client,
-    mut challenge: HistoryChallenge,
+    challenge: HistoryChallenge,
     size: u64,
 ) -> Result<(), Error> {
     let nonce = Digest(generate_random_bytes());
-    let send_request =
-        async |node_id| (node_id, client.challenge_verified_copy(node_id, nonce, size, true).await);
-    let (mut node_ids, mut failures) = (challenge.remaining_ids().to_vec(), String::new());
     let reports = client.get_status().await;
-    for report in &reports {
-        if let Some(cause) = report.describe_avoidable_loss(&reports) {
-            node_ids.retain(|node_id| *node_id != report.node_id);
-            failures += &format!("\n  {cause}");
-        }
-    }
-    let mut requests: FuturesUnordered<_> = node_ids.into_iter().map(send_request).collect();
-    while challenge.check_copies().is_err()
-        && let Some((node_id, result)) = requests.next().await
-    {
-        match result {
-            Ok(answer) => {
-                challenge.record_answer(node_id, answer.digest, answer.archive_id);
-                challenge.record_instance_id(node_id, answer.archive_instance_id);
+    let verify_copy = |node_id| {
+        let report = reports.iter().find(|report| report.node_id == node_id);
+        let (client, cause) =
+            (client.clone(), report.and_then(|it| it.describe_avoidable_loss(&reports)));
+        async move {
+            match cause {
+                Some(cause) => Err(cause),
+                None => (client.challenge_verified_copy(node_id, nonce, size, true).await)
+                    .map_err(|error| error.to_string()),
             }
-            Err(error) => failures += &format!("\n  {error}"),
+        }
+    };
+    collect_answers(challenge, verify_copy, |id| client.challenge_history(id, nonce, size)).await
+}
+
+/// Stops at the first answers of `verify_copy` that suffice, and that `recheck_copy` repeats. They may be
+/// hours apart, and only an unchanged repetition shows that they all held at one time.
+async fn collect_answers<Verification, Recheck>(
+    mut challenge: HistoryChallenge,
+    verify_copy: impl Fn(NodeId) -> Verification,
+    recheck_copy: impl Fn(NodeId) -> Recheck,
+) -> Result<(), Error>
+where
+    Verification: Future<Output = Result<ChallengeAnswer, String>> + Send + 'static,
+    Recheck: Future<Output = Result<ChallengeAnswer, Error>>,
+{
+    // A node cancels a pass that is not polled, so these tasks also run during a recheck.
+    let mut requests = JoinSet::from_iter(
+        (challenge.remaining_ids().iter()).map(|&id| verify_copy(id).map(move |it| (id, it))),
+    );
+    let (mut answers, mut failures) = (BTreeMap::new(), String::new());
+    let mut change_counts = BTreeMap::<NodeId, usize>::new();
+    loop {
+        let results = match challenge.check_copies() {
+            Ok(()) => {
+                let recheck = |&id| {
+                    recheck_copy(id).map(move |it| (id, it.map_err(|error| error.to_string())))
+                };
+                let mut results = join_all(answers.keys().map(recheck)).await;
+                results.retain(|(id, result)| result.as_ref().ok() != answers.get(id));
+                if results.is_empty() {
+                    return Ok(());
+                }
+                results
+            }
+            Err(error) => match requests.join_next().await {
+                Some(result) => vec![result.map_err(|_| Error::Shutdown)?],
+                None => {
+                    return Err(build_refusal(format!(
+                        "{error}. Wait until `nuvale status` shows no missing history, or lower \
+                         min_history_copies{failures}"
+                    )));
+                }
+            },
+        };
+        for (node_id, result) in results {
+            let change_count = change_counts.entry(node_id).or_default();
+            *change_count += usize::from(answers.remove(&node_id).is_some());
+            challenge.remove_answer(node_id);
+            match result {
+                Ok(_) if *change_count > MAX_ANSWER_CHANGES => {
+                    failures +=
+                        &format!("\n  node {node_id} changed its answer {change_count} times");
+                }
+                Ok(answer) => {
+                    challenge.record_answer(node_id, answer.digest, answer.archive_id);
+                    challenge.record_instance_id(node_id, answer.archive_instance_id);
+                    answers.insert(node_id, answer);
+                }
+                Err(error) => failures += &format!("\n  {error}"),
+            }
         }
     }
-    challenge.check_copies().map_err(|error| {
-        build_refusal(format!(
-            "{error}. Wait until `nuvale status` shows no missing history, or lower \
-             min_history_copies{failures}"
-        ))
-    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use nuvale_types::fixtures::build_configuration;
+
+    use super::*;
+
+    fn build_answer(archive_byte: u8) -> Result<ChallengeAnswer, Error> {
+        let archive_id = Some(Digest([archive_byte; 32]));
+        Ok(ChallengeAnswer { digest: Digest::ZERO, archive_id, archive_instance_id: None })
+    }
+
+    /// Nodes 0 to 3 remain, and each first reports an archive of its own.
+    async fn is_removal_accepted(
+        copy_count: usize,
+        recheck_copy: impl Fn(u8) -> Result<ChallengeAnswer, Error>,
+    ) -> bool {
+        let (current, next) = (build_configuration(5, 1), build_configuration(4, 1));
+        let challenge = HistoryChallenge::new(&current, &next, Some(copy_count)).unwrap();
+        let verify_copy = |id: NodeId| ready(Ok(build_answer(id.0 as u8).unwrap()));
+        collect_answers(challenge, verify_copy, |id| ready(recheck_copy(id.0 as u8))).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_removal_counts_only_answers_that_hold_at_one_time() {
+        assert!(is_removal_accepted(4, build_answer).await);
+        assert!(is_removal_accepted(4, |id| build_answer(id + 10)).await);
+        assert!(!is_removal_accepted(2, |_| build_answer(9)).await);
+
+        let fail_node = |id| if id == 0 { Err(Error::Shutdown) } else { build_answer(id) };
+        let call_count = Cell::new(10);
+        let change_answer = |id| {
+            call_count.set(call_count.get() + 1);
+            build_answer(if id == 0 { call_count.get() } else { id })
+        };
+        for copy_count in [3, 4] {
+            assert_eq!(is_removal_accepted(copy_count, fail_node).await, copy_count == 3);
+            assert_eq!(is_removal_accepted(copy_count, change_answer).await, copy_count == 3);
+        }
+    }
 }

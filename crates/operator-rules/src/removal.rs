@@ -70,6 +70,10 @@ impl HistoryChallenge {
         self.instance_ids.insert(node_id, instance_id);
     }
 
+    pub fn remove_answer(&mut self, node_id: NodeId) {
+        self.answers.remove(&node_id);
+    }
+
     /// Succeeds once enough distinct storages have given one answer.
     pub fn check_copies(&self) -> Result<(), TooFewCopiesError> {
         let mut storages = BTreeMap::<_, Vec<_>>::new();
