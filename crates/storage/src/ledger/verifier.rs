@@ -1,4 +1,4 @@
-//! J5: reads every segment of both tiers on request, before an operator relies on this copy.
+//! J5: reads every segment and archived table on request, before an operator relies on this copy.
 //!
 //! A pass reports damage like the scrubber. So once it has ended, a ledger without known damage is complete.
 
@@ -98,7 +98,8 @@ impl CopyVerifier {
     }
 }
 
-/// Returns the number of bytes read. It skips the index, which the segments determine.
+/// Returns the number of bytes read. It skips the local tables, which a failed read rebuilds from the
+/// segments. An archived one that is denied or hangs is never rebuilt.
 fn run_pass(
     ledger: &Ledger,
     state: &Mutex<PassState>,
@@ -117,7 +118,9 @@ fn run_pass(
     let wait_for_log = || ledger.log.wait_until_durable(committed_end);
     (0..RETRY_COUNT).fold(wait_for_log(), |result, _| result.or_else(|_| wait_for_log()))?;
     for store in ledger.iter_stores() {
-        for file in (0..=store.get_checkable_end().segment).map(FileId::Segment) {
+        let archived_files = store.tiers().get_archived_files();
+        let tables = archived_files.iter_files().filter(|it| matches!(it, FileId::Table { .. }));
+        for file in (0..=store.get_checkable_end().segment).map(FileId::Segment).chain(tables) {
             let mut result = store.verify_file(file, stop, &mut record_read);
             for _ in 0..RETRY_COUNT {
                 if let Err(Interruption::Failed(_)) = result {
@@ -132,14 +135,14 @@ fn run_pass(
 }
 
 impl Ledger {
-    /// Reads `file` in each tier that should have it.
+    /// Reads a segment in each tier that should have it, and a table file in the archive.
     fn verify_file(
         &self,
         file: FileId,
         stop: &StopSignal,
         record_read: &mut impl FnMut(usize) -> Result<(), Interruption>,
     ) -> Result<(), Interruption> {
-        if !self.tiers().is_evicted(file) {
+        if file.as_segment().is_some() && !self.tiers().is_evicted(file) {
             self.check_file(file, &mut |bytes| record_read(bytes.len()))?;
         }
         if let Some(archive) = self.tiers().find_archive(file) {
