@@ -28,17 +28,20 @@ const PART_BYTES: usize = 16 * CHUNK_BYTES;
 const MAX_SKIPPED_PARTS: usize = 8;
 /// After this, a round checks no further listed object. Each one that hangs delays uploads by three timeouts.
 const MAX_CHECK_DURATION: Duration = Duration::from_secs(10);
+/// A check that times out pauses the checks of a busy archiver for this many times its duration.
+const CHECK_PAUSE_FACTOR: u32 = 10;
 
 /// Archived files whose local copies are empty or damaged, with their damaged blocks.
 type IncompleteFiles = BTreeMap<FileId, Vec<(Epoch, Height)>>;
 
 impl Archiver {
     /// Advances the restoration of some files. Returns whether one is complete. `archived` has the
-    /// local files that are in the archive, with their lengths.
+    /// local files that are in the archive, with their lengths. With `has_moved_files`, more may be due.
     pub(super) fn restore_files(
         &mut self,
         evictor: &mut Evictor,
         archived: &[(FileId, u64)],
+        has_moved_files: bool,
     ) -> Result<bool, Interruption> {
         let mut incomplete = self.list_incomplete_files(archived);
         let mut files: Vec<_> = self.archive.damaged_files.lock().keys().copied().collect();
@@ -49,7 +52,8 @@ impl Archiver {
         let (mut result, start) = (Ok(false), Instant::now());
         for file in files {
             if !incomplete.contains_key(&file) {
-                if start.elapsed() > MAX_CHECK_DURATION {
+                let is_paused = has_moved_files && Instant::now() < self.check_pause_end;
+                if is_paused || start.elapsed() > MAX_CHECK_DURATION {
                     continue;
                 }
                 self.last_checked_file = Some(file);
@@ -125,6 +129,7 @@ impl Archiver {
         incomplete: &mut IncompleteFiles,
     ) -> Result<bool, Interruption> {
         let is_local = self.ledger.tiers().find_local_bytes(file)?.is_some();
+        let start = Instant::now();
         // The fault may have been in one response, or the operator has restored the object.
         let Some(fault) = evictor.find_fault(file)? else {
             let is_intact = || matches!(self.ledger.check_file(file, &mut |_| Ok(())), Ok(true));
@@ -134,6 +139,9 @@ impl Archiver {
             }
             return Ok(true);
         };
+        if fault == ArchiveFault::Slow {
+            self.check_pause_end = Instant::now() + CHECK_PAUSE_FACTOR * start.elapsed();
+        }
         if !is_local {
             if !fault.is_damage() && fault != ArchiveFault::Unavailable {
                 // The object is likely intact, as in a storage class that needs a restore step, so it
