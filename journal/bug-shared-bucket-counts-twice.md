@@ -7,6 +7,7 @@
 **Cause.** One node reported the new object while another still reported the old one, which looks like separate servers. Only [directories](bug-separated-directories-count-once.md) were protected.
 
 **Fix.** Buckets follow the same rule. A node reports the object only once it is 3 minutes old, and in health only for a minute after reading it.
+The same run then showed no second copy, with an object that was 3 minutes old before the first deletion.
 
 **Rejected.** Writing the old value again: the runbook deletes a copied object to get a new one.
 

@@ -1,6 +1,7 @@
 # A member with a reused ID could not list a stream that it had continued
 
 **Found by** the developers, from reading. Reproduced on real processes. A hand-made recovery proof and submission stood in for a ledger of release 0.1.0, which let the new member continue the former one's stream.
+An independent model tester showed it with the real 0.1.0, and that script passes with the fix.
 
 **Symptom.** `list` was refused, with and without `--stream` or `--since`, and so was `read --node`. `export` and `append` worked.
 
