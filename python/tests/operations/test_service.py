@@ -142,6 +142,7 @@ def test_installation_includes_the_files_of_a_recovery_plan(stopped_cluster, tmp
         pytest.skip("only root can give files to other users")
     expected = {
         "cluster.recovery-0.snapshot.json": (0, 0o644),
+        "cluster.recovery-0.loss.json": (0, 0o644),
         "cluster.recovery-0.blocks": (NODE_USER_ID, 0o600),
     }
     for name in expected:
