@@ -47,12 +47,16 @@ impl Archive {
                 self.get_object_names(file, files.find_branch(file).unwrap_or(Branch::ROOT));
             self.bucket.read_range(&name, 0..1).await.map(drop)
         };
-        match read_first_byte(0).await {
+        let result = match read_first_byte(0).await {
             Err(error) if error.fault != ArchiveFault::Slow => {
                 read_first_byte(files.get_segment_end().saturating_sub(1)).await
             }
             result => result,
+        };
+        if result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Missing) {
+            self.check_prefix_exists().await?;
         }
+        result
     }
 
     pub(super) async fn read_marker(&self) -> Result<(), ArchiveError> {

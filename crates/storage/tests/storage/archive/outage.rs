@@ -113,6 +113,18 @@ fn a_node_without_archiving_reports_an_outage_also_after_a_restart() {
     wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
 }
 
+/// `NuvaleArchiveDamaged` fires for that fault.
+#[test]
+fn a_node_without_archiving_counts_no_missing_object_in_an_unmounted_archive() {
+    let tiers = Tiers::with_history();
+    let path = tiers.get_archive_path();
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    fs::create_dir(&path).unwrap();
+    let node = tiers.open(build_options());
+    wait_until("the outage is noticed", || get_status(&node).is_failing);
+    assert_eq!(get_status(&node).get_error_total(ArchiveFault::Missing), 0);
+}
+
 #[test]
 fn a_node_without_archiving_reports_an_archive_that_it_can_list_but_not_read() {
     let tiers = Tiers::with_history();
