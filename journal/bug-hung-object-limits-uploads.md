@@ -6,10 +6,10 @@
 
 **Cause.** The object stayed listed, and each round of the archiver read it again, for three timeouts. A round uploads at most 8 segments.
 
-**Fix.** After a check that times out, rounds that have uploaded or evicted a file start no check for ten times its duration. So a backlog is uploaded at the full rate.
+**Fix.** After a check has timed out, another thread probes the object, and the archiver skips it until a probe gets a response.
 
-**Rejected.** Pausing an idle archiver too would keep the node incomplete for minutes after the object returns.
+**Failed attempt.** Skipping the check only while there is a backlog removed the limit on the rate. But each round that had caught up paused for 30 s again, and the tester's script still failed, with 24 MB.
 
-**Cost.** A check still pauses uploads for three timeouts, whenever the archiver has caught up. Under a lasting backlog, another object's restoration starts up to 5 minutes later, with the default timeout.
+**Cost.** Each such object still pauses uploads once. One thread probes them in turn, at most one per round.
 
-**Test.** `an_object_that_hangs_does_not_delay_each_round_of_uploads`, with a simulated store.
+**Test.** `an_object_that_hangs_does_not_delay_each_round_of_the_archiver`, with a simulated store.

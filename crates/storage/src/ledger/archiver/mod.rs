@@ -6,6 +6,7 @@
 mod evict;
 mod part;
 mod restore;
+mod slow_objects;
 mod unlinked;
 mod verify;
 
@@ -68,8 +69,7 @@ pub(super) struct Archiver {
     pending_snapshot: Option<(FileId, Snapshot)>,
     /// The restoration continues after this file, so that none holds up the others.
     last_checked_file: Option<FileId>,
-    /// After a check that has timed out, a round that has moved a file starts no other until then.
-    check_pause_end: Instant,
+    slow_objects: slow_objects::SlowObjects,
     /// The start of the pause before the next round, and the replay segment whose change ends it early.
     pause: Option<(Instant, Option<u32>)>,
 }
@@ -185,7 +185,7 @@ impl Archiver {
             next_bounds,
             pending_snapshot: None,
             last_checked_file: None,
-            check_pause_end: Instant::now(),
+            slow_objects: Default::default(),
             pause: None,
         };
         // This replaces a damaged copy of the manifest.
@@ -267,8 +267,7 @@ impl Archiver {
         // A restoration is urgent.
         self.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
         evictor.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
-        let has_moved_files = matches!(has_uploaded, Ok(true)) || matches!(has_evicted, Ok(true));
-        let has_restored = self.restore_files(evictor, &archived, has_moved_files);
+        let has_restored = self.restore_files(evictor, &archived);
         snapshot_result.and(Ok(has_uploaded? | has_evicted? | has_restored?))
     }
 

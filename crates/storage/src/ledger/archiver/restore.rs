@@ -26,34 +26,31 @@ const MAX_CONCURRENT_RESTORES: usize = 4;
 /// A download skips this much after an altered chunk, and ends after `MAX_SKIPPED_PARTS`.
 const PART_BYTES: usize = 16 * CHUNK_BYTES;
 const MAX_SKIPPED_PARTS: usize = 8;
-/// After this, a round checks no further listed object. Each one that hangs delays uploads by three timeouts.
+/// After this, a round checks no further listed object. One that hangs delays uploads once, by three timeouts.
 const MAX_CHECK_DURATION: Duration = Duration::from_secs(10);
-/// A check that times out pauses the checks of a busy archiver for this many times its duration.
-const CHECK_PAUSE_FACTOR: u32 = 10;
 
 /// Archived files whose local copies are empty or damaged, with their damaged blocks.
 type IncompleteFiles = BTreeMap<FileId, Vec<(Epoch, Height)>>;
 
 impl Archiver {
     /// Advances the restoration of some files. Returns whether one is complete. `archived` has the
-    /// local files that are in the archive, with their lengths. With `has_moved_files`, more may be due.
+    /// local files that are in the archive, with their lengths.
     pub(super) fn restore_files(
         &mut self,
         evictor: &mut Evictor,
         archived: &[(FileId, u64)],
-        has_moved_files: bool,
     ) -> Result<bool, Interruption> {
         let mut incomplete = self.list_incomplete_files(archived);
         let mut files: Vec<_> = self.archive.damaged_files.lock().keys().copied().collect();
-        files.retain(|file| !incomplete.contains_key(file));
+        self.slow_objects.advance_probe(&self.archive);
+        files.retain(|it| !incomplete.contains_key(it) && !self.slow_objects.contains_file(*it));
         files.sort_by_key(|file| Some(*file) <= self.last_checked_file);
         files.truncate(MAX_FILES_PER_ROUND);
         files.extend(incomplete.keys());
         let (mut result, start) = (Ok(false), Instant::now());
         for file in files {
             if !incomplete.contains_key(&file) {
-                let is_paused = has_moved_files && Instant::now() < self.check_pause_end;
-                if is_paused || start.elapsed() > MAX_CHECK_DURATION {
+                if start.elapsed() > MAX_CHECK_DURATION {
                     continue;
                 }
                 self.last_checked_file = Some(file);
@@ -129,7 +126,6 @@ impl Archiver {
         incomplete: &mut IncompleteFiles,
     ) -> Result<bool, Interruption> {
         let is_local = self.ledger.tiers().find_local_bytes(file)?.is_some();
-        let start = Instant::now();
         // The fault may have been in one response, or the operator has restored the object.
         let Some(fault) = evictor.find_fault(file)? else {
             let is_intact = || matches!(self.ledger.check_file(file, &mut |_| Ok(())), Ok(true));
@@ -139,13 +135,11 @@ impl Archiver {
             }
             return Ok(true);
         };
-        if fault == ArchiveFault::Slow {
-            self.check_pause_end = Instant::now() + CHECK_PAUSE_FACTOR * start.elapsed();
-        }
         if !is_local {
             if !fault.is_damage() && fault != ArchiveFault::Unavailable {
                 // The object is likely intact, as in a storage class that needs a restore step, so it
                 // is not replaced. J5: it stays listed until it is readable, unless it is optional.
+                self.slow_objects.record_fault(file, Some(fault));
                 return Ok(matches!(file, FileId::Snapshot(_)));
             }
             if let FileId::Snapshot(_) = file {
@@ -164,7 +158,9 @@ impl Archiver {
             return Ok(false);
         }
         self.archive.damaged_files.lock().insert(file, 0);
-        let is_restored = evictor.find_fault(file)?.is_none();
+        let fault = evictor.find_fault(file)?;
+        self.slow_objects.record_fault(file, fault);
+        let is_restored = fault.is_none();
         if is_restored {
             tracing::info!(%file, "restored an archived file");
             self.archive.status.lock().restored_file_total += 1;

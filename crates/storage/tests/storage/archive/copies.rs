@@ -1,7 +1,5 @@
 //! Whether a node with an archive counts as a complete copy.
 
-use std::collections::BTreeSet;
-
 use nuvale_types::{Digest, count_independent_copies};
 
 use super::*;
@@ -193,37 +191,24 @@ fn a_verification_finds_an_unreadable_table_file() {
 }
 
 #[test]
-fn an_object_that_hangs_does_not_delay_each_round_of_uploads() {
-    let (tiers, mut history) = (Tiers::with_history(), HISTORY.clone());
-    // The segments that were written after each read that hung.
-    let upload_runs = Arc::new(Mutex::new(vec![BTreeSet::new()]));
-    let set_hook = |write_response| {
-        let upload_runs = upload_runs.clone();
-        tiers.store.set_hook(move |request, path| match request {
-            Request::Read if path.ends_with(SEGMENT) => {
-                upload_runs.lock().push(BTreeSet::new());
-                Response::Hang
-            }
-            Request::Write if path.ends_with(".segment") => {
-                upload_runs.lock().last_mut().unwrap().insert(path.to_owned());
-                write_response
-            }
-            _ => Response::Normal,
-        });
-    };
-    let mut node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(1)));
-    set_hook(Response::Error("403 Forbidden"));
+fn an_object_that_hangs_does_not_delay_each_round_of_the_archiver() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(1)));
+    let ((hang_sender, hung_reads), (round_sender, rounds)) =
+        (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+    tiers.store.set_hook(move |request, path| {
+        if request == Request::Read && path.ends_with(SEGMENT) {
+            hang_sender.send(()).ok();
+            return Response::Hang;
+        }
+        // A round reads this object and its metadata.
+        path.ends_with("instance-id").then(|| round_sender.send(()));
+        Response::Normal
+    });
     let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
     wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
-    history.add_blocks(800);
-    node.get_missing(&history).chunks(50).for_each(|commits| node.commit(commits));
-    wait_until("an upload fails", || get_status(&node).is_failing);
-
-    set_hook(Response::Normal);
-    wait_until("an upload succeeds", || !get_status(&node).is_failing);
-    wait_until("the backlog is uploaded", || get_status(&node).backlog_bytes == 0);
-    // One round uploads at most 8 segments, and a denied write may precede it.
-    let upload_counts = Vec::from_iter(upload_runs.lock().iter().map(BTreeSet::len));
-    assert!(upload_counts.iter().any(|count| *count > 9), "{upload_counts:?}");
+    wait_until("the archiver has checked the object", || hung_reads.len() > 6);
+    hung_reads.try_iter().chain(rounds.try_iter()).for_each(drop);
+    wait_until("rounds outnumber the hung reads", || rounds.len() > 2 * hung_reads.len() + 10);
     assert!(get_status(&node).damaged_file_count > 0);
 }
