@@ -25,6 +25,13 @@ Three designs were examined, and none was built:
 - Reconstruct the bytes and check them against the tags. Each record names the start of its write, which nothing else stores, so this reaches only damage within a record's body.
 - Let the audit skip the object. Earlier backups need it, so the finding is true.
 
+**Failed attempt.** A fourth design downloads the damaged object, so that the [repair of gaps](bug-mixed-backups-and-rebuilds-past-damage.md) fills it from peers. It was tried on four real nodes, with
+a manual copy in place of the download, for a flipped bit, 32 KiB of zeros and an empty object. The unchanged start compared that copy with the object, and ended the log as before. With a patch that
+kept the copy, all three starts exited 1. For the flipped bit, the log showed why: a replay refuses any gap within the archived segments.
+
+The attempt ended there, from reading. A failed repair of a gap moves only local segments to `damaged/`, so it would also need the change of the manifest. And that repair chooses offsets and starts of writes itself,
+so its result may replace the object only if it matches the tags, which is the second design's limit. A lost object, as in the test, would stay lost.
+
 That finding ended every audit of the node's prefix, so the copy that the node uses could not be audited. `audit --archive` now accepts the URL of a branch.
 `an_object_that_a_rebuild_finds_lost_is_restored` is expected to fail.
 
