@@ -12,8 +12,10 @@ use crate::{Client, Error, ReceiptReader, TimeRange};
 const TOTAL_PAGE_ENTRIES: usize = 8192;
 /// ...and each reads at least this many at once.
 const MIN_PAGE_ENTRIES: usize = 32;
-/// The streams also share this many payload bytes per page, and each reads at least one entry.
+/// The streams with unread entries also share this many payload bytes per page...
 const TOTAL_PAGE_BYTES: usize = 32 << 20;
+/// ...and each gets room for several entries. With one, the merge would take a round trip per entry.
+const MIN_PAGE_BYTES: usize = 256 << 10;
 const MAX_CONCURRENT_STREAMS: usize = 16;
 
 impl Client {
@@ -50,9 +52,11 @@ struct BufferedStream {
 
 impl BufferedStream {
     fn needs_refill(&self, max_count: usize, max_bytes: usize) -> bool {
-        self.buffer.len() < max_count / 2
-            && self.buffer.iter().map(|(_, entry)| entry.payload.len()).sum::<usize>()
-                <= max_bytes / 2
+        self.buffer.len() < max_count / 2 && self.count_buffered_bytes() <= max_bytes / 2
+    }
+
+    fn count_buffered_bytes(&self) -> usize {
+        self.buffer.iter().map(|(_, entry)| entry.payload.len()).sum()
     }
 
     /// Adds up to `max_count` entries with up to `max_bytes` of payloads, or one longer entry. Cancel safe.
@@ -92,12 +96,20 @@ impl MemberReader {
         Ok(page)
     }
 
+    /// Divides the bytes that the completely read streams do not hold among the others.
+    fn compute_page_bytes(&self) -> usize {
+        let (finished, unfinished): (Vec<_>, Vec<_>) = (self.streams.iter())
+            .partition(|it| !it.buffer.is_empty() && it.reader.count_remaining_entries() == 0);
+        let held_bytes = finished.iter().map(|it| it.count_buffered_bytes()).sum();
+        (TOTAL_PAGE_BYTES.saturating_sub(held_bytes) / unfinished.len().max(1)).max(MIN_PAGE_BYTES)
+    }
+
     /// Concurrent pages share the client's link, so all can time out although each would arrive alone.
     /// The reader then continues with one at a time.
     async fn refill_buffers(&mut self) -> Result<(), Error> {
         let stream_count = self.streams.len().max(1);
         let max_count = (TOTAL_PAGE_ENTRIES / stream_count).max(MIN_PAGE_ENTRIES);
-        let max_bytes = TOTAL_PAGE_BYTES / stream_count;
+        let max_bytes = self.compute_page_bytes();
         let state = &self.client.0;
         loop {
             let low_streams =

@@ -361,3 +361,30 @@ async fn a_certificate_is_recorded_outside_a_runtime() {
     };
     tokio::time::timeout(Duration::from_secs(60), wait_until_linked).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_member_reader_of_many_streams_reads_several_long_entries_per_request() {
+    const STREAM_COUNT: u32 = 600;
+    let one_long_stream =
+        [(0, 60_000); 64].into_iter().chain((1..STREAM_COUNT).map(|stream_id| (stream_id, 1)));
+    let interleaved_streams = (0..2 * STREAM_COUNT).map(|index| (index % STREAM_COUNT, 30_000));
+    for entries in [Vec::from_iter(one_long_stream), Vec::from_iter(interleaved_streams)] {
+        let mock = MockCluster::start().await;
+        let mut configuration = mock.genesis.clone();
+        configuration.limits.max_streams_per_member = STREAM_COUNT;
+        mock.lock_ledger().change_configuration(configuration);
+        for &(stream_id, payload_bytes) in &entries {
+            let stream = StreamKey { stream_id: StreamId(stream_id), ..STREAM };
+            mock.lock_ledger().commit_entries(stream, &[vec![0; payload_bytes].into()]);
+        }
+        mock.lock_ledger().page_length = 200;
+        let timeout = std::time::Duration::from_secs(60);
+        let client = mock.build_client_with(ClientOptions { timeout, ..Default::default() });
+        let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+        let mut entry_count = 0;
+        for _ in 0..4 {
+            entry_count += reader.next_page().await.unwrap().len();
+        }
+        assert_eq!(entry_count, entries.len());
+    }
+}
