@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nuvale_api::event_loop::{Readiness, Registry};
 use nuvale_api::proto::AppendResponse;
@@ -20,6 +20,10 @@ use crate::{Client, NodeError};
 
 /// A query counts as stalled once its node has been silent for one part in this many of the timeout.
 const SILENCE_PERIODS_PER_TIMEOUT: u32 = 4;
+/// A query uses new connections once the earlier ones have received nothing for this long...
+const MAX_QUERY_SILENCE: Duration = Duration::from_millis(250);
+/// ...but replaces each at most this often.
+const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum CallEvent {
     Opened,
@@ -93,11 +97,13 @@ impl State {
 pub(super) struct Calls {
     writer: TaskHandle,
     states: Vec<(CallId, NodeId, State)>,
+    /// The start of the first query since the last page, also of a call that is closed.
+    first_query_time: Option<Instant>,
 }
 
 impl Calls {
     pub fn new(writer: TaskHandle) -> Self {
-        Self { writer, states: Vec::with_capacity(1) }
+        Self { writer, states: Vec::with_capacity(1), first_query_time: None }
     }
 
     pub fn open_call(
@@ -107,6 +113,8 @@ impl Calls {
         client: &Client,
         stream: StreamKey,
     ) {
+        // A call over gRPC uses a pooled connection too.
+        self.replace_silent_connections(client);
         let (client, writer) = (client.clone(), self.writer.clone());
         let opening = Some(Operation::start(&self.writer, async move {
             // An epoch may just have removed the node.
@@ -143,6 +151,8 @@ impl Calls {
         choice: CertificateChoice,
     ) {
         let node = self.get_call(call_id).node.clone();
+        self.replace_silent_connections(&node.client);
+        self.first_query_time.get_or_insert_with(Instant::now);
         self.get_state(call_id).query_start_time = Some(Instant::now());
         self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
             let mut entries = node.clone().read_stream(stream, query, choice).await?;
@@ -153,6 +163,19 @@ impl Calls {
             }
             Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect()))
         }));
+    }
+
+    /// Queries use the pooled connections, not their calls' own. A firewall that loses its state silences
+    /// those to every node, including the nodes that confirm a page's times.
+    fn replace_silent_connections(&self, client: &Client) {
+        let connections = &client.0.connections;
+        if self.first_query_time.is_some_and(|time| time.elapsed() >= MAX_QUERY_SILENCE)
+            && !connections.has_received_within(MAX_QUERY_SILENCE)
+        {
+            for node in client.cluster().get_committee().configuration().iter_all_nodes() {
+                connections.replace_silent_connection(node.id, MIN_REPLACEMENT_INTERVAL);
+            }
+        }
     }
 
     /// The calls whose query may be receiving its page. The meter also counts other responses of the node,
@@ -201,8 +224,12 @@ impl Calls {
         &mut self,
         registry: &Registry,
     ) -> Option<(CallId, NodeId, Result<CallEvent, NodeError>)> {
-        self.states.iter_mut().find_map(|(call_id, node_id, state)| {
+        let event = self.states.iter_mut().find_map(|(call_id, node_id, state)| {
             Some((*call_id, *node_id, state.poll_event(&self.writer, registry).transpose()?))
-        })
+        });
+        if matches!(event, Some((.., Ok(CallEvent::Page(..))))) {
+            self.first_query_time = None;
+        }
+        event
     }
 }

@@ -220,3 +220,24 @@ async fn empty_pages_do_not_keep_a_writer_on_a_node_that_shortens_its_pages() {
     try_join_all(writer.append_many(payloads)).await.unwrap();
     assert!(mock.count_short_pages() < 40, "{} short pages", mock.count_short_pages());
 }
+
+#[tokio::test]
+async fn a_repeat_replaces_read_connections_that_have_become_silent() {
+    let mock = MockCluster::start().await;
+    let payloads = commit_large_page(&mock, STREAM.stream_id);
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(30));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let initial_count = mock.list_queried_sequences(0).len();
+    mock.get_link().limit_rate();
+    let receipts = try_join_all(writer.append_many(payloads));
+    let stall_during_query = async {
+        while mock.list_queried_sequences(0).len() == initial_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        mock.stall_connections(0);
+    };
+    tokio::join!(receipts, stall_during_query).0.unwrap();
+}
