@@ -32,6 +32,7 @@ impl Client {
             client: self.clone(),
             streams: readers.into_iter().map(build_stream).collect(),
             max_concurrent_streams: MAX_CONCURRENT_STREAMS,
+            has_short_pages: false,
         })
     }
 }
@@ -40,6 +41,8 @@ pub struct MemberReader {
     client: Client,
     streams: Vec<BufferedStream>,
     max_concurrent_streams: usize,
+    /// Whether pages are limited to [`MIN_PAGE_BYTES`], because a longer one has timed out alone.
+    has_short_pages: bool,
 }
 
 struct BufferedStream {
@@ -105,13 +108,14 @@ impl MemberReader {
     }
 
     /// Concurrent pages share the client's link, so all can time out although each would arrive alone.
-    /// The reader then continues with one at a time.
+    /// The reader then continues with one at a time, and after another timeout with short pages.
     async fn refill_buffers(&mut self) -> Result<(), Error> {
         let stream_count = self.streams.len().max(1);
         let max_count = (TOTAL_PAGE_ENTRIES / stream_count).max(MIN_PAGE_ENTRIES);
-        let max_bytes = self.compute_page_bytes();
         let state = &self.client.0;
         loop {
+            let max_bytes =
+                if self.has_short_pages { MIN_PAGE_BYTES } else { self.compute_page_bytes() };
             let low_streams =
                 self.streams.iter_mut().filter(|it| it.needs_refill(max_count, max_bytes));
             let refills =
@@ -120,10 +124,17 @@ impl MemberReader {
             let result = stream::iter(refills).buffer_unordered(concurrency).try_collect().await;
             match result {
                 Err(Error::Timeout { .. })
-                    if concurrency > 1
+                    if (concurrency > 1 || !self.has_short_pages)
                         && state.connections.has_received_within(state.options.timeout / 2) =>
                 {
                     self.max_concurrent_streams = 1;
+                    if concurrency == 1 {
+                        self.has_short_pages = true;
+                        // The entries' sizes are unknown, so each stream starts with one.
+                        self.streams
+                            .iter_mut()
+                            .for_each(|it| it.average_payload_bytes = MIN_PAGE_BYTES);
+                    }
                     state.connections.discard_read_channels();
                 }
                 result => return result,

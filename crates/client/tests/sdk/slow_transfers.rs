@@ -241,3 +241,22 @@ async fn a_repeat_replaces_read_connections_that_have_become_silent() {
     };
     tokio::join!(receipts, stall_during_query).0.unwrap();
 }
+
+#[tokio::test]
+async fn a_member_reader_shortens_a_page_that_the_link_cannot_carry_within_the_timeout() {
+    let mock = MockCluster::start().await;
+    let entry_count: usize = (0..3).map(|_| commit_large_page(&mock, STREAM.stream_id).len()).sum();
+    // This page takes 6.5 s.
+    mock.lock_ledger().page_length = entry_count;
+    let options = ClientOptions { timeout: Duration::from_secs(5), ..Default::default() };
+    let client = mock.build_client_with(options);
+    let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
+    mock.get_link().limit_rate();
+    let mut positions = Vec::new();
+    while positions.len() < entry_count {
+        let page = reader.next_page().await.unwrap();
+        assert!(!page.is_empty());
+        positions.extend(page.iter().map(|(position, _)| position.0 as usize));
+    }
+    assert_eq!(positions, Vec::from_iter(0..entry_count));
+}
