@@ -11,7 +11,7 @@ Probably [the copies of each page](bug-complete-pages-count-as-short.md) had rep
 
 **What failed:** Replacing connections only before a query passed the tester's script. The mock serves only gRPC, where the standby call itself uses the pooled connection.
 
-**Not fixed:** Over gRPC, a pinned writer whose connection becomes silent before its first query still times out, as a first version of the test showed.
+**Not fixed:** Over gRPC, a pinned writer whose connection becomes silent before its first query still times out. `a_pinned_writer_replaces_a_silent_grpc_connection` is expected to fail.
 
 **Cost:** While a repeat's pages are late, the client reconnects to the nodes that it asks, at most once per second and node.
 

@@ -5,6 +5,7 @@ mod audit;
 mod backpressure;
 mod epoch_file;
 mod freshness;
+mod known_issues;
 mod mock;
 mod own_entries;
 mod read;
