@@ -2,6 +2,7 @@
 
 use nuvale_api::files::{FileError, is_resource_exhaustion};
 use nuvale_client::{Error as ClientError, NodeError};
+use nuvale_enclave::ProcessError;
 use nuvale_types::VerifyError;
 
 use crate::output::print_progress;
@@ -15,6 +16,11 @@ pub struct UsageError(pub anyhow::Error);
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 pub struct UnavailableError(pub anyhow::Error);
+
+/// Exit code 4, only of `nuvale enclave`: it cannot start a thread or a process, and its node retries.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct ThreadLimitError(pub anyhow::Error);
 
 /// Assigns an exit code to the error of a `Result`. Context that is added later preserves it.
 pub trait ClassifyError<T> {
@@ -56,6 +62,8 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
         2
     } else if error.is::<UnavailableError>() {
         3
+    } else if error.is::<ThreadLimitError>() {
+        ProcessError::THREAD_LIMIT_EXIT_CODE
     } else {
         error.downcast_ref().map_or(1, get_client_exit_code)
     }

@@ -1,5 +1,6 @@
 //! `nuvale enclave`: becomes the `nuvale-enclave` that is installed beside this executable.
 
+use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,7 +9,7 @@ use anyhow::Context;
 use nuvale_enclave::{ProcessError, ProcessOptions, format_version, run_process};
 
 use super::node::NodeLocation;
-use crate::exit::{ClassifyError, UnavailableError};
+use crate::exit::{ClassifyError, ThreadLimitError, UnavailableError};
 
 /// Run a node's enclave as a service of its own
 ///
@@ -33,14 +34,15 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { location, socket, exit_with_parent, no_direct_io } = arguments;
     let executable = std::env::current_exe()?.with_file_name("nuvale-enclave");
-    if has_same_version(&executable) {
+    if has_same_version(&executable).map_err(classify_start_error)? {
         let mut command = Command::new(&executable);
         command.args(location.build_arguments()).arg("--socket").arg(socket);
         command.args(no_direct_io.then_some("--no-direct-io"));
         let error = command.args(exit_with_parent.then_some("--exit-with-parent")).exec();
-        return Err(error).with_context(|| format!("cannot run {}", executable.display()));
+        return Err(classify_start_error(error))
+            .with_context(|| format!("cannot run {}", executable.display()));
     }
-    crate::stderr::start_writer_thread()?;
+    crate::stderr::start_writer_thread().map_err(classify_start_error)?;
     tracing::warn!(
         "{} is missing or is not {}, so the enclave runs from the node's executable",
         executable.display(),
@@ -58,12 +60,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     match run_process(&options) {
         Err(error) if error.is_out_of_space() => Err(UnavailableError(error.into()).into()),
+        Err(error) if error.is_out_of_threads() => Err(ThreadLimitError(error.into()).into()),
         Err(error @ ProcessError::Io { .. }) => Err(error.into()),
         outcome => outcome.or_usage_error(),
     }
 }
 
-fn has_same_version(executable: &Path) -> bool {
-    let output = Command::new(executable).arg("--version").output();
-    output.is_ok_and(|output| output.stdout.trim_ascii_end() == format_version().as_bytes())
+/// Fails only at a limit of processes, which says nothing about `executable`.
+fn has_same_version(executable: &Path) -> io::Result<bool> {
+    match Command::new(executable).arg("--version").output() {
+        Ok(output) => Ok(output.stdout.trim_ascii_end() == format_version().as_bytes()),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
+        Err(_) => Ok(false),
+    }
+}
+
+fn classify_start_error(error: io::Error) -> anyhow::Error {
+    if error.kind() != ErrorKind::WouldBlock {
+        return error.into();
+    }
+    ThreadLimitError(anyhow::Error::new(error).context("cannot start a thread or a process")).into()
 }

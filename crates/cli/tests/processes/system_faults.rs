@@ -10,7 +10,7 @@ use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::NodeId;
 use tokio::process::Child;
 
-use crate::support::{Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
+use crate::support::{EXECUTABLE, Invocation, Load, Outcome, TIMEOUT, TestCluster, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -316,6 +316,29 @@ async fn nodes_at_their_thread_limit_serve_a_lagging_peer() {
     // Every commit now needs the vote of the node that lagged.
     cluster.kill_nodes(&[NodeId(2)]).unwrap();
     load.finish_and_check(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_enclave_command_exits_4_at_each_step_that_lacks_a_thread_or_a_process() {
+    let cluster = TestCluster::create(4).await;
+    let library = build_fault_library(&cluster);
+    // Without `nuvale-enclave` beside it, the command runs its own copy of the enclave.
+    let lone_executable = cluster.resolve_path("nuvale");
+    assert!(Command::new("cp").arg(EXECUTABLE).arg(&lone_executable).status().unwrap().success());
+    let faults = [
+        ("TEST_PROCESS_LIMIT_FILE", "/"),
+        ("TEST_MAX_THREAD_STARTS", "0"),
+        ("TEST_MAX_THREAD_STARTS", "1"),
+    ];
+    for (variable, value) in faults {
+        Invocation::from_executable(&lone_executable, "enclave --node 0 --cluster-dir .")
+            .with_arguments(["--socket", "enclave.socket"])
+            .with_working_directory(cluster.get_directory().path())
+            .with_variable("LD_PRELOAD", &library)
+            .with_variable(variable, value)
+            .expect_error(4, "error: ")
+            .await;
+    }
 }
 
 #[tokio::test]
