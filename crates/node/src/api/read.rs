@@ -230,12 +230,13 @@ pub async fn read_stream(
 }
 
 /// C7: the length includes the entries of a former member with the same ID. The refusals of reads by
-/// sequence number reveal their count too.
+/// sequence number reveal their count too. Lengths below the member's start would reveal their positions.
 async fn read_stream_length(
     call: Call,
     stream: StreamKey,
     size: u64,
 ) -> Result<proto::ReadStreamResponse, Status> {
+    let size = size.max(get_visible_start(&call).0);
     let count_entries = move |reader: LedgerReader<'_>| reader.count_stream_entries(stream, size);
     let length = Some(call.read_ledger(size_of::<u64>(), count_entries).await?);
     Ok(proto::ReadStreamResponse { length, ..Default::default() })

@@ -7,6 +7,7 @@ mod framed_reads;
 mod idle_connections;
 pub mod peers;
 mod resources;
+mod reused_id;
 mod revocation;
 pub mod submissions;
 
