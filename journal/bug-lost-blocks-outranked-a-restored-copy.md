@@ -20,12 +20,18 @@ a node that is down does the same for new and wiped nodes.
 **A holder that no node notices.** One that lacks the gap's first block, or cannot read its archive, refuses like any other, and `submit` still removed it. So the status now has the number of lost entries.
 `status --verify` and the challenge of J5 count no node that has lost more than an active or standby node lacks. A false claim can only cause a refusal, which names the claimant.
 
-**What remains.** A holder that is down or recovering, or that lacks as many other entries, can still be removed. Nodes never fetch the later blocks of such a holder.
+**That comparison failed open.** A model reviewer showed on real nodes that `submit` removed an active holder if other nodes restarted during it. It compared only the statuses from before the challenge,
+and a node without one still counted. The answer to the challenge now has the number of lost entries. If that is not 0, the client compares it with later statuses, and waits up to its timeout for missing ones.
+So after an accepted loss, a node that is down delays `submit` and `status --verify` by that timeout.
+
+**What remains.** A holder that is down or recovering for that long, or that lacks as many other entries, can still be removed. Running nodes never fetch the later blocks of such a holder,
+so it keeps their copies from counting, and any removal then needs a lower `--min-history-copies`. The error says so.
 
 **A defect of the first fix.** A model reviewer showed on real nodes that after a partial backup, one dead node and a rolling restart left no node ready, because refusals were only in memory.
 A node now stores the block whose successor all have refused, and forgets the refusal of a peer that disconnects. A new or wiped node still needs every node: without that rule, a holder
 that crashes during the transfer could be removed.
 
 **Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
-`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failures `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`
-and `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`.
+`a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks`,
+`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failures `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`,
+`running_nodes_copy_the_later_lost_blocks_of_a_restored_log` and `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`.

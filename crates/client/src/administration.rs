@@ -72,21 +72,35 @@ impl NodeReport {
     /// J7: why this node's copy does not count, if it has lost more entries than a node of `reports` lacks.
     pub fn describe_avoidable_loss(&self, reports: &[Self]) -> Option<String> {
         let lost_count = self.status.as_ref().ok()?.lost_entry_count;
-        let holder = reports.iter().find(|report| {
-            report.status.as_ref().is_ok_and(|status| {
-                let missing_count = status.missing_entry_count.unwrap_or(0);
-                matches!(status.state, NodeState::Active | NodeState::Standby)
-                    && status.lost_entry_count.saturating_add(missing_count) < lost_count
-            })
-        })?;
-        Some(format!(
-            "node {} lacks lost entries that another node has: back up node {}",
-            self.node_id, holder.node_id
-        ))
+        describe_excess_loss(self.node_id, lost_count, reports)
     }
 }
 
+/// Returns `None` unless a node of `reports` lacks fewer than the `lost_count` entries of `node_id`.
+pub(crate) fn describe_excess_loss(
+    node_id: NodeId,
+    lost_count: u64,
+    reports: &[NodeReport],
+) -> Option<String> {
+    let holder = reports.iter().find(|report| {
+        report.status.as_ref().is_ok_and(|status| {
+            let missing_count = status.missing_entry_count.unwrap_or(0);
+            status.has_rejoined()
+                && status.lost_entry_count.saturating_add(missing_count) < lost_count
+        })
+    })?;
+    Some(format!(
+        "node {node_id} lacks lost entries that another node has: back up node {}, and replace \
+         the nodes that lack them with --min-history-copies 1",
+        holder.node_id
+    ))
+}
+
 impl NodeStatus {
+    pub(crate) fn has_rejoined(&self) -> bool {
+        matches!(self.state, NodeState::Active | NodeState::Standby)
+    }
+
     /// Whether the node is still opening its data. It then reports only its version and its progress.
     pub fn is_starting(&self) -> bool {
         self.state == NodeState::Recovering && self.view == View(0)

@@ -120,6 +120,9 @@ pub enum Error {
     /// The configuration change could stop the ledger or lose its history, and was not submitted.
     #[error("the change was not submitted: {0}")]
     UnsafeChange(String),
+    /// After an accepted loss, a node lacks entries that another has.
+    #[error("{0}")]
+    IncompleteCopy(String),
     #[error("the change was not submitted: only {count} nodes of epoch {epoch} answered")]
     TooFewStatuses { count: usize, epoch: Epoch },
     /// The configuration change has or may have committed. Its removed nodes must keep running.

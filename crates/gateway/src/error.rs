@@ -112,6 +112,7 @@ impl From<Error> for ApiError {
         let code = match error {
             Error::Refused { .. }
             | Error::UnsafeChange(_)
+            | Error::IncompleteCopy(_)
             | Error::UnknownKey
             | Error::NotMember => ErrorCode::PermissionDenied,
             Error::SequencePastHead { .. } => ErrorCode::SequencePastHead,

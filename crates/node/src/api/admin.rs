@@ -207,6 +207,8 @@ pub async fn challenge_history(
             ),
             verified_bytes: progress.map(|progress| progress.verified_bytes),
             is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
+            lost_entry_count: (reader.ledger().find_history_status())
+                .map_or(0, |it| it.lost_entry_count + it.missing_entry_count),
         })
     })
     .await

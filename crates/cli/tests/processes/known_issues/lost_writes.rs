@@ -73,14 +73,28 @@ async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
     expect_failure(async {
         let mut cluster = restore_later_lost_blocks().await;
         cluster.prepare_change("--replace 4=6").await;
+        for node_id in [0, 1, 5, 6] {
+            let read = format!("read --from 1000 --count 1 --node {node_id} --timeout 1s");
+            cluster.invoke_as_auditor(&read).run().await.expect_exit_code(3);
+        }
         cluster.stop_nodes(&[NodeId(4)]).await.unwrap();
-        let read = cluster.invoke_as_auditor("read --from 1000 --count 1 --timeout 2s");
-        let read_exit_code = read.run().await.exit_code;
-        assert!(matches!(read_exit_code, Some(0 | 3)), "{read_exit_code:?}");
-        let submit = cluster.invoke_as_operator("configuration submit --timeout 30s change.json");
+        let submit = cluster.invoke_as_operator("configuration submit --timeout 15s change.json");
         let outcome = submit.run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
-        read_exit_code == Some(0) || outcome.exit_code == Some(1)
+        outcome.exit_code == Some(1)
+    })
+    .await;
+}
+
+/// The others ask only for the first lost block, so `status --verify` fails until they are replaced.
+#[tokio::test]
+async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
+    expect_failure(async {
+        let cluster = restore_later_lost_blocks().await;
+        let read = cluster.invoke_as_auditor("read --from 1000 --count 1 --node 0 --timeout 15s");
+        let exit_code = read.run().await.exit_code;
+        assert!(matches!(exit_code, Some(0 | 3)), "{exit_code:?}");
+        exit_code == Some(0)
     })
     .await;
 }

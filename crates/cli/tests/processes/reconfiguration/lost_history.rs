@@ -1,6 +1,7 @@
 //! J6 and J7: the history after blocks that a recovery has accepted as lost.
 
 use std::fs;
+use std::time::Duration;
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
@@ -134,8 +135,10 @@ pub async fn restore_later_lost_blocks() -> TestCluster {
     cluster.start_and_wait().await;
     let mut cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    restore_lost_log(&mut cluster).await;
     cluster.start_standby_nodes(&[6]).await;
+    // A node that joins after the restore would copy the blocks.
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    restore_lost_log(&mut cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     let read = "read --from 1000 --count 1 --node 4 --timeout 60s";
     cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
@@ -150,6 +153,23 @@ async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
     submit.expect_error(1, "node 0 lacks lost entries that another node has").await;
     let status = cluster.invoke_as_operator("status --verify --node 0");
     status.expect_error(1, "node 0 lacks lost entries that another node has").await;
+}
+
+/// Node 5 misses the statuses that precede the challenge, and then answers the challenge.
+#[tokio::test]
+async fn a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks() {
+    let mut cluster = restore_later_lost_blocks().await;
+    cluster.prepare_change("--replace 4=6").await;
+    cluster.stop_nodes(&[NodeId(5)]).await.unwrap();
+    let submit = "configuration submit --timeout 60s --min-history-copies 1 change.json";
+    let submit = cluster.invoke_as_operator(submit);
+    tokio::join!(
+        submit.expect_error(1, "node 5 lacks lost entries that another node has"),
+        async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            cluster.start_node(NodeId(5)).unwrap();
+        }
+    );
 }
 
 /// Returns once all nodes have copied a backup that has only the first lost blocks. Node 5 is then killed.
@@ -190,7 +210,7 @@ async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
         let is_complete = |node: &&serde_json::Value| {
             node_ids.iter().any(|id| node["node_id"] == *id)
-                && node["state"] == "active"
+                && node["state"] == if node["node_id"] == 6 { "standby" } else { "active" }
                 && node["missing_entry_count"].is_null()
         };
         status[0]["nodes"].as_array().unwrap().iter().filter(is_complete).count() == node_ids.len()
