@@ -64,6 +64,8 @@ pub fn check_block_times(
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use nuvale_types::NodeId;
     use nuvale_types::fixtures::build_committee;
 
@@ -113,6 +115,27 @@ mod tests {
             check_clocks(&committee, &statuses, 100_000),
         );
         assert_eq!(results, (Err(LoweredBlockTimeError), Ok(())));
+    }
+
+    /// Voters 0 and 1 lie. Voter 2 is cut off, and lacks the block whose time the change would lower.
+    #[test]
+    fn known_issue_an_outdated_voter_rules_out_no_decrease() {
+        let is_accepted = |lowered_time_ms| {
+            let statuses = (0..7).map(|id| {
+                let status = match id {
+                    0 | 1 => build_status(None),
+                    2 => return (NodeId(id), build_status(lowered_time_ms)),
+                    _ => ReportedStatus { is_history_missing: id > 4, ..build_status(Some(0)) },
+                };
+                (NodeId(id), ReportedStatus { committed_size: 100, ..status })
+            });
+            check_block_times(&build_committee(7, 1), &statuses.collect()).is_ok()
+        };
+        assert!(!is_accepted(Some(0)));
+        let outcome = if is_accepted(None) { "XFAIL" } else { "XPASS" };
+        let line = format!("{outcome} known_issue_an_outdated_voter_rules_out_no_decrease\n");
+        // The test harness would capture the output of `eprintln!`.
+        std::io::stderr().write_all(line.as_bytes()).unwrap();
     }
 
     #[test]
