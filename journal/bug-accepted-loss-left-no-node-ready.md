@@ -19,3 +19,5 @@ have no proof where that needs a lost hash. A gap that ends at no join snapshot 
 **Cost.** One more signature per operator, and earlier releases cannot read a plan that has lost blocks.
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes` and `a_search_by_time_fails_only_within_lost_blocks`.
+`known_issue_an_entry_before_lost_blocks_has_an_inclusion_proof` is expected to fail. It runs on one node's storage.
+On a real cluster that had lost positions 300 to 1799, `prove inclusion --position 0` exited 3. `read` did return entries 0 and 299, but with the checkpoint of size 300.

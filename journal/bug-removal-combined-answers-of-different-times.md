@@ -15,3 +15,4 @@
 **What remains.** Health still counts such a directory twice for up to 10 s, until each node has listed it again. Damage after a node's pass counts only if that node has noticed it.
 
 **Test.** `a_removal_counts_only_answers_that_hold_at_one_time`, with simulated answers.
+For health, `a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted` is expected to fail. It blocks one node's archiver to simulate the time between two listings.

@@ -13,6 +13,8 @@ The same run then showed no second copy, with an object that was 3 minutes old b
 
 **Cost.** One HEAD request per round of the archiver. Separate servers with equal names count once for their first 3 minutes, and a node adds no copy in health while its round takes over a minute.
 
-**What remains,** from reading. The age compares the server's clock with the node's, so a server that is about 2 minutes behind has the window again. So do nodes of earlier releases.
+**What remains.** The age compares the server's clock with the node's, so a server that is behind has the window again. A simulated offset of 3 minutes reproduced it.
+From reading, it starts at 2 minutes if a node's round takes a minute, and nodes of earlier releases have it too.
 
 **Test.** `the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it_is_new`, with a directory in place of the server. Two earlier tests of separate servers now backdate the object, and keep their assertions.
+`a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted` is expected to fail. It backdates the new object, and blocks the other node's archiver.

@@ -10,6 +10,7 @@
 
 **Cost.** One listing per check that finds both segments missing.
 
-**What remains,** from reading. A client's read of an unmounted archive still counts as `missing`.
+**What remains.** A client's read of an unmounted archive still counts as `missing`.
 
 **Test.** `a_node_without_archiving_counts_no_missing_object_in_an_unmounted_archive`.
+`a_read_of_an_unmounted_archive_counts_no_missing_object` is expected to fail, with an empty directory in place of the mount point.

@@ -1,8 +1,9 @@
 //! Tests of the README's known issues of archives, each of which is expected to fail.
 
 use std::io::Write;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use nuvale_types::Epoch;
+use nuvale_types::{Epoch, count_independent_copies};
 
 use super::backups::commit_missing_blocks;
 use super::identity::{remove_objects, upload_history};
@@ -100,5 +101,99 @@ fn a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced() {
             assert!(matches!(result, Ok(true) | Err(StorageError::StaleIndex(_))), "{result:?}");
         }
         unreadable.iter().all(is_readable)
+    });
+}
+
+/// `NuvaleArchiveDamaged` fires for that fault.
+#[test]
+fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
+    expect_failure(|| {
+        let tiers = Tiers::with_history();
+        let (node, path) = (tiers.open(build_options()), tiers.get_archive_path());
+        let count_missing_objects = || get_status(&node).get_error_total(ArchiveFault::Missing);
+        assert_eq!(count_missing_objects(), 0);
+        fs::rename(&path, path.with_extension("unmounted")).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert!(matches!(read_all_leaves(&node.storage.ledger), Err(StorageError::Archive(_))));
+        count_missing_objects() == 0
+    });
+}
+
+fn set_modification_time(path: &Path, time: SystemTime) {
+    wait_until(&format!("{} exists", path.display()), || path.exists());
+    File::open(path).unwrap().set_modified(time).unwrap();
+}
+
+/// The count that health derives from the statuses of `nodes`.
+fn count_copies(nodes: &[TestNode; 2]) -> usize {
+    count_independent_copies(nodes.iter().map(get_status).map(|it| (it.archive_id, it.instance_id)))
+}
+
+/// Opens two nodes that archive to `directory`, whose URL starts with `url_prefix`, and count as one copy.
+/// The first node's archiver then blocks at the start of a round, which simulates the pause between rounds.
+fn open_nodes_with_shared_archive(
+    tiers: &[Tiers; 2],
+    url_prefix: &str,
+    directory: &Path,
+) -> [TestNode; 2] {
+    let history = History::with_blocks(400);
+    let nodes = tiers.each_ref().map(|tiers| {
+        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let url = format!("{url_prefix}{}", directory.display());
+        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+        tiers.wait_until_evicted(&[SEGMENT]);
+        set_modification_time(&directory.join("instance-id"), UNIX_EPOCH);
+        wait_until("the node has both IDs and no backlog", || {
+            let status = get_status(&node);
+            status.archive_id.is_some() && status.instance_id.is_some() && status.backlog_bytes == 0
+        });
+        node
+    });
+    let (sender, blocked_reads) = crossbeam_channel::unbounded();
+    tiers[0].store.set_hook(move |_, path| {
+        if !path.ends_with("instance-id") {
+            return Response::Normal;
+        }
+        sender.send(()).ok();
+        Response::Hang
+    });
+    wait_until("the first node's archiver blocks", || !blocked_reads.is_empty());
+    assert_eq!(count_copies(&nodes), 1);
+    nodes
+}
+
+/// A directory's ID is its lowest prefix name, which each node lists at its own time.
+#[test]
+fn a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted() {
+    expect_failure(|| {
+        let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
+        let lowest_prefix = directory.path().join("node-0-0000000000000000");
+        fs::create_dir(&lowest_prefix).unwrap();
+        let nodes = open_nodes_with_shared_archive(&tiers, "file://", directory.path());
+        fs::remove_dir(lowest_prefix).unwrap();
+        let archive_id = nodes[1].storage.ledger.find_archive_id().unwrap();
+        wait_until("the second node has listed the directory", || {
+            get_status(&nodes[1]).archive_id == archive_id
+        });
+        count_copies(&nodes) == 1
+    });
+}
+
+/// A directory simulates the server. With its clock 3 minutes behind, a new object is reported at once.
+#[test]
+fn a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted() {
+    expect_failure(|| {
+        let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
+        let nodes = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
+        let id_path = directory.path().join("instance-id");
+        fs::remove_file(&id_path).unwrap();
+        set_modification_time(&id_path, SystemTime::now() - Duration::from_secs(180));
+        let (sender, id_requests) = crossbeam_channel::unbounded();
+        tiers[1].store.set_hook(move |_, path| {
+            path.ends_with("instance-id").then(|| sender.send(()));
+            Response::Normal
+        });
+        wait_until("the second node has run several rounds", || id_requests.len() > 6);
+        count_copies(&nodes) == 1
     });
 }
