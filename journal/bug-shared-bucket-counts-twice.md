@@ -11,7 +11,7 @@ The same run then showed no second copy, with an object that was 3 minutes old b
 
 **Rejected.** Writing the old value again: the runbook deletes a copied object to get a new one.
 
-**Cost.** One HEAD request per round of the archiver. Separate servers with equal names count once for their first 3 minutes, and a node adds no copy in health while its round takes over a minute.
+**Cost.** One HEAD request per round of the archiver. Separate servers with equal names count once for their first 3 minutes. The expiry at first [merged separate servers during slow uploads](bug-slow-upload-merges-separate-servers.md).
 
 **What remains.** The age compares the server's clock with the node's, so a server that is behind has the window again. A simulated offset of 3 minutes reproduced it.
 From reading, it starts at 2 minutes if a node's round takes a minute, and nodes of earlier releases have it too.

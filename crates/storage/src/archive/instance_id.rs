@@ -4,9 +4,11 @@
 //! The first node at a URL writes a random object there. Nodes that read different objects at one URL
 //! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use crossbeam_channel::Receiver;
 use nuvale_types::{Digest, generate_random_bytes};
 use object_store::{ObjectStoreExt, PutMode};
 
@@ -16,6 +18,8 @@ pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
 /// An ID is reported for this long after its read.
 const MAX_READ_AGE: Duration = Duration::from_secs(60);
+/// The age of the last read at which the ID is read again outside the archiver's round.
+const REFRESH_READ_AGE: Duration = Duration::from_secs(10);
 /// A younger object may have replaced one that another node still reports, for `MAX_READ_AGE` after the
 /// minute for which an NFS client caches it. The rest allows for the clock of the server.
 const MIN_FILE_AGE: Duration = Duration::from_secs(180);
@@ -27,16 +31,38 @@ async fn is_reportable(bucket: &Bucket) -> Result<bool, ArchiveError> {
     Ok(SystemTime::from(metadata.last_modified).elapsed().is_ok_and(|age| age >= MIN_FILE_AGE))
 }
 
+async fn read_reportable_id(bucket: &Bucket) -> Result<Option<Digest>, ArchiveError> {
+    let bytes = bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await?;
+    let Some(bytes) = bytes else { return Ok(None) };
+    Ok(is_reportable(bucket).await?.then(|| Digest::hash_parts(&[&bytes])))
+}
+
 impl Archive {
     /// The digests of the URL and of the object. `None` after an error, and for a new object.
     pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
         let bucket = self.bucket.clone();
-        let request = async move {
-            let bytes = bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await?;
-            Ok(if bytes.is_some() && is_reportable(&bucket).await? { bytes } else { None })
-        };
-        let bytes = self.bucket.spawn_request(request).wait_for_result().ok()??;
-        Some((self.compute_url_digest(), Digest::hash_parts(&[&bytes])))
+        let request = async move { read_reportable_id(&bucket).await };
+        let id = self.bucket.spawn_request(request).wait_for_result().ok()??;
+        Some((self.compute_url_digest(), id))
+    }
+
+    /// Repeats the read of [`ArchiveWriter::refresh_instance_id`] once it is `REFRESH_READ_AGE` old.
+    /// Creates no object, and skips an archive whose identity the last round could not confirm.
+    pub fn refresh_stale_instance_id(&self, stop: &Receiver<Infallible>) {
+        let (start, status) = (Instant::now(), *self.status.lock());
+        let is_stale = |expiry| start + MAX_READ_AGE >= expiry + REFRESH_READ_AGE;
+        if status.unreachable_since.is_none() && status.instance_id_expiry.is_some_and(is_stale) {
+            // The object is optional, so an error is not counted as a fault of the archive.
+            let request = async { Ok(read_reportable_id(&self.bucket).await.ok().flatten()) };
+            self.set_instance_id(self.run_cancellable_request(stop, request).ok().flatten(), start);
+        }
+    }
+
+    fn set_instance_id(&self, instance_id: Option<Digest>, read_start: Instant) {
+        let url_digest = self.compute_url_digest();
+        let mut status = self.status.lock();
+        status.instance_id = instance_id.map(|id| (url_digest, id));
+        status.instance_id_expiry = Some(read_start + MAX_READ_AGE);
     }
 
     fn compute_url_digest(&self) -> Digest {
@@ -56,10 +82,7 @@ impl ArchiveWriter {
             tracing::debug!(%error, "cannot read or create the archive's instance ID");
             None
         });
-        let url_digest = self.archive.compute_url_digest();
-        let mut status = self.archive.status.lock();
-        status.instance_id = instance_id.map(|id| (url_digest, id));
-        status.instance_id_expiry = Some(start + MAX_READ_AGE);
+        self.archive.set_instance_id(instance_id, start);
     }
 
     /// Returns `None` after a write, because a concurrent write of another node may replace the object.

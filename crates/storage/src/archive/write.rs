@@ -147,20 +147,7 @@ impl ArchiveWriter {
         &self,
         request: impl Future<Output = Result<T, ArchiveError>>,
     ) -> Result<T, ArchiveError> {
-        let bucket = &self.archive.bucket;
-        let wait_for_stop = async {
-            while self.stop.try_recv() == Err(TryRecvError::Empty) {
-                tokio::time::sleep(STOP_POLL_INTERVAL).await;
-            }
-            Err(bucket.build_error(ArchiveFault::Unavailable, "", "the node is stopping"))
-        };
-        bucket.get_runtime()?.block_on(async {
-            tokio::select! {
-                biased;
-                result = request => result.inspect_err(|error| self.archive.count_error(error)),
-                result = wait_for_stop => result,
-            }
-        })
+        self.archive.run_cancellable_request(&self.stop, request)
     }
 
     pub(super) fn put_object(&self, name: String, bytes: Bytes) -> Result<(), ArchiveError> {
@@ -201,6 +188,28 @@ impl ArchiveWriter {
 }
 
 impl Archive {
+    /// Blocks until `request` ends or `stop` is closed, and counts an error.
+    pub(super) fn run_cancellable_request<T>(
+        &self,
+        stop: &Receiver<Infallible>,
+        request: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
+        let bucket = &self.bucket;
+        let wait_for_stop = async {
+            while stop.try_recv() == Err(TryRecvError::Empty) {
+                tokio::time::sleep(STOP_POLL_INTERVAL).await;
+            }
+            Err(bucket.build_error(ArchiveFault::Unavailable, "", "the node is stopping"))
+        };
+        bucket.get_runtime()?.block_on(async {
+            tokio::select! {
+                biased;
+                result = request => result.inspect_err(|error| self.count_error(error)),
+                result = wait_for_stop => result,
+            }
+        })
+    }
+
     /// The tags that the object `name` would have as `file`, if it exists.
     async fn compute_object_tags(
         &self,

@@ -31,6 +31,7 @@ use crate::worker::{Worker, lower_thread_priority};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_ID_INTERVAL: Duration = Duration::from_secs(10);
+const INSTANCE_ID_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Of each kind. A round evicts what the one before has uploaded, so a backlog frees space early.
 const MAX_FILES_PER_ROUND: usize = 8;
 const BYTES_PER_SECOND_PER_WAITING_SEGMENT: u64 = 32_000_000;
@@ -86,11 +87,24 @@ pub(super) fn start_archiver(parts: Vec<ArchivedPart>) -> Result<Worker<Infallib
     if parts.iter().all(|part| part.writer.is_none()) {
         return start_archive_identifier(parts);
     }
+    let refresher = start_instance_id_refresher(&parts)?;
     Worker::spawn("archiver", crossbeam_channel::bounded(0), move |stop| {
+        let _refresher = refresher;
         lower_thread_priority();
         let stop = StopSignal(stop);
         let mut archivers = Vec::from_iter(parts.into_iter().map(|it| Archiver::new(it, &stop)));
         while run_due_rounds(&mut archivers, &stop).is_ok() {}
+    })
+}
+
+/// A round can last longer than an instance ID is reported after its read.
+fn start_instance_id_refresher(parts: &[ArchivedPart]) -> Result<Worker<Infallible>, StorageError> {
+    let archives = Vec::from_iter(parts.iter().map(|part| part.archive.clone()));
+    Worker::spawn("instance-id", crossbeam_channel::bounded(0), move |stop| {
+        let stop = StopSignal(stop);
+        while stop.sleep(INSTANCE_ID_POLL_INTERVAL).is_ok() {
+            archives.iter().for_each(|archive| archive.refresh_stale_instance_id(&stop.0));
+        }
     })
 }
 

@@ -203,6 +203,32 @@ fn the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it
     wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
 }
 
+/// A reported ID expires, so its reads must not depend on the duration of a round.
+#[test]
+fn the_instance_id_is_refreshed_during_a_blocked_upload() {
+    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let (sender, blocked_requests) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        if !path.ends_with(".segment") {
+            return Response::Normal;
+        }
+        sender.send(()).ok();
+        Response::Hang
+    });
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
+    wait_until("an upload blocks", || !blocked_requests.is_empty());
+    assert_eq!(get_status(&node).instance_id, None);
+    backdate_instance_id(tiers.root.path());
+    wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
+    let id_path = tiers.get_archive_path().join("instance-id");
+    let expected_id = nuvale_types::Digest::hash_parts(&[&fs::read(&id_path).unwrap()]);
+    assert_eq!(get_status(&node).instance_id.unwrap().1, expected_id);
+    fs::remove_file(id_path).unwrap();
+    wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
+    assert_eq!(blocked_requests.len(), 1);
+}
+
 #[test]
 fn nodes_with_one_url_have_one_instance_id_exactly_if_they_share_the_store() {
     let stores = [(); 2].map(|()| tempfile::tempdir().unwrap());
