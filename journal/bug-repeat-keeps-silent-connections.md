@@ -7,9 +7,10 @@
 **Cause:** A standby call is a new connection, but its query used the node's pooled one, which nothing replaced. So did the requests that confirm a page's times.
 Probably [the copies of each page](bug-complete-pages-count-as-short.md) had replaced them as a side effect: before their removal, 1 of 7 unpinned runs failed.
 
-**Fix:** If a writer has waited 250 ms for a page and no response is arriving, its next call or query first discards the pooled connections. Requests in progress continue.
+**Fix:** If a writer has waited a quarter of its timeout for a page and no response is arriving, its next call or query first discards the pooled connections. Requests in progress continue.
 
 **What failed:** Replacing connections only before a query passed the tester's script. The mock serves only gRPC, where the standby call itself uses the pooled connection.
+A fixed wait of 250 ms [discarded healthy connections](bug-long-round-trip-fails-repeat.md).
 
 **Not fixed:** Over gRPC, a pinned writer whose connection becomes silent before its first query still times out. `a_pinned_writer_replaces_a_silent_grpc_connection` is expected to fail.
 

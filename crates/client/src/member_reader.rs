@@ -113,6 +113,8 @@ impl MemberReader {
         let stream_count = self.streams.len().max(1);
         let max_count = (TOTAL_PAGE_ENTRIES / stream_count).max(MIN_PAGE_ENTRIES);
         let state = &self.client.0;
+        // A short page is sized by the previous one, so it can time out too.
+        let mut has_reset_sizes = false;
         loop {
             let max_bytes =
                 if self.has_short_pages { MIN_PAGE_BYTES } else { self.compute_page_bytes() };
@@ -124,12 +126,12 @@ impl MemberReader {
             let result = stream::iter(refills).buffer_unordered(concurrency).try_collect().await;
             match result {
                 Err(Error::Timeout { .. })
-                    if (concurrency > 1 || !self.has_short_pages)
+                    if (concurrency > 1 || !has_reset_sizes)
                         && state.connections.has_received_within(state.options.timeout / 2) =>
                 {
                     self.max_concurrent_streams = 1;
                     if concurrency == 1 {
-                        self.has_short_pages = true;
+                        (self.has_short_pages, has_reset_sizes) = (true, true);
                         // The entries' sizes are unknown, so each stream starts with one.
                         self.streams
                             .iter_mut()

@@ -20,9 +20,7 @@ use crate::{Client, NodeError};
 
 /// A query counts as stalled once its node has been silent for one part in this many of the timeout.
 const SILENCE_PERIODS_PER_TIMEOUT: u32 = 4;
-/// A query uses new connections once the earlier ones have received nothing for this long...
-const MAX_QUERY_SILENCE: Duration = Duration::from_millis(250);
-/// ...but replaces each at most this often.
+/// Stalled queries replace each connection at most this often.
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum CallEvent {
@@ -169,8 +167,9 @@ impl Calls {
     /// those to every node, including the nodes that confirm a page's times.
     fn replace_silent_connections(&self, client: &Client) {
         let connections = &client.0.connections;
-        if self.first_query_time.is_some_and(|time| time.elapsed() >= MAX_QUERY_SILENCE)
-            && !connections.has_received_within(MAX_QUERY_SILENCE)
+        let max_silence = client.0.options.timeout / SILENCE_PERIODS_PER_TIMEOUT;
+        if self.first_query_time.is_some_and(|time| time.elapsed() >= max_silence)
+            && !connections.has_received_within(max_silence)
         {
             for node in client.cluster().get_committee().configuration().iter_all_nodes() {
                 connections.replace_silent_connection(node.id, MIN_REPLACEMENT_INTERVAL);

@@ -243,9 +243,41 @@ async fn a_repeat_replaces_read_connections_that_have_become_silent() {
 }
 
 #[tokio::test]
+async fn a_repeat_keeps_connections_whose_pages_are_late() {
+    // On a loaded machine, a handshake can be late enough to justify a move.
+    for _ in 0..5 {
+        let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 3));
+        mock.lock_ledger().commit_entries(STREAM, &payloads);
+        let options = ClientOptions { timeout: Duration::from_secs(60), ..Default::default() };
+        let client = mock.build_client_with(options);
+        let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+        let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+        mock.set_all_behaviors(&Behavior::HidePositionsWithDelay(vec![], Duration::from_secs(3)));
+        try_join_all(writer.append_many(payloads)).await.unwrap();
+        if mock.count_grpc_connections(0) == 1 {
+            return;
+        }
+    }
+    panic!("every writer replaced its connection to node 0");
+}
+
+#[tokio::test]
 async fn a_member_reader_shortens_a_page_that_the_link_cannot_carry_within_the_timeout() {
+    read_page_that_outlasts_the_timeout(&[]).await;
+}
+
+#[tokio::test]
+async fn a_member_reader_shortens_its_page_again_after_a_short_entry() {
+    read_page_that_outlasts_the_timeout(&["short".into()]).await;
+}
+
+async fn read_page_that_outlasts_the_timeout(first_payloads: &[Bytes]) {
     let mock = MockCluster::start().await;
-    let entry_count: usize = (0..3).map(|_| commit_large_page(&mock, STREAM.stream_id).len()).sum();
+    if !first_payloads.is_empty() {
+        mock.lock_ledger().commit_entries(STREAM, first_payloads);
+    }
+    let large_count: usize = (0..3).map(|_| commit_large_page(&mock, STREAM.stream_id).len()).sum();
+    let entry_count = first_payloads.len() + large_count;
     // This page takes 6.5 s.
     mock.lock_ledger().page_length = entry_count;
     let options = ClientOptions { timeout: Duration::from_secs(5), ..Default::default() };

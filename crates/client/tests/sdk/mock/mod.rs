@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::io::InspectReader;
 
 pub use self::ledger::MockLedger;
 
@@ -81,6 +82,7 @@ pub struct MockNode {
     queried_sequences: Mutex<Vec<u64>>,
     append_call_count: AtomicUsize,
     barrier_count: AtomicUsize,
+    grpc_connection_count: AtomicUsize,
     stall_signal: Notify,
     link: Arc<link::SharedLink>,
 }
@@ -118,6 +120,7 @@ impl MockCluster {
                 queried_sequences: Mutex::default(),
                 append_call_count: 0.into(),
                 barrier_count: 0.into(),
+                grpc_connection_count: 0.into(),
                 stall_signal: Notify::new(),
                 link: link.clone(),
             });
@@ -173,6 +176,10 @@ impl MockCluster {
         self.nodes[node_index].append_call_count.load(Ordering::Relaxed)
     }
 
+    pub fn count_grpc_connections(&self, node_index: usize) -> usize {
+        self.nodes[node_index].grpc_connection_count.load(Ordering::Relaxed)
+    }
+
     pub fn list_queried_sequences(&self, node_index: usize) -> Vec<u64> {
         self.nodes[node_index].queried_sequences.lock().clone()
     }
@@ -222,7 +229,13 @@ async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
         let (link, node) = (link.clone(), node.clone());
         tokio::spawn(async move {
             stream.set_nodelay(true)?;
-            let stream = acceptor.accept(stream).await?;
+            // A client that requested a framed protocol closes its connection unused.
+            let mut is_counted = false;
+            let stream = InspectReader::new(acceptor.accept(stream).await?, |bytes: &[u8]| {
+                if !bytes.is_empty() && !std::mem::replace(&mut is_counted, true) {
+                    node.grpc_connection_count.fetch_add(1, Ordering::Relaxed);
+                }
+            });
             let (near_end, far_end) = tokio::io::duplex(1 << 20);
             connections.send(Ok(far_end)).ok();
             let mut relay = std::pin::pin!(link.relay_bytes(stream, near_end));

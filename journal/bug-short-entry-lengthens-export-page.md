@@ -1,0 +1,16 @@
+# An export failed on a slow link after a short entry
+
+**Found by:** an independent model tester of the [fix that shortens pages](bug-export-page-outlasts-the-timeout.md).
+
+**How it showed:** At 1.5 Mbit/s, `export` exited 3 if a stream of large entries began with a short one.
+
+**Cause:** A page is requested by its count of entries, which the reader derives from the sizes in the previous page. The short entry made the second page as long as the one that had timed out, and a reader shortened its pages only once.
+
+**Fix:** Each call of `next_page` may fall back to single entries once.
+
+**Rejected:** Falling back whenever an estimate is low. One stream's progress would then repeat another's timeout without a useful bound.
+Sizing pages by `max_entry_bytes` would read four short entries per round trip.
+
+**Cost:** On such a link, each change from short to large entries can discard one timeout of transfers.
+
+**Test:** `a_member_reader_shortens_its_page_again_after_a_short_entry`.
