@@ -111,7 +111,7 @@ impl Client {
                     self.writer.handle_response(call_id, response, now)
                 }
                 ClientReply::Page(query, page) => {
-                    self.writer.handle_page(call_id, query, page, now)
+                    self.writer.handle_page(call_id, query, page, now);
                 }
                 ClientReply::Failure(failure) => self.writer.handle_failure(call_id, failure, now),
             }

@@ -374,6 +374,16 @@ impl Inbox {
         self.state.lock().window.last_commit_time
     }
 
+    /// Returns a deadline of a whole timeout from now, which later entries cannot precede. Returns `None`
+    /// if the task has not taken every entry.
+    pub fn renew_deadline(&self) -> Option<Timestamp> {
+        let mut state = self.state.lock();
+        state.entries.is_empty().then(|| {
+            state.last_deadline = state.last_deadline.max(read_time() + self.timeout);
+            state.last_deadline
+        })
+    }
+
     pub fn get_last_deadline(&self) -> Timestamp {
         self.state.lock().last_deadline
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::{ClientOptions, StreamOptions, TimeRange};
+use nuvale_client::{ClientOptions, PendingAppend, StreamOptions, StreamWriter, TimeRange};
 use nuvale_types::{NodeId, Position, StreamId, StreamKey};
 use parking_lot::Mutex;
 
@@ -291,4 +291,42 @@ async fn read_page_that_outlasts_the_timeout(first_payloads: &[Bytes]) {
         positions.extend(page.iter().map(|(position, _)| position.0 as usize));
     }
     assert_eq!(positions, Vec::from_iter(0..entry_count));
+}
+
+/// Opens a writer at sequence 0 of a stream whose 40 pages take 8 s, which exceeds its timeout.
+async fn start_slow_repeat() -> (MockCluster, StreamWriter, Vec<Bytes>) {
+    let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 40));
+    mock.lock_ledger().commit_entries(STREAM, &payloads);
+    mock.lock_ledger().page_length = 1;
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(5));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    mock.set_behavior(0, Behavior::HidePositionsWithDelay(vec![], Duration::from_millis(200)));
+    (mock, writer, payloads)
+}
+
+async fn queue_chain(writer: &StreamWriter, payloads: &[Bytes]) -> Vec<PendingAppend> {
+    let (mut chain, mut pending) = (writer.start_chain(), Vec::new());
+    for payload in payloads {
+        pending.push(chain.append_when_ready(payload.clone()).await);
+    }
+    pending
+}
+
+#[tokio::test]
+async fn a_chain_continues_a_repeat_for_as_long_as_pages_prove_its_entries() {
+    let (mock, writer, mut payloads) = start_slow_repeat().await;
+    payloads.push("new entry".into());
+    try_join_all(queue_chain(&writer, &payloads).await).await.unwrap();
+    assert_eq!(mock.lock_ledger().get_payloads(), payloads);
+}
+
+#[tokio::test]
+async fn pages_do_not_extend_the_timeout_of_an_append_behind_a_chain() {
+    let (_mock, writer, payloads) = start_slow_repeat().await;
+    let _pending = queue_chain(&writer, &payloads).await;
+    let error = writer.append("new entry".into()).await.unwrap_err();
+    assert!(format!("{error:?}").contains("Timeout"), "{error:?}");
 }

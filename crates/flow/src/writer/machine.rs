@@ -192,6 +192,16 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         }
     }
 
+    /// See [`super::Writer::postpone_chains`].
+    pub fn postpone_chains(&mut self, renew_deadline: impl FnOnce() -> Option<Timestamp>) {
+        if self.entries.range(self.expired_count..).all(|entry| entry.chain_id.is_some())
+            && let Some(deadline) = renew_deadline()
+        {
+            let waiting = self.entries.range_mut(self.expired_count..);
+            waiting.for_each(|entry| entry.deadline = entry.deadline.max(deadline));
+        }
+    }
+
     /// Ends the entries whose deadline has passed.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         while self.get_deadline().is_some_and(|deadline| deadline <= now) {

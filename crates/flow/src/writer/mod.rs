@@ -199,29 +199,38 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         }
     }
 
-    /// `page` is the verified result of `query`, and may be incomplete.
+    /// `page` is the verified result of `query`, and may be incomplete. Returns whether entries have committed.
     pub fn handle_page(
         &mut self,
         call_id: CallId,
         query: StreamQuery,
         page: Vec<ProvedEntry<Proof>>,
         now: Timestamp,
-    ) {
+    ) -> bool {
+        let mut has_progress = false;
         let apply_page = |page| move |machine: &mut Machine<_, _>| machine.handle_page(query, page);
         if let Some(call) = self.routing.find_current_call(call_id) {
             call.has_query = false;
-            if self.resolve_entries(now, apply_page(page)) {
+            has_progress = self.resolve_entries(now, apply_page(page));
+            if has_progress {
                 self.end_stall();
             }
         } else if let Some(call) = self.routing.find_standby_call(call_id) {
             call.has_query = false;
             let (has_lookup, sequence) =
                 (self.machine.has_lookup(), self.machine.get_next_sequence());
-            self.resolve_entries(now, apply_page(page));
+            has_progress = self.resolve_entries(now, apply_page(page));
             if has_lookup || self.machine.get_next_sequence() > sequence {
                 self.record_standby_win(now);
             }
         }
+        has_progress
+    }
+
+    /// If every waiting entry is of a chain, gives them the result of `renew_deadline`. Later entries must
+    /// not have an earlier deadline.
+    pub fn postpone_chains(&mut self, renew_deadline: impl FnOnce() -> Option<Timestamp>) {
+        self.machine.postpone_chains(renew_deadline);
     }
 
     /// Ends every entry, present and future.

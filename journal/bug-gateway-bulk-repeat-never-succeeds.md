@@ -1,0 +1,13 @@
+# A bulk request that needs more than one timeout fails on every repeat
+
+**Found by:** an independent model tester of the clients, without a fault.
+
+**How it showed:** At 10 Mbit/s between the gateway and the nodes, a request of 16,000 entries of 1 kB got 504 after 10,962. Each repeat got 503 after
+4,068 to 6,102, and appended nothing. So did a repeat of 1,600 entries that had been appended over 250 ms apart. Nothing is lost or duplicated.
+
+**Cause:** A repeat reads every committed entry before it sends a new one, and the whole request has one timeout. No progress carries over to the next request.
+
+**Not fixed, and not attempted.** [Restarting the timeout](bug-slow-repeat-never-ends.md) would break the limit of 22 s per response, on which the documented load balancers rely.
+Carrying progress over needs a cache of receipts per stream, with a memory limit. The manual now says to continue at `first_sequence + committed_count`.
+
+**Test:** `test_a_bulk_request_succeeds_if_it_is_repeated_unchanged` is expected to fail. A short timeout simulates the slow link.
