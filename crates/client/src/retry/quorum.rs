@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nuvale_flow::get_max_transfer_duration;
 use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::{Committee, NodeId};
 
 use crate::client::Node;
+use crate::clock::read_time;
 use crate::{Client, Error, NodeError};
 
 /// How long a voter may be silent on an existing connection before it is asked on a new one too.
 const RECONNECT_DELAY: Duration = Duration::from_secs(2);
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
     /// Returns at the first answer that `is_conclusive` accepts, or when `quorum` voting nodes of the
@@ -99,9 +102,11 @@ impl Client {
     ) -> Result<T, Error> {
         let was_connected = self.0.connections.may_be_connected(node_id);
         let ask_on_new_connection = async {
+            let transfer_deadline = read_time() + get_max_transfer_duration(self.0.options.timeout);
             tokio::time::sleep(RECONNECT_DELAY.min(self.0.options.timeout / 2)).await;
-            if self.is_receiving_from(node_id) {
-                return None;
+            // The meter also counts other requests' responses, which may arrive on another connection.
+            while read_time() < transfer_deadline && self.is_receiving_from(node_id) {
+                tokio::time::sleep(TRANSFER_POLL_INTERVAL).await;
             }
             self.0.connections.replace_silent_connection(node_id, RECONNECT_DELAY);
             Box::pin(self.retry_on_node(node_id, &attempt)).await.ok()

@@ -330,3 +330,27 @@ async fn pages_do_not_extend_the_timeout_of_an_append_behind_a_chain() {
     let error = writer.append("new entry".into()).await.unwrap_err();
     assert!(format!("{error:?}").contains("Timeout"), "{error:?}");
 }
+
+/// The mock has only gRPC, so it simulates a silent connection beside a working read channel.
+#[tokio::test]
+async fn other_responses_of_a_voter_do_not_keep_a_request_on_a_silent_connection() {
+    let mock = MockCluster::start().await;
+    commit_large_page(&mock, StreamId(1));
+    // Only node 0 serves entries, and the quorum for the empty stream needs it.
+    (1..3).for_each(|node_index| mock.set_behavior(node_index, Behavior::Corrupt));
+    mock.set_behavior(3, Behavior::Recovering);
+    let options = ClientOptions { timeout: Duration::from_secs(20), ..Default::default() };
+    let client = mock.build_client_with(options);
+    client.read(Position(0), 1, 0).await.unwrap();
+    mock.set_behavior(0, Behavior::HangUntilReconnect(mock.count_grpc_connections(0)));
+    let read_continuously = async {
+        loop {
+            client.read(Position(0), 1, 0).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        result = client.get_next_sequence(STREAM) => assert_eq!(result.unwrap(), 0),
+        never = read_continuously => never,
+    }
+}

@@ -49,6 +49,8 @@ pub enum Behavior {
     HidePositionsWithoutArchive(Vec<u64>),
     /// Like `HidePositions`, and delays each read by stream.
     HidePositionsWithDelay(Vec<u64>, Duration),
+    /// Never answers a read by stream at its barrier while it has had at most this many gRPC connections.
+    HangUntilReconnect(usize),
     /// Ignores `with_earliest_certificates`.
     PostdateReceipts,
     IgnoreEvidenceRequests,

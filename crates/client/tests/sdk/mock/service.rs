@@ -190,6 +190,12 @@ impl Ledger for MockService {
                 return Err(Status::unavailable("the archive is unreachable"));
             }
             Behavior::HidePositionsWithDelay(_, delay) => sleep(delay).await,
+            Behavior::HangUntilReconnect(count)
+                if request.awaits_validated_blocks
+                    && self.0.grpc_connection_count.load(Ordering::Relaxed) <= count =>
+            {
+                std::future::pending().await
+            }
             _ => {}
         }
         self.limit_page_length(&mut request.max_count);
