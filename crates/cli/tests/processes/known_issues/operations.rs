@@ -11,7 +11,9 @@ use nuvale_types::{Committee, NodeId};
 use super::expect_failure;
 use crate::reconfiguration::disaster::{format_export, install_plan};
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
-use crate::reconfiguration::lost_history::restore_backup_without_empty_blocks;
+use crate::reconfiguration::lost_history::{
+    recover_without_signed_loss, restore_backup_without_empty_blocks,
+};
 use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::{Invocation, TestCluster};
@@ -55,6 +57,16 @@ async fn the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied()
         let exit_code = read_entry(4).await.exit_code;
         assert!(matches!(exit_code, Some(0 | 3)), "{exit_code:?}");
         exit_code == Some(0)
+    })
+    .await;
+}
+
+/// The missing signed loss simulates a plan of release 0.4.0.
+#[tokio::test]
+async fn nodes_become_ready_after_a_recovery_without_a_signed_loss() {
+    expect_failure(async {
+        let mut cluster = recover_without_signed_loss().await;
+        cluster.wait_until_ready(Duration::from_secs(30)).await.is_ok()
     })
     .await;
 }

@@ -18,6 +18,24 @@ async fn recover_with_lost_history() -> TestCluster {
 }
 
 async fn lose_history(mut cluster: TestCluster) -> TestCluster {
+    install_plan_with_lost_history(&mut cluster).await;
+    cluster.start_and_wait().await;
+    cluster
+}
+
+/// Simulates a recovery of release 0.4.0, whose plan has no signed loss, by deleting the installed one.
+pub async fn recover_without_signed_loss() -> TestCluster {
+    let mut cluster = TestCluster::start(4).await;
+    install_plan_with_lost_history(&mut cluster).await;
+    fs::remove_file(cluster.resolve_path("cluster.recovery-0.loss.json")).unwrap();
+    cluster.start_and_wait().await;
+    for node_id in [4, 5].map(NodeId) {
+        wait_for_kept_entry(&cluster, node_id).await;
+    }
+    cluster
+}
+
+async fn install_plan_with_lost_history(cluster: &mut TestCluster) {
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(LOST_ENTRY_COUNT)).await;
     let survivor_ids = [0, 1].map(NodeId);
     for node_id in survivor_ids {
@@ -36,9 +54,7 @@ async fn lose_history(mut cluster: TestCluster) -> TestCluster {
     }
     let edits = cluster.generate_nodes(&[4, 5]).await
         + " --replace 2=4 --replace 3=5 --accept-lost-history";
-    install_plan(&cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
-    cluster.start_and_wait().await;
-    cluster
+    install_plan(cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
 }
 
 async fn wait_for_kept_entry(cluster: &TestCluster, node_id: NodeId) {
@@ -82,6 +98,31 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
     }
     wait_for_kept_entry(&cluster, NodeId(0)).await;
     wait_for_complete_copies(&cluster, &[0, 1]).await;
+}
+
+#[tokio::test]
+async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
+    let mut cluster = recover_without_signed_loss().await;
+    let receipts = cluster.append_lines(1, "between the recoveries").await;
+    cluster.invoke_as_operator("status --verify --timeout 2s").run().await.expect_exit_code(1);
+    let node_ids = [0, 1, 4, 5].map(NodeId);
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    for node_id in node_ids {
+        fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).ok();
+        cluster.run_as_operator(&format_export(node_id)).await;
+    }
+    install_plan(&cluster, &node_ids.map(|id| format!("{id}.report")), "--accept-lost-history")
+        .await;
+    cluster.start_and_wait().await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.run_as_operator("status --verify").await;
+    for node_id in node_ids {
+        wait_for_kept_entry(&cluster, node_id).await;
+        let read = format!("read --from {} --count 1 --node {node_id}", receipts[0]["position"]);
+        let leaves = cluster.invoke_as_auditor(&read).read_json().await;
+        assert_eq!(decode_payload(&leaves[0]), b"between the recoveries");
+    }
 }
 
 /// Node 4 gets the log of lost node 2.
