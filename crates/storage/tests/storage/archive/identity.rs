@@ -222,7 +222,9 @@ fn the_instance_id_is_refreshed_during_a_blocked_upload() {
     backdate_instance_id(tiers.root.path());
     wait_until("the instance ID is read", || get_status(&node).instance_id.is_some());
     let id_path = tiers.get_archive_path().join("instance-id");
-    let expected_id = nuvale_types::Digest::hash_parts(&[&fs::read(&id_path).unwrap()]);
+    // The ID excludes the file's final newline.
+    let expected_id =
+        nuvale_types::Digest::hash_parts(&[fs::read(&id_path).unwrap().trim_ascii_end()]);
     assert_eq!(get_status(&node).instance_id.unwrap().1, expected_id);
     fs::remove_file(id_path).unwrap();
     wait_until("the status has no instance ID", || get_status(&node).instance_id.is_none());
