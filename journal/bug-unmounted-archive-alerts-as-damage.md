@@ -10,7 +10,6 @@
 
 **Cost.** One listing per check that finds both segments missing.
 
-**What remains.** A client's read of an unmounted archive still counts as `missing`.
+Reads had [the same defect](bug-verification-calls-unmounted-archive-damaged.md).
 
 **Test.** `a_node_without_archiving_counts_no_missing_object_in_an_unmounted_archive`.
-`a_read_of_an_unmounted_archive_counts_no_missing_object` is expected to fail, with an empty directory in place of the mount point.

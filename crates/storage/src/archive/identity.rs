@@ -67,6 +67,13 @@ impl Archive {
 
     /// An object can be missing only from a prefix that exists. Unlike the marker, every version wrote one.
     pub(super) async fn check_prefix_exists(&self) -> Result<(), ArchiveError> {
+        self.find_empty_prefix_error().await?.map_or(Ok(()), Err)
+    }
+
+    /// Returns the error for a prefix without objects. Fails only if the listing does.
+    pub(super) async fn find_empty_prefix_error(
+        &self,
+    ) -> Result<Option<ArchiveError>, ArchiveError> {
         let (bucket, name) = (&self.bucket, &self.copy_name);
         let is_empty = match bucket.find_directory() {
             // A move of the files can leave their empty directories.
@@ -76,15 +83,8 @@ impl Archive {
             }
             None => bucket.list_children(name, Duration::ZERO).await?.is_empty(),
         };
-        if is_empty {
-            let detail = "it has no object: is the archive mounted, and still at this URL?";
-            return Err(self.bucket.build_error(
-                ArchiveFault::Unavailable,
-                &self.copy_name,
-                detail,
-            ));
-        }
-        Ok(())
+        let detail = "it has no object: is the archive mounted, and still at this URL?";
+        Ok(is_empty.then(|| bucket.build_error(ArchiveFault::Unavailable, name, detail)))
     }
 
     fn get_marker_name(&self) -> String {

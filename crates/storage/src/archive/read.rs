@@ -93,7 +93,7 @@ impl Archive {
     }
 
     /// For a start that defers its replay at once. A duration of 0 would mean a running node, for which
-    /// the objects of an unmounted archive are missing, and not unreachable.
+    /// an object is missing even if its prefix cannot be listed.
     pub fn limit_retries_to_one(&self) {
         *self.read_retry_duration.lock() = MIN_RETRY_DELAY;
     }
@@ -109,11 +109,14 @@ impl Archive {
             let tracker = FailureTracker::default();
             let fetch_chunks = || async {
                 let result = archive.fetch_chunks(file, chunks.clone()).await;
-                // A running node does not wait, and its archiver checks the marker before a restoration.
-                if !max_duration.is_zero()
-                    && result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Missing)
-                {
-                    archive.check_prefix_exists().await?;
+                if result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Missing) {
+                    match archive.find_empty_prefix_error().await {
+                        Ok(None) => {}
+                        // A failed listing must not keep a running node from restoring the object. Its
+                        // archiver checks the marker first.
+                        Err(_) if max_duration.is_zero() => {}
+                        Ok(Some(error)) | Err(error) => return Err(error),
+                    }
                 }
                 match result {
                     Err(error) if max_duration == Duration::MAX => {

@@ -559,7 +559,7 @@ fn an_unmounted_archive_is_not_taken_for_lost_objects() {
     let unmounted = tiers.root.path().join("unmounted");
     fs::rename(tiers.get_archive_path(), &unmounted).unwrap();
     let node = tiers.open(tiers.build_options());
-    assert_read_fails(&node, ArchiveFault::Missing);
+    assert_read_fails(&node, ArchiveFault::Unavailable);
     wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
     assert!(!tiers.get_archive_path().exists());
 

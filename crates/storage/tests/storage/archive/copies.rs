@@ -86,6 +86,57 @@ fn a_verification_finds_an_altered_object_that_nothing_has_read() {
     assert_eq!(get_status(&node).damaged_file_count, 1);
 }
 
+/// An empty mount point equals an archive that has lost every object, so neither may pass.
+#[test]
+fn a_verification_of_an_unmounted_archive_fails_and_finds_no_damage() {
+    let tiers = Tiers::with_history();
+    let (path, unmounted_path) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    // The second node has no archiver.
+    for options in [tiers.build_options(), build_options()] {
+        let node = tiers.open(options);
+        fs::rename(&path, &unmounted_path).unwrap();
+        fs::create_dir_all(&path).unwrap();
+        let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+        let poll_pass = || verifier.poll_pass(Digest::ZERO);
+        wait_until("the pass ends", || !poll_pass().is_ok_and(|it| !it.is_finished));
+        let error = poll_pass().unwrap_err().to_string();
+        assert!(error.contains("mounted"), "{error}");
+        node.storage.ledger.get_reader().answer_challenge(Digest::ZERO, 0).unwrap_err();
+        let status = get_status(&node);
+        assert_eq!(
+            (status.damaged_file_count, status.get_error_total(ArchiveFault::Missing)),
+            (0, 0)
+        );
+        drop(node);
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(&unmounted_path, &path).unwrap();
+    }
+}
+
+#[test]
+fn a_verification_finds_the_missing_objects_of_a_prefix_that_has_only_its_marker() {
+    let tiers = Tiers::with_history();
+    let node = tiers.open(build_options());
+    for directory in ["log", "index", "snapshots"] {
+        fs::remove_dir_all(tiers.get_object_path(directory)).unwrap();
+    }
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
+    assert!(get_status(&node).damaged_file_count > 0);
+    assert_read_fails(&node, ArchiveFault::Missing);
+}
+
+#[test]
+fn an_object_counts_as_missing_although_its_prefix_cannot_be_listed() {
+    let tiers = Tiers::with_history();
+    let (node, prefix_path) = (tiers.open(build_options()), tiers.get_object_path(""));
+    fs::remove_dir_all(&prefix_path).unwrap();
+    fs::create_dir(&prefix_path).unwrap();
+    // The cycle makes the listing fail.
+    std::os::unix::fs::symlink(&prefix_path, prefix_path.join("cycle")).unwrap();
+    assert_read_fails(&node, ArchiveFault::Missing);
+}
+
 #[test]
 fn directories_with_a_copy_of_one_prefix_count_separately_and_two_paths_of_one_count_once() {
     let tiers = Tiers::with_history();

@@ -311,7 +311,9 @@ fn a_copy_with_the_upload_records_is_refused_if_it_lacks_an_evicted_segment() {
 #[test]
 fn a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory() {
     let tiers = Tiers::with_history();
-    let (mount_point, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    // The rest of the prefix stays, so the segments count as missing.
+    let (mount_point, unmounted) =
+        (tiers.get_object_path("log"), tiers.root.path().join("unmounted"));
     let node = tiers.open(build_options());
     fs::rename(&mount_point, &unmounted).unwrap();
     assert_read_fails(&node, ArchiveFault::Missing);

@@ -104,21 +104,6 @@ fn a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced() {
     });
 }
 
-/// `NuvaleArchiveDamaged` fires for that fault.
-#[test]
-fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
-    expect_failure(|| {
-        let tiers = Tiers::with_history();
-        let (node, path) = (tiers.open(build_options()), tiers.get_archive_path());
-        let count_missing_objects = || get_status(&node).get_error_total(ArchiveFault::Missing);
-        assert_eq!(count_missing_objects(), 0);
-        fs::rename(&path, path.with_extension("unmounted")).unwrap();
-        fs::create_dir(&path).unwrap();
-        assert!(matches!(read_all_leaves(&node.storage.ledger), Err(StorageError::Archive(_))));
-        count_missing_objects() == 0
-    });
-}
-
 fn set_modification_time(path: &Path, time: SystemTime) {
     wait_until(&format!("{} exists", path.display()), || path.exists());
     File::open(path).unwrap().set_modified(time).unwrap();

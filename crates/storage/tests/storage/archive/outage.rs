@@ -126,6 +126,16 @@ fn a_node_without_archiving_counts_no_missing_object_in_an_unmounted_archive() {
 }
 
 #[test]
+fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
+    let tiers = Tiers::with_history();
+    let (node, path) = (tiers.open(build_options()), tiers.get_archive_path());
+    fs::rename(&path, path.with_extension("unmounted")).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert_read_fails(&node, ArchiveFault::Unavailable);
+    assert_eq!(get_status(&node).get_error_total(ArchiveFault::Missing), 0);
+}
+
+#[test]
 fn a_node_without_archiving_reports_an_archive_that_it_can_list_but_not_read() {
     let tiers = Tiers::with_history();
     let log_path = tiers.get_object_path("log");
