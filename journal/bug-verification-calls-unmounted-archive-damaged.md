@@ -18,3 +18,4 @@ the verification, but alerts as `NuvaleArchiveErrors` after 10 minutes, and not 
 `a_verification_finds_the_missing_objects_of_a_prefix_that_has_only_its_marker` shows that a real loss still counts.
 Two tests had asserted the fault `missing` for an unmounted archive. `an_unmounted_archive_is_not_taken_for_lost_objects` now expects `unavailable`, and
 `a_node_without_archiving_forgets_the_damage_of_an_unmounted_directory` moves only `log/`, so that it still has damage to forget.
+`an_object_counts_as_missing_although_its_prefix_cannot_be_listed` covers a failing listing.

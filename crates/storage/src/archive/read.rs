@@ -84,7 +84,10 @@ impl Archive {
         chunks: Range<u64>,
     ) -> Result<Bytes, ArchiveError> {
         let offset = chunks.start * CHUNK_BYTES as u64;
-        let read = || self.request_chunks(file, chunks).wait_for_result();
+        let read = || {
+            let result = self.request_chunks(file, chunks).wait_for_result();
+            result.map_err(|error| self.classify_throttling(file, error))
+        };
         let result = self.read_gate.run_read(read).unwrap_or_else(|| {
             let detail = format!("{MAX_DEGRADED_READS} reads are already waiting for it");
             Err(self.bucket.build_error(ArchiveFault::Slow, &self.copy_name, detail))
@@ -98,7 +101,7 @@ impl Archive {
         *self.read_retry_duration.lock() = MIN_RETRY_DELAY;
     }
 
-    /// The caller reports an error that it uses.
+    /// The caller reports an error that it uses, after [`Self::classify_throttling`].
     pub(super) fn request_chunks(
         self: &Arc<Self>,
         file: FileId,
@@ -122,7 +125,7 @@ impl Archive {
                     Err(error) if max_duration == Duration::MAX => {
                         Err(tracker.classify_failure(&archive, (file, &chunks), error).await)
                     }
-                    result => result.map_err(|error| archive.classify_throttling(file, error)),
+                    result => result,
                 }
             };
             retry_request(max_duration, fetch_chunks, |error| archive.report_retry(error)).await

@@ -118,7 +118,9 @@ impl SequentialReader {
         }
         let request = self.pending.pop_front().unwrap_or_else(|| self.request_part(index));
         let offset = index * self.part_bytes;
+        // A request can fail before the success of an earlier part is recorded, so it is classified here.
         let part = (request.wait_for_result())
+            .map_err(|error| self.archive.classify_throttling(self.file, error))
             .inspect_err(|error| self.archive.report_read_error(self.file, offset, error))?;
         let later_indexes = index + 1..part.object_bytes.div_ceil(self.part_bytes);
         for later_index in later_indexes.take(self.max_pending_count).skip(self.pending.len()) {
