@@ -8,8 +8,9 @@ async fn a_voter_that_the_quorum_needs_catches_up_without_an_archive() {
     let (path, url) = get_archive_directory(&cluster);
     write_settings(&cluster, &url, "");
     cluster.start_and_wait().await;
-    let load = Load::start(&cluster).await;
+    // Before the load, so that the voter lacks the first segment however late the kill is.
     cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    let load = Load::start(&cluster).await;
     for node_id in [NodeId(1), NodeId(2)] {
         wait_for_metric(&cluster, node_id, "uploaded_files_total", 10.0).await;
     }
