@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
@@ -41,11 +41,19 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The parser would skip the first section of a file with a byte order mark.
+fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+}
+
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect);
+    let chain = read_pem_file(certificate_file)
+        .and_then(|bytes| CertificateDer::pem_slice_iter(&bytes).collect());
     let chain =
         chain.with_context(|| format!("cannot read the certificate {certificate_file:?}"))?;
-    let key = PrivateKeyDer::from_pem_file(key_file)
+    let key = read_pem_file(key_file)
+        .and_then(|bytes| PrivateKeyDer::from_pem_slice(&bytes))
         .with_context(|| format!("cannot read the TLS key {key_file:?}"))?;
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()?

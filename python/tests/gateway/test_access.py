@@ -36,18 +36,22 @@ def test_listening_beyond_loopback_needs_tls(shared_cluster: LocalCluster, addre
     run_command(*Gateway(shared_cluster).command[:-1], address, expected_code=2)
 
 
+@pytest.mark.parametrize(("encoding", "newline"), [("utf-8", "\n"), ("utf-8-sig", "\r\n")])
 def test_tls_serves_a_client_that_verifies_the_certificate(
-    shared_cluster: LocalCluster, stream_id: int, tmp_path: Path
+    shared_cluster: LocalCluster, stream_id: int, tmp_path: Path, encoding: str, newline: str
 ) -> None:
     certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
     run_command(
         *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gateway"),
         *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
     )
+    tls_context = ssl.create_default_context(cafile=certificate)
+    for path in certificate, key:
+        path.write_text(path.read_text(), encoding, newline=newline)
     gateway = Gateway(
         shared_cluster,
         options=["--tls-certificate", certificate, "--tls-key", key],
-        tls_context=ssl.create_default_context(cafile=certificate),
+        tls_context=tls_context,
     )
     assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
 
