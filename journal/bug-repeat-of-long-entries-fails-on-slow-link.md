@@ -9,3 +9,6 @@
 **Fix:** None, and none was tried. The minimum could shrink with the length of the queued entries.
 
 **Test:** `a_repeat_of_long_entries_requests_only_what_the_link_carries_within_the_timeout`, expected to fail.
+
+A later tester saw a gateway fail likewise at 1 to 1.5 Mbit/s, when it continued a bulk request behind one submission of 2,520 short entries that had committed late.
+That did not happen with `--node`, so hedged pages probably share the link. The test does not cover that case.

@@ -49,7 +49,7 @@ struct BufferedStream {
     reader: ReceiptReader,
     /// The entries that are read and not returned yet.
     buffer: VecDeque<(Position, Entry)>,
-    /// Of the last page.
+    /// Estimated from the last page.
     average_payload_bytes: usize,
 }
 
@@ -63,11 +63,18 @@ impl BufferedStream {
     }
 
     /// Adds up to `max_count` entries with up to `max_bytes` of payloads, or one longer entry. Cancel safe.
-    async fn refill_buffer(&mut self, max_count: usize, max_bytes: usize) -> Result<(), Error> {
+    /// If `is_growth_limited`, the next page has at most twice as many entries.
+    async fn refill_buffer(
+        &mut self,
+        max_count: usize,
+        max_bytes: usize,
+        is_growth_limited: bool,
+    ) -> Result<(), Error> {
         let count = (max_bytes / self.average_payload_bytes).clamp(1, max_count);
         let mut entries = self.reader.read_entries(count as u64, CertificateChoice::Newest).await?;
         let mut page_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
-        self.average_payload_bytes = (page_bytes / entries.len().max(1)).max(1);
+        let min_average = if is_growth_limited { self.average_payload_bytes / 2 } else { 0 };
+        self.average_payload_bytes = (page_bytes / entries.len().max(1)).max(min_average).max(1);
         if page_bytes > max_bytes {
             while page_bytes > max_bytes && entries.len() > 1 {
                 page_bytes -= entries.pop().map_or(0, |entry| entry.payload.len());
@@ -120,8 +127,9 @@ impl MemberReader {
                 if self.has_short_pages { MIN_PAGE_BYTES } else { self.compute_page_bytes() };
             let low_streams =
                 self.streams.iter_mut().filter(|it| it.needs_refill(max_count, max_bytes));
-            let refills =
-                Vec::from_iter(low_streams.map(|it| it.refill_buffer(max_count, max_bytes)));
+            let refills = Vec::from_iter(
+                low_streams.map(|it| it.refill_buffer(max_count, max_bytes, self.has_short_pages)),
+            );
             let concurrency = refills.len().clamp(1, self.max_concurrent_streams);
             let result = stream::iter(refills).buffer_unordered(concurrency).try_collect().await;
             match result {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::{AppendError, ClientOptions, StreamOptions};
+use nuvale_client::{ClientOptions, StreamOptions, TimeRange};
 use nuvale_types::NodeId;
 
 use crate::mock::{MockCluster, STREAM};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-fn report_outcome<T>(result: Result<T, AppendError>) {
+fn report_outcome<T>(result: Result<T, impl std::fmt::Debug>) {
     let outcome = match result {
         Ok(_) => "XPASS".to_owned(),
         Err(error) if format!("{error:?}").contains("cause: Timeout") => "XFAIL".to_owned(),
@@ -49,4 +49,15 @@ async fn a_pinned_writer_replaces_a_silent_grpc_connection() {
     let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
     mock.stall_connections(0);
     report_outcome(try_join_all(writer.append_many(vec![Bytes::from("entry")])).await);
+}
+
+#[tokio::test]
+async fn a_list_shortens_a_page_that_the_link_cannot_carry_within_the_timeout() {
+    let (mock, payloads) = (MockCluster::start().await, vec![Bytes::from(vec![0; 60_000]); 54]);
+    payloads.chunks(9).for_each(|chunk| mock.lock_ledger().commit_entries(STREAM, chunk));
+    // This page takes 6.5 s.
+    mock.lock_ledger().page_length = payloads.len();
+    let client = mock.build_client_with(ClientOptions { timeout: TIMEOUT, ..Default::default() });
+    mock.get_link().limit_rate();
+    report_outcome(client.list_receipts(STREAM, 0, TimeRange::default()).next_page(u64::MAX).await);
 }

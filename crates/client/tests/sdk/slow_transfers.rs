@@ -271,6 +271,11 @@ async fn a_member_reader_shortens_its_page_again_after_a_short_entry() {
     read_page_that_outlasts_the_timeout(&["short".into()]).await;
 }
 
+#[tokio::test]
+async fn a_member_reader_needs_no_timeout_per_short_entry() {
+    read_page_that_outlasts_the_timeout(&build_payloads("short", 20)).await;
+}
+
 async fn read_page_that_outlasts_the_timeout(first_payloads: &[Bytes]) {
     let mock = MockCluster::start().await;
     if !first_payloads.is_empty() {
@@ -284,8 +289,10 @@ async fn read_page_that_outlasts_the_timeout(first_payloads: &[Bytes]) {
     let client = mock.build_client_with(options);
     let mut reader = client.read_member(STREAM.member_id, TimeRange::default()).await.unwrap();
     mock.get_link().limit_rate();
-    let mut positions = Vec::new();
+    let (mut positions, mut first_page_count) = (Vec::new(), 0);
     while positions.len() < entry_count {
+        first_page_count += usize::from(positions.len() < first_payloads.len());
+        assert!(first_page_count <= 10, "10 pages had only {} entries", positions.len());
         let page = reader.next_page().await.unwrap();
         assert!(!page.is_empty());
         positions.extend(page.iter().map(|(position, _)| position.0 as usize));
