@@ -102,8 +102,18 @@ impl Client {
         let mut request = self.start_request(target, wait);
         let is_pinned = |id| target == Target::Node(id) || self.0.options.pinned_node == Some(id);
         let (mut attempts, mut failures) = (Vec::new(), BTreeMap::new());
+        let max_silence = self.0.options.timeout / 2;
+        let replacement_time = read_time() + wait + max_silence;
         loop {
             self.check_fork()?;
+            // A pinned client has no probe, and its caller may cancel the request before the deadline.
+            if let Some(node_id) = self.0.options.pinned_node
+                && read_time() >= replacement_time
+                && attempts.iter().any(|(id, _)| *id == node_id)
+                && !self.is_receiving_from(node_id)
+            {
+                self.0.connections.replace_silent_connection(node_id, max_silence);
+            }
             if let Some(&(node_id, _)) = attempts.iter().find(|(id, _)| self.is_receiving_from(*id))
             {
                 request.handle_transfer(node_id, read_time());

@@ -361,3 +361,16 @@ async fn other_responses_of_a_voter_do_not_keep_a_request_on_a_silent_connection
         never = read_continuously => never,
     }
 }
+
+#[tokio::test]
+async fn a_pinned_client_replaces_a_silent_connection_although_its_request_is_cancelled() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(10));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    client.read(Position(0), 1, 0).await.unwrap();
+    mock.stall_connections(0);
+    tokio::time::timeout(timeout * 9 / 10, client.read(Position(0), 1, 0)).await.ok();
+    client.read(Position(0), 1, 0).await.unwrap();
+}

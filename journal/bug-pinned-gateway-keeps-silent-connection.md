@@ -1,0 +1,15 @@
+# A pinned gateway kept a silent connection for 65 s
+
+**Found by:** an independent model tester of the fixes for silent connections.
+
+**How it showed:** After a firewall had dropped the connections of an idle `gateway --node 3`, six repeats in a row got 503.
+
+**Cause:** A pinned request discarded its connection only at its deadline. The gateway's own limit cancelled the request before that, so the next one used the same connection.
+
+**Fix:** A pinned client discards the pooled connection once a request has been unanswered for half of the timeout, unless a response is arriving. Requests in progress continue.
+
+**Not fixed:** The first request still times out, as in `a_pinned_writer_replaces_a_silent_grpc_connection`. The second succeeds.
+
+**Cost:** While its node does not answer, a pinned client reconnects at most twice per timeout.
+
+**Test:** `a_pinned_client_replaces_a_silent_connection_although_its_request_is_cancelled`.
