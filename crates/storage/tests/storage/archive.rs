@@ -562,8 +562,30 @@ fn an_unmounted_archive_is_not_taken_for_lost_objects() {
     assert_read_fails(&node, ArchiveFault::Unavailable);
     wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
     assert!(!tiers.get_archive_path().exists());
+    assert!(get_status(&node).unreachable_since.is_some());
 
     fs::rename(unmounted, tiers.get_archive_path()).unwrap();
+    wait_until("the report is withdrawn", || get_status(&node).unreachable_since.is_none());
+    assert_eq!(get_status(&node).damaged_file_count, 0);
+    assert_eq!(node.storage.ledger.get_status().found_damage_total, 0);
+    HISTORY.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn the_objects_of_an_unmounted_subdirectory_are_not_taken_for_lost() {
+    let tiers = Tiers::with_history();
+    let (path, unmounted) = (tiers.get_object_path(""), tiers.root.path().join("unmounted"));
+    fs::rename(&path, &unmounted).unwrap();
+    // Another file remains, but not the marker.
+    fs::create_dir(&path).unwrap();
+    fs::write(path.join("other"), "other").unwrap();
+    let node = tiers.open(tiers.build_options());
+    assert_read_fails(&node, ArchiveFault::Missing);
+    wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
+    assert!(get_status(&node).damaged_file_count > 0);
+
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(unmounted, path).unwrap();
     wait_until("the report is withdrawn", || get_status(&node).damaged_file_count == 0);
     assert_eq!(node.storage.ledger.get_status().found_damage_total, 0);
     HISTORY.assert_matches(&node.storage.ledger);

@@ -104,6 +104,29 @@ fn a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced() {
     });
 }
 
+#[test]
+fn an_object_that_was_readable_between_two_throttled_verifications_is_not_damaged() {
+    expect_failure(|| {
+        let (tiers, timeout) = (Tiers::with_history(), Duration::from_secs(1));
+        let node = tiers.open(tiers.change_options(|archive| archive.timeout = timeout));
+        let verify_while_throttled = || {
+            tiers.store.set_hook(|_, path| match path.ends_with("log/0000000000.segment") {
+                true => Response::Error("503 Service Unavailable"),
+                false => Response::Normal,
+            });
+            let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+            let poll_pass = || verifier.poll_pass(nuvale_types::Digest::ZERO);
+            wait_until("the pass ends", || !poll_pass().is_ok_and(|it| !it.is_finished));
+            get_status(&node).damaged_file_count
+        };
+        assert_eq!(verify_while_throttled(), 0);
+        tiers.store.set_hook(|_, _| Response::Normal);
+        HISTORY.assert_matches(&node.storage.ledger);
+        std::thread::sleep(6 * timeout);
+        verify_while_throttled() == 0
+    });
+}
+
 fn set_modification_time(path: &Path, time: SystemTime) {
     wait_until(&format!("{} exists", path.display()), || path.exists());
     File::open(path).unwrap().set_modified(time).unwrap();

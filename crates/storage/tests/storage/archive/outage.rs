@@ -135,6 +135,26 @@ fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
     assert_eq!(get_status(&node).get_error_total(ArchiveFault::Missing), 0);
 }
 
+/// The blocked request simulates a round that outlasts the loss.
+#[test]
+fn a_read_reports_an_emptied_archive_while_the_archiver_is_busy() {
+    let tiers = Tiers::with_history();
+    let (sender, blocked_requests) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        if !path.ends_with("instance-id") {
+            return Response::Normal;
+        }
+        sender.send(()).ok();
+        Response::Hang
+    });
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
+    wait_until("the round blocks", || !blocked_requests.is_empty());
+    assert_eq!(get_status(&node).unreachable_since, None);
+    fs::remove_dir_all(tiers.get_archive_path()).unwrap();
+    assert_read_fails(&node, ArchiveFault::Unavailable);
+    assert!(get_status(&node).unreachable_since.is_some());
+}
+
 #[test]
 fn a_node_without_archiving_reports_an_archive_that_it_can_list_but_not_read() {
     let tiers = Tiers::with_history();
