@@ -6,10 +6,11 @@
 
 **Cause:** Those reads no longer counted as damage, and only the start of an archiver's round marked the archive as unreachable.
 
-**Fix:** A read that finds the prefix empty marks it too. The next round that confirms the archive's identity clears the mark.
+**Fix:** During a long round, the thread that refreshes the instance ID also reads the marker every 10 s. The archive counts as unreachable while the marker is absent.
 
-**What remains:** While nothing reads the archive, only the next round notices the loss. The check before a wipe reads it.
+**What failed:** At first a read that found the prefix empty set the mark, and only the next round cleared it. Another tester then made four nodes unready for
+two minutes with an unmount of 1 s, and showed that a loss went unnoticed while nothing read the archive.
 
-**Cost:** After a remount, the node counts as incomplete until that round.
+**Cost:** One more request every 10 s during a long round.
 
-**Test:** `a_read_reports_an_emptied_archive_while_the_archiver_is_busy`, with a simulated hung request.
+**Test:** `an_unmounted_archive_is_unreachable_until_its_remount_while_the_archiver_is_busy`, with a simulated hung upload.

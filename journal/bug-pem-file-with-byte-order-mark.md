@@ -6,6 +6,8 @@
 
 **Cause:** The PEM parser did not recognize the first `BEGIN` line, and skipped that section. The key file had the same defect.
 
-**Fix:** Both files lose a leading byte order mark before they are parsed. It costs nothing.
+**Fix:** Both files lose every byte order mark before they are parsed. It costs nothing.
+
+**What failed:** Removing only the first mark let a concatenated chain start without its intermediate certificate, which another tester found.
 
 **Test:** `test_tls_serves_a_client_that_verifies_the_certificate`, with the mark and CRLF.

@@ -41,10 +41,10 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The parser would skip the first section of a file with a byte order mark.
+/// The parser would skip each section after a byte order mark. Concatenated files can have several.
 fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
     let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into_bytes())
 }
 
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {

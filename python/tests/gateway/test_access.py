@@ -48,6 +48,8 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
     tls_context = ssl.create_default_context(cafile=certificate)
     for path in certificate, key:
         path.write_text(path.read_text(), encoding, newline=newline)
+    # In a concatenation of such files, each section has its own byte order mark.
+    key.write_bytes(certificate.read_bytes() + key.read_bytes())
     gateway = Gateway(
         shared_cluster,
         options=["--tls-certificate", certificate, "--tls-key", key],

@@ -374,3 +374,23 @@ async fn a_pinned_client_replaces_a_silent_connection_although_its_request_is_ca
     tokio::time::timeout(timeout * 9 / 10, client.read(Position(0), 1, 0)).await.ok();
     client.read(Position(0), 1, 0).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_pinned_client_keeps_a_connection_whose_responses_pause() {
+    let mock = MockCluster::start().await;
+    commit_large_page(&mock, STREAM.stream_id);
+    let (pinned_node, timeout) = (Some(NodeId(0)), Duration::from_secs(16));
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
+    mock.set_behavior(0, Behavior::HidePositionsWithDelay(vec![], Duration::from_secs(10)));
+    client.read(Position(0), 1, 0).await.unwrap();
+    let initial_count = mock.count_grpc_connections(0);
+    let read_periodically = async {
+        for _ in 0..10 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            client.read(Position(0), 1, 0).await.unwrap();
+        }
+    };
+    tokio::join!(client.read_stream(STREAM, 0, 1), read_periodically).0.unwrap();
+    assert_eq!(mock.count_grpc_connections(0), initial_count);
+}

@@ -5,10 +5,12 @@
 //! it after each transfer, before it records, deletes or restores anything.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crossbeam_channel::Receiver;
 use futures::TryStreamExt;
 
 use super::mount_point::{FSTAB_PATH, find_unmounted_ancestor};
@@ -28,6 +30,17 @@ impl Archive {
         let archive = self.clone();
         let request = self.bucket.spawn_request(async move { archive.read_marker().await });
         request.wait_for_result().inspect_err(|error| self.count_error(error))
+    }
+
+    /// Records whether the marker is absent. Other errors prove nothing, because an upload may fill the link.
+    pub(super) fn check_marker_during_round(&self, stop: &Receiver<Infallible>) {
+        let (start, name) = (Instant::now(), self.get_marker_name());
+        let request = async { Ok(self.bucket.find_object(&name, 1).await.ok()) };
+        let Ok(Some(marker)) = self.run_cancellable_request(stop, request) else { return };
+        let is_missing = marker.is_none() && self.get_files().get_segment_end() > 0;
+        let mut status = self.status.lock();
+        status.missing_marker_since =
+            is_missing.then(|| status.missing_marker_since.unwrap_or(start));
     }
 
     /// Fails unless the URL now serves the oldest and the newest segment. It uses no cache and no marker.

@@ -47,7 +47,7 @@ impl Archive {
     }
 
     /// Repeats the read of [`ArchiveWriter::refresh_instance_id`] once it is `REFRESH_READ_AGE` old.
-    /// Creates no object, and skips an archive whose identity the last round could not confirm.
+    /// Also checks the marker. Creates no object, and skips an archive whose identity the last round could not confirm.
     pub fn refresh_stale_instance_id(&self, stop: &Receiver<Infallible>) {
         let (start, status) = (Instant::now(), *self.status.lock());
         let is_stale = |expiry| start + MAX_READ_AGE >= expiry + REFRESH_READ_AGE;
@@ -55,6 +55,7 @@ impl Archive {
             // The object is optional, so an error is not counted as a fault of the archive.
             let request = async { Ok(read_reportable_id(&self.bucket).await.ok().flatten()) };
             self.set_instance_id(self.run_cancellable_request(stop, request).ok().flatten(), start);
+            self.check_marker_during_round(stop);
         }
     }
 

@@ -101,6 +101,8 @@ pub struct ArchiveStatus {
     pub is_failing: bool,
     /// Set while an archive that holds files does not respond, or the URL names another.
     pub unreachable_since: Option<Instant>,
+    /// Found during the current round. [`Archive::get_status`] reports it as `unreachable_since`.
+    pub(crate) missing_marker_since: Option<Instant>,
     /// A recent result of [`crate::Ledger::find_archive_id`].
     pub archive_id: Option<Digest>,
     /// The digests of an S3 URL and of the random object at it. Nodes for which only the second
@@ -236,7 +238,8 @@ impl Archive {
         let status = *self.status.lock();
         let is_current = status.instance_id_expiry.is_none_or(|expiry| Instant::now() < expiry);
         let instance_id = status.instance_id.filter(|_| is_current);
-        ArchiveStatus { damaged_file_count, instance_id, ..status }
+        let unreachable_since = status.unreachable_since.or(status.missing_marker_since);
+        ArchiveStatus { damaged_file_count, instance_id, unreachable_since, ..status }
     }
 
     /// The names of the objects with the bytes and with the tags of `file`.

@@ -118,16 +118,7 @@ impl Archive {
                         // A failed listing must not keep a running node from restoring the object. Its
                         // archiver checks the marker first.
                         Err(_) if max_duration.is_zero() => {}
-                        Err(error) => return Err(error),
-                        Ok(Some(error)) => {
-                            // The archiver's next round, which also clears it, may be minutes away.
-                            archive
-                                .status
-                                .lock()
-                                .unreachable_since
-                                .get_or_insert_with(Instant::now);
-                            return Err(error);
-                        }
+                        Ok(Some(error)) | Err(error) => return Err(error),
                     }
                 }
                 match result {

@@ -563,6 +563,7 @@ fn an_unmounted_archive_is_not_taken_for_lost_objects() {
     wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
     assert!(!tiers.get_archive_path().exists());
     assert!(get_status(&node).unreachable_since.is_some());
+    assert_eq!(get_status(&node).damaged_file_count, 0);
 
     fs::rename(unmounted, tiers.get_archive_path()).unwrap();
     wait_until("the report is withdrawn", || get_status(&node).unreachable_since.is_none());
@@ -584,7 +585,9 @@ fn the_objects_of_an_unmounted_subdirectory_are_not_taken_for_lost() {
     wait_until("two rounds fail", || get_status(&node).get_error_total(ArchiveFault::Foreign) > 1);
     assert!(get_status(&node).damaged_file_count > 0);
 
-    fs::remove_dir_all(&path).unwrap();
+    fs::remove_file(path.join("other")).unwrap();
+    // This fails if the node has written anything there.
+    fs::remove_dir(&path).unwrap();
     fs::rename(unmounted, path).unwrap();
     wait_until("the report is withdrawn", || get_status(&node).damaged_file_count == 0);
     assert_eq!(node.storage.ledger.get_status().found_damage_total, 0);

@@ -288,6 +288,7 @@ impl Archiver {
     fn confirm_identity(&mut self) -> Result<(), StorageError> {
         let (start, result) = (Instant::now(), self.writer.confirm_identity());
         let mut status = self.archive.status.lock();
+        let start = status.missing_marker_since.take().unwrap_or(start);
         let is_unreachable = result.is_err() && status.archived_bytes > 0;
         status.unreachable_since =
             is_unreachable.then(|| status.unreachable_since.unwrap_or(start));

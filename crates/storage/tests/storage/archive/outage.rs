@@ -135,24 +135,28 @@ fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
     assert_eq!(get_status(&node).get_error_total(ArchiveFault::Missing), 0);
 }
 
-/// The blocked request simulates a round that outlasts the loss.
+/// The blocked upload simulates a long round.
 #[test]
-fn a_read_reports_an_emptied_archive_while_the_archiver_is_busy() {
-    let tiers = Tiers::with_history();
+fn an_unmounted_archive_is_unreachable_until_its_remount_while_the_archiver_is_busy() {
+    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
     let (sender, blocked_requests) = crossbeam_channel::unbounded();
     tiers.store.set_hook(move |_, path| {
-        if !path.ends_with("instance-id") {
+        if !path.ends_with("log/0000000001.segment") {
             return Response::Normal;
         }
         sender.send(()).ok();
         Response::Hang
     });
     let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
-    wait_until("the round blocks", || !blocked_requests.is_empty());
+    wait_until("an upload blocks", || !blocked_requests.is_empty());
     assert_eq!(get_status(&node).unreachable_since, None);
-    fs::remove_dir_all(tiers.get_archive_path()).unwrap();
-    assert_read_fails(&node, ArchiveFault::Unavailable);
-    assert!(get_status(&node).unreachable_since.is_some());
+    let (path, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
+    fs::rename(&path, &unmounted).unwrap();
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+    fs::rename(&unmounted, &path).unwrap();
+    wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
+    assert_eq!(blocked_requests.len(), 1);
 }
 
 #[test]
