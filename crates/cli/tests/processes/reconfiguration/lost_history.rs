@@ -83,6 +83,7 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
         cluster.read_metric(NodeId(1), "nuvale_history_lost_entries").await,
         LOST_ENTRY_COUNT as f64
     );
+    wait_for_shared_completeness(&cluster).await;
     cluster.run_as_operator("status --verify").await;
     cluster.invoke_as_auditor("audit --timeout 1s").run().await.expect_exit_code(3);
     assert_selection_by_time(&cluster).await;
@@ -116,6 +117,7 @@ async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
     cluster.start_and_wait().await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_for_shared_completeness(&cluster).await;
     cluster.run_as_operator("status --verify").await;
     for node_id in node_ids {
         wait_for_kept_entry(&cluster, node_id).await;
@@ -255,6 +257,15 @@ async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
                 && node["missing_entry_count"].is_null()
         };
         status[0]["nodes"].as_array().unwrap().iter().filter(is_complete).count() == node_ids.len()
+    })
+    .await;
+}
+
+/// A node learns of its peers' completeness after they have reached it, and reports a risk until then.
+async fn wait_for_shared_completeness(cluster: &TestCluster) {
+    wait_until("the nodes know of each other's complete copies", async || {
+        let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
+        status[0]["complete_node_count"] == 4
     })
     .await;
 }
