@@ -6,7 +6,7 @@
 
 **Cause:** Those reads no longer counted as damage, and only the start of an archiver's round marked the archive as unreachable.
 
-**Fix:** During a long round, the thread that refreshes the instance ID also reads the marker every 10 s. The archive counts as unreachable while the marker is absent.
+**Fix:** During a long round, the thread that refreshes the instance ID also reads the marker every 10 s. The archive counts as unreachable while neither the marker nor a segment is readable.
 
 **What failed:** At first a read that found the prefix empty set the mark, and only the next round cleared it. Another tester then made four nodes unready for
 two minutes with an unmount of 1 s, and showed that a loss went unnoticed while nothing read the archive.

@@ -32,15 +32,35 @@ impl Archive {
         request.wait_for_result().inspect_err(|error| self.count_error(error))
     }
 
-    /// Records whether the marker is absent. Other errors prove nothing, because an upload may fill the link.
+    /// Records an outage while neither the marker nor a segment is readable. A timeout proves nothing,
+    /// because an upload may fill the link.
     pub(super) fn check_marker_during_round(&self, stop: &Receiver<Infallible>) {
-        let (start, name) = (Instant::now(), self.get_marker_name());
-        let request = async { Ok(self.bucket.find_object(&name, 1).await.ok()) };
-        let Ok(Some(marker)) = self.run_cancellable_request(stop, request) else { return };
-        let is_missing = marker.is_none() && self.get_files().get_segment_end() > 0;
+        if self.get_files().get_segment_end() == 0 {
+            return;
+        }
+        let start = Instant::now();
+        let request = async {
+            let result = match self.read_marker().await {
+                Err(error) if error.fault != ArchiveFault::Slow => {
+                    self.check_any_segment_readable().await
+                }
+                result => result,
+            };
+            Ok(result.err().map(|error| error.fault))
+        };
+        let is_unreachable = match self.run_cancellable_request(stop, request) {
+            Err(_) | Ok(Some(ArchiveFault::Slow)) => return,
+            Ok(fault) => fault.is_some(),
+        };
         let mut status = self.status.lock();
-        status.missing_marker_since =
-            is_missing.then(|| status.missing_marker_since.unwrap_or(start));
+        let previous_start = status.round_outage_start;
+        status.round_outage_start = is_unreachable.then(|| previous_start.unwrap_or(start));
+        drop(status);
+        if (is_unreachable || previous_start.is_some())
+            && let Err(error) = self.save_status()
+        {
+            tracing::warn!(%error, "cannot save the archive's status");
+        }
     }
 
     /// Fails unless the URL now serves the oldest and the newest segment. It uses no cache and no marker.

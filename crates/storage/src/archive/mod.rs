@@ -26,6 +26,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -40,6 +41,7 @@ use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
 pub(crate) use manifest::{FileSet, Manifest};
 use read::{ChunkCache, ReadGate};
+use saved_status::SavedStatus;
 pub(crate) use sequential::SequentialReader;
 pub(crate) use tags::CHUNK_BYTES;
 use tags::TagKey;
@@ -102,7 +104,7 @@ pub struct ArchiveStatus {
     /// Set while an archive that holds files does not respond, or the URL names another.
     pub unreachable_since: Option<Instant>,
     /// Found during the current round. [`Archive::get_status`] reports it as `unreachable_since`.
-    pub(crate) missing_marker_since: Option<Instant>,
+    pub(crate) round_outage_start: Option<Instant>,
     /// A recent result of [`crate::Ledger::find_archive_id`].
     pub archive_id: Option<Digest>,
     /// The digests of an S3 URL and of the random object at it. Nodes for which only the second
@@ -181,6 +183,8 @@ pub(crate) struct Archive {
     /// With the index of a part that no verification has read since it alone was throttled, and that time.
     throttled_files: Mutex<BTreeMap<FileId, (u64, Instant)>>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
+    /// The path and the content of `archive.status`.
+    saved_status: Mutex<Option<(PathBuf, SavedStatus)>>,
     /// Without `damaged_file_count`.
     pub status: Mutex<ArchiveStatus>,
 }
@@ -201,6 +205,7 @@ impl Archive {
             damaged_files: Mutex::default(),
             throttled_files: Mutex::default(),
             stored_damage_list: Mutex::default(),
+            saved_status: Mutex::default(),
             status: Mutex::default(),
         }
     }
@@ -238,7 +243,7 @@ impl Archive {
         let status = *self.status.lock();
         let is_current = status.instance_id_expiry.is_none_or(|expiry| Instant::now() < expiry);
         let instance_id = status.instance_id.filter(|_| is_current);
-        let unreachable_since = status.unreachable_since.or(status.missing_marker_since);
+        let unreachable_since = status.unreachable_since.or(status.round_outage_start);
         ArchiveStatus { damaged_file_count, instance_id, unreachable_since, ..status }
     }
 

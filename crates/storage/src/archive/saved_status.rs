@@ -34,7 +34,7 @@ impl ArchiveWriter {
     ) -> Result<Option<Self>, StorageError> {
         let (_, part) = LogPart::split_copy_name(&archive.copy_name);
         let Some(manifest) = Manifest::read(data_directory, part)? else { return Ok(None) };
-        let mut writer = Self::from_archive(data_directory, manifest, archive.clone());
+        let writer = Self::from_archive(data_directory, manifest, archive.clone());
         writer.load_saved_status().map(|()| Some(writer))
     }
 
@@ -65,46 +65,49 @@ impl ArchiveWriter {
         status.unreachable_since =
             result.is_err().then(|| status.unreachable_since.unwrap_or(start));
         drop(status);
-        self.save_status()
+        self.archive.save_status()
     }
 
-    pub fn load_saved_status(&mut self) -> Result<(), StorageError> {
+    pub fn load_saved_status(&self) -> Result<(), StorageError> {
+        let path = self.get_status_path();
         if self.manifest().files.get_segment_end() == 0 {
+            *self.archive.saved_status.lock() = Some((path, SavedStatus::default()));
             return Ok(());
         }
-        let path = self.get_status_path();
         let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-        self.saved_status = file::decode_envelope(STATUS_MAGIC, &bytes, &path)?.unwrap_or_default();
+        let saved: SavedStatus =
+            file::decode_envelope(STATUS_MAGIC, &bytes, &path)?.unwrap_or_default();
+        *self.archive.saved_status.lock() = Some((path, saved));
         let mut status = self.archive.status.lock();
         // Unidentified archives may all be one, so they share an ID.
-        status.archive_id = self.saved_status.archive_id.or(Some(Digest::ZERO));
-        status.unreachable_since = self.saved_status.outage_start_unix_s.and_then(|start_s| {
+        status.archive_id = saved.archive_id.or(Some(Digest::ZERO));
+        status.unreachable_since = saved.outage_start_unix_s.and_then(|start_s| {
             Instant::now()
                 .checked_sub(Duration::from_secs(read_unix_time_s().saturating_sub(start_s)))
         });
         Ok(())
     }
 
-    /// Writes any change. After an error, the next call tries again.
-    pub fn save_status(&mut self) -> Result<(), StorageError> {
-        let status = *self.archive.status.lock();
-        let outage_start_unix_s = status.unreachable_since.map(|start| {
-            let start_s = read_unix_time_s().saturating_sub(start.elapsed().as_secs());
-            self.saved_status.outage_start_unix_s.unwrap_or(start_s)
-        });
-        let current = SavedStatus { archive_id: status.archive_id, outage_start_unix_s };
-        if current != self.saved_status {
-            file::write_atomically(
-                &self.get_status_path(),
-                &file::encode_envelope(STATUS_MAGIC, &current),
-            )?;
-            self.saved_status = current;
-        }
-        Ok(())
-    }
-
     fn get_status_path(&self) -> PathBuf {
         let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
         part.get_path(&self.data_directory, FILE_NAME)
+    }
+}
+
+impl Archive {
+    /// Writes any change since [`ArchiveWriter::load_saved_status`]. After an error, the next call tries again.
+    pub fn save_status(&self) -> Result<(), StorageError> {
+        let Some((path, saved)) = &mut *self.saved_status.lock() else { return Ok(()) };
+        let status = self.get_status();
+        let outage_start_unix_s = status.unreachable_since.map(|start| {
+            let start_s = read_unix_time_s().saturating_sub(start.elapsed().as_secs());
+            saved.outage_start_unix_s.unwrap_or(start_s)
+        });
+        let current = SavedStatus { archive_id: status.archive_id, outage_start_unix_s };
+        if current != *saved {
+            file::write_atomically(path, &file::encode_envelope(STATUS_MAGIC, &current))?;
+            *saved = current;
+        }
+        Ok(())
     }
 }

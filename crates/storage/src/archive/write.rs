@@ -12,7 +12,6 @@ use nuvale_types::{LedgerId, generate_random_bytes};
 
 use super::bucket::Bucket;
 use super::object_upload::ObjectUpload;
-use super::saved_status::SavedStatus;
 use super::tags::{CHUNK_BYTES, TAG_BYTES};
 use super::{Archive, ArchiveError, ArchiveFault, ArchiveOptions, Branch, FileSet, Manifest};
 use crate::StorageError;
@@ -40,7 +39,6 @@ pub(crate) struct ArchiveWriter {
     pub(super) may_create_instance_id: bool,
     /// Whether this process has chosen the prefix, which then has no other continuation of the log.
     is_new_prefix: bool,
-    pub(super) saved_status: SavedStatus,
     /// Closing it cancels the request in progress.
     pub stop: Receiver<Infallible>,
 }
@@ -119,7 +117,6 @@ impl ArchiveWriter {
             is_confirmed: false,
             may_create_instance_id: true,
             is_new_prefix: false,
-            saved_status: SavedStatus::default(),
             stop: crossbeam_channel::never(),
         }
     }

@@ -222,7 +222,7 @@ impl Archiver {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
         let result = self.run_round(&bounds, evictor);
         self.stop.sleep(Duration::ZERO)?;
-        if let Err(error) = self.writer.save_status() {
+        if let Err(error) = self.archive.save_status() {
             tracing::warn!(%error, "cannot save the archive's status");
         }
         self.archive.status.lock().is_failing = result.is_err();
@@ -288,7 +288,7 @@ impl Archiver {
     fn confirm_identity(&mut self) -> Result<(), StorageError> {
         let (start, result) = (Instant::now(), self.writer.confirm_identity());
         let mut status = self.archive.status.lock();
-        let start = status.missing_marker_since.take().unwrap_or(start);
+        let start = status.round_outage_start.take().unwrap_or(start);
         let is_unreachable = result.is_err() && status.archived_bytes > 0;
         status.unreachable_since =
             is_unreachable.then(|| status.unreachable_since.unwrap_or(start));

@@ -136,9 +136,8 @@ fn a_read_of_an_unmounted_archive_counts_no_missing_object() {
 }
 
 /// The blocked upload simulates a long round.
-#[test]
-fn an_unmounted_archive_is_unreachable_until_its_remount_while_the_archiver_is_busy() {
-    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+fn open_with_blocked_upload(tiers: &Tiers) -> (TestNode, crossbeam_channel::Receiver<()>) {
+    let history = History::with_blocks(400);
     history.write_to(&tiers.get_data_path(""), history.commits.len());
     let (sender, blocked_requests) = crossbeam_channel::unbounded();
     tiers.store.set_hook(move |_, path| {
@@ -151,6 +150,55 @@ fn an_unmounted_archive_is_unreachable_until_its_remount_while_the_archiver_is_b
     let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
     wait_until("an upload blocks", || !blocked_requests.is_empty());
     assert_eq!(get_status(&node).unreachable_since, None);
+    (node, blocked_requests)
+}
+
+#[test]
+fn a_readable_archive_without_its_marker_is_reachable_while_the_archiver_is_busy() {
+    let tiers = Tiers::new();
+    let (node, _) = open_with_blocked_upload(&tiers);
+    fs::remove_file(tiers.get_object_path("ledger-id")).unwrap();
+    let (sender, marker_requests) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        if path.ends_with("ledger-id") {
+            sender.send(()).ok();
+        }
+        Response::Normal
+    });
+    wait_until("a check starts", || !marker_requests.is_empty());
+    wait_until("the next check starts", || marker_requests.len() > 1);
+    assert_eq!(get_status(&node).unreachable_since, None);
+}
+
+#[test]
+fn an_archive_that_fails_requests_is_unreachable_while_the_archiver_is_busy() {
+    let tiers = Tiers::new();
+    let (node, _) = open_with_blocked_upload(&tiers);
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+}
+
+#[test]
+fn a_restart_keeps_an_outage_that_was_found_while_the_archiver_was_busy() {
+    let tiers = Tiers::new();
+    let (node, _) = open_with_blocked_upload(&tiers);
+    fs::remove_dir_all(tiers.get_archive_path()).unwrap();
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+    drop(node);
+
+    // No round of the next process ends.
+    tiers.store.set_hook(|_, path| match path.ends_with("ledger-id") {
+        true => Response::Hang,
+        false => Response::Normal,
+    });
+    let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
+    assert!(get_status(&node).unreachable_since.is_some());
+}
+
+#[test]
+fn an_unmounted_archive_is_unreachable_until_its_remount_while_the_archiver_is_busy() {
+    let tiers = Tiers::new();
+    let (node, blocked_requests) = open_with_blocked_upload(&tiers);
     let (path, unmounted) = (tiers.get_archive_path(), tiers.root.path().join("unmounted"));
     fs::rename(&path, &unmounted).unwrap();
     wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
