@@ -41,10 +41,13 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The parser would skip each section after a byte order mark. Concatenated files can have several.
+/// The parser would skip each section that does not start a line. PEM is ASCII, so the other bytes are
+/// byte order marks or the padding of UTF-16, which a concatenation can have in any section.
 fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
     let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into_bytes())
+    let ascii_bytes = bytes.into_iter().filter(|byte| byte.is_ascii() && *byte != 0);
+    let text = String::from_iter(ascii_bytes.map(char::from));
+    Ok(text.replace("-----BEGIN ", "\n-----BEGIN ").into_bytes())
 }
 
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {

@@ -48,14 +48,38 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
     tls_context = ssl.create_default_context(cafile=certificate)
     for path in certificate, key:
         path.write_text(path.read_text(), encoding, newline=newline)
-    # In a concatenation of such files, each section has its own byte order mark.
-    key.write_bytes(certificate.read_bytes() + key.read_bytes())
     gateway = Gateway(
         shared_cluster,
         options=["--tls-certificate", certificate, "--tls-key", key],
         tls_context=tls_context,
     )
     assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
+
+
+@pytest.mark.parametrize(
+    ("separator", "encoding"),
+    [(b"\n", "utf-8-sig"), (b"", "utf-8"), (b"\n ", "utf-8"), (b"\n", "utf-16")],
+)
+def test_tls_serves_every_certificate_of_a_concatenated_chain(
+    shared_cluster: LocalCluster, tmp_path: Path, separator: bytes, encoding: str
+) -> None:
+    issuer_options = []
+    for name in "root", "intermediate", "leaf":
+        certificate, key = tmp_path / f"{name}.pem", tmp_path / f"{name}.key"
+        run_command(
+            *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={name}"),
+            *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
+            *("-addext", "keyUsage=keyCertSign,digitalSignature", *issuer_options),
+        )
+        issuer_options = ["-CA", certificate, "-CAkey", key]
+    intermediate = (tmp_path / "intermediate.pem").read_text().encode(encoding)
+    certificate.write_bytes(certificate.read_bytes().rstrip() + separator + intermediate)
+    gateway = Gateway(
+        shared_cluster,
+        options=["--tls-certificate", certificate, "--tls-key", key],
+        tls_context=ssl.create_default_context(cafile=tmp_path / "root.pem"),
+    )
+    assert gateway.start_process().send_request("GET", "/streams").status == 200
 
 
 def test_idle_connections_without_the_token_lock_nobody_out(
