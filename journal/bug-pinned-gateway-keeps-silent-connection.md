@@ -6,9 +6,10 @@
 
 **Cause:** A pinned request discarded its connection only at its deadline. The gateway's own limit cancelled the request before that, so the next one used the same connection.
 
-**Fix:** A pinned client discards the pooled connection once a request has been unanswered for half of the timeout, unless the node has sent 16 KiB in that time. Requests in progress continue.
+**Fix:** A pinned client discards each pooled connection that has received nothing while a request was unanswered for half of the timeout. Requests in progress continue.
 
 **What failed:** At first, 250 ms without data counted as silence. At 500 kbit/s, another tester's gateway then replaced working connections, and failed a quarter of its requests.
+The second attempt [counted the bytes of all connections](bug-follower-hides-silent-connection.md).
 
 **Not fixed:** The first request still times out, as in `a_pinned_writer_replaces_a_silent_grpc_connection`. The second succeeds.
 

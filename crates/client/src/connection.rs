@@ -24,7 +24,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::client::Node;
 use crate::read_channel::ReadChannel;
-use crate::receive_meter::ReceiveMeter;
+use crate::receive_meter::{ReceiveMeter, SilenceTimer};
 use crate::{Client, NodeError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,7 +50,7 @@ pub(crate) struct ConnectionPool {
     framed_call_permits: Arc<Semaphore>,
     /// Held by the task that closes idle read channels.
     cleanup_permit: Arc<Semaphore>,
-    connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc)>>,
+    connections: Mutex<HashMap<NodeId, (NodeIdentity, Rpc, SilenceTimer)>>,
     /// The nodes to which writers have made gRPC calls. Later writers must share those connections.
     grpc_append_nodes: Mutex<HashSet<NodeId>>,
     read_channels: Mutex<HashMap<NodeId, PooledChannel>>,
@@ -63,6 +63,7 @@ struct PooledChannel {
     /// Each request in progress holds a clone.
     channel: Arc<ReadChannel>,
     used_at: Instant,
+    timer: SilenceTimer,
 }
 
 impl PooledChannel {
@@ -99,10 +100,11 @@ impl ConnectionPool {
     pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> Rpc {
         let mut connections = self.connections.lock();
         match connections.get(&node.id) {
-            Some((identity, rpc)) if identity == node => rpc.clone(),
+            Some((identity, rpc, _)) if identity == node => rpc.clone(),
             _ => {
-                let rpc = build_connection(node, key, self.get_meter(node.id));
-                connections.insert(node.id, (node.clone(), rpc.clone()));
+                let timer = SilenceTimer::default();
+                let rpc = build_connection(node, key, self.get_meter(node.id), timer.clone());
+                connections.insert(node.id, (node.clone(), rpc.clone(), timer));
                 rpc
             }
         }
@@ -127,14 +129,20 @@ impl ConnectionPool {
             _ => {
                 let connect = connect_framed(node, key, FRAMED_READ_PROTOCOL);
                 let connect = tokio::time::timeout(CONNECT_TIMEOUT, connect);
-                let meter = self.get_meter(node.id);
+                let (meter, timer) = (self.get_meter(node.id), SilenceTimer::default());
+                let stream_timer = timer.clone();
                 let channel = Arc::new(ReadChannel::open(async {
                     let connection = connect.await.unwrap_or(Err(NodeError::Timeout))?;
-                    Ok(connection.map(|connection| meter.wrap_stream(connection)))
+                    Ok(connection.map(|connection| meter.wrap_stream(connection, stream_timer)))
                 }));
                 channels.insert(
                     node.id,
-                    PooledChannel { node: node.clone(), channel: channel.clone(), used_at: now },
+                    PooledChannel {
+                        node: node.clone(),
+                        channel: channel.clone(),
+                        used_at: now,
+                        timer,
+                    },
                 );
                 channel
             }
@@ -181,6 +189,13 @@ impl ConnectionPool {
             times.insert(node_id, Instant::now());
             self.discard_connection(node_id);
         }
+    }
+
+    /// Discards each of the node's connections that has itself received nothing for `max_silence`.
+    pub fn discard_silent_connections(&self, node_id: NodeId, max_silence: Duration) {
+        let is_kept = |id, timer: &SilenceTimer| id != node_id || !timer.has_reached(max_silence);
+        self.connections.lock().retain(|id, (.., timer)| is_kept(*id, timer));
+        self.read_channels.lock().retain(|id, pooled| is_kept(*id, &pooled.timer));
     }
 
     /// Closes each read channel once its requests have ended. That stops the responses to cancelled ones.
@@ -253,7 +268,8 @@ impl Node {
             state.connections.grpc_append_nodes.lock().insert(self.id);
         } else {
             // The call outlives the pooled gRPC connection, and must not keep it open. This one is lazy.
-            self.rpc = build_connection(node, &state.key, state.connections.get_meter(self.id));
+            let meter = state.connections.get_meter(self.id);
+            self.rpc = build_connection(node, &state.key, meter, SilenceTimer::default());
         }
         Ok(connection.map(|connection| (connection, permit)))
     }
@@ -274,15 +290,21 @@ fn connect_framed(
     }
 }
 
-fn build_connection(node: &NodeIdentity, key: &SigningKey, meter: ReceiveMeter) -> Rpc {
+fn build_connection(
+    node: &NodeIdentity,
+    key: &SigningKey,
+    meter: ReceiveMeter,
+    timer: SilenceTimer,
+) -> Rpc {
     let config = tls::build_client_config(key, node.host_key, &[GRPC_PROTOCOL]);
     let address: Arc<str> = node.client_address.as_str().into();
     let connector = tower::service_fn(move |_| {
         let (address, config, meter) = (address.clone(), config.clone(), meter.clone());
+        let timer = timer.clone();
         async move {
             let stream = connect_tls(&address, config.into()).await;
             let stream = stream.map_err(|error| describe_connect_error(&address, &error));
-            stream.map(|stream| TokioIo::new(meter.wrap_stream(stream)))
+            stream.map(|stream| TokioIo::new(meter.wrap_stream(stream, timer)))
         }
     });
     // The connector ignores the URI, which only sets the `:authority` of requests.

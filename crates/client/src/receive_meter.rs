@@ -21,12 +21,30 @@ struct Samples {
     completed_at: Option<Instant>,
 }
 
+/// Measures the time since one connection's last byte, or else its creation. Clones share it.
+#[derive(Clone)]
+pub(crate) struct SilenceTimer(Arc<Mutex<Instant>>);
+
+impl Default for SilenceTimer {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+}
+
+impl SilenceTimer {
+    pub fn has_reached(&self, duration: Duration) -> bool {
+        self.0.lock().elapsed() >= duration
+    }
+}
+
 impl ReceiveMeter {
     pub fn wrap_stream(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        timer: SilenceTimer,
     ) -> impl AsyncRead + AsyncWrite + Unpin {
         InspectReader::new(stream, move |bytes| {
+            *timer.0.lock() = Instant::now();
             let mut samples = self.0.lock();
             samples.partial_bytes += bytes.len();
             if samples.partial_bytes >= SAMPLE_BYTES {

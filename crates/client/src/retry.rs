@@ -110,9 +110,8 @@ impl Client {
             if let Some(node_id) = self.0.options.pinned_node
                 && read_time() >= replacement_time
                 && attempts.iter().any(|(id, _)| *id == node_id)
-                && !self.0.connections.get_meter(node_id).has_received_within(max_silence)
             {
-                self.0.connections.replace_silent_connection(node_id, max_silence);
+                self.0.connections.discard_silent_connections(node_id, max_silence);
             }
             if let Some(&(node_id, _)) = attempts.iter().find(|(id, _)| self.is_receiving_from(*id))
             {

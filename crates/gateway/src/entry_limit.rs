@@ -1,10 +1,12 @@
 //! Checks a request's entries against the current `max_entry_bytes`, before any of them is sent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nuvale_client::{Client, EntryLimits, StreamId, StreamKey};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::error::{ApiError, ErrorCode};
@@ -19,11 +21,33 @@ pub struct EntryLimit {
     client: Client,
     timeout: Duration,
     next_refresh_time: Mutex<Instant>,
+    /// Held by the refresh that continues after its request has stopped waiting.
+    background_permit: Arc<Semaphore>,
 }
 
 impl EntryLimit {
     pub fn new(client: Client, timeout: Duration) -> Self {
-        Self { client, timeout, next_refresh_time: Mutex::new(Instant::now()) }
+        Self {
+            client,
+            timeout,
+            next_refresh_time: Mutex::new(Instant::now()),
+            background_permit: Arc::new(Semaphore::new(1)),
+        }
+    }
+
+    /// One late refresh continues, because the client replaces a silent connection only while a request waits.
+    async fn refresh_limit(&self) {
+        let client = self.client.clone();
+        let mut refresh = Box::pin(async move { client.refresh_epochs().await });
+        if timeout(REFRESH_TIMEOUT.min(self.timeout / 2), &mut refresh).await.is_err()
+            && let Ok(permit) = self.background_permit.clone().try_acquire_owned()
+        {
+            let refresh = timeout(self.timeout, refresh);
+            tokio::spawn(async move {
+                let _permit = permit;
+                refresh.await.ok();
+            });
+        }
     }
 
     pub async fn check_payloads(
@@ -37,9 +61,7 @@ impl EntryLimit {
         let refresh = async {
             let now = Instant::now();
             if is_valid() && (payloads.len() > 1 || now >= *self.next_refresh_time.lock()) {
-                timeout(REFRESH_TIMEOUT.min(self.timeout / 2), self.client.refresh_epochs())
-                    .await
-                    .ok();
+                self.refresh_limit().await;
                 *self.next_refresh_time.lock() = now + MAX_REFRESH_AGE;
             }
             self.client.fetch_epochs_until(is_valid).await?;

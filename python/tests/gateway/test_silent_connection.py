@@ -1,0 +1,91 @@
+"""A simulated firewall silences a pinned gateway's gRPC connection, and passes its follower's."""
+
+import select
+import socket
+import socketserver
+import threading
+from collections import deque
+from contextlib import closing, suppress
+from http.client import HTTPException
+from urllib.parse import urlsplit
+
+import pytest
+
+from gateway_support import Gateway
+from support import TIMEOUT_S, reserve_ports
+
+GATEWAY_TIMEOUT_S = 10
+QUERY_PATH = "/streams/7/entries?since=2020-01-01"
+# The ALPN list of a ClientHello that offers only HTTP/2.
+GRPC_PROTOCOL_LIST = b"\x00\x03\x02h2"
+
+
+class Firewall(socketserver.ThreadingTCPServer):
+    daemon_threads = allow_reuse_address = True
+
+    def __init__(self, port, node_port):
+        super().__init__(("127.0.0.1", port), None)
+        self.node_port, self.grpc_connections, self.silent_connections = node_port, [], []
+
+    def finish_request(self, request, _):
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.node_port)) as node:
+            if GRPC_PROTOCOL_LIST in request.recv(1 << 16, socket.MSG_PEEK):
+                self.grpc_connections.append(request)
+            while True:
+                for source in select.select([request, node], [], [])[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    if request not in self.silent_connections:
+                        (node if source is request else request).sendall(data)
+
+
+@pytest.fixture
+def firewall(stopped_cluster):
+    node_port = reserve_ports(1, stopped_cluster)
+    monitor_address = urlsplit(stopped_cluster.get_monitor_url(0)).netloc
+    (stopped_cluster.directory / "nodes/0/node.toml").write_text(
+        f'client_listen_address="127.0.0.1:{node_port}"\nmonitor_listen_address="{monitor_address}"'
+    )
+    with Firewall(stopped_cluster.base_port + 1, node_port) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        stopped_cluster.start_all_nodes()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def pinned_gateway(stopped_cluster, firewall):
+    gateway = Gateway(stopped_cluster, timeout_s=GATEWAY_TIMEOUT_S, options=["--node", 0])
+    assert gateway.start_process().put_entry(7, 0, b"entry").status == 200
+    is_following = threading.Event()
+
+    def follow_entries():
+        request = gateway.open_response("GET", "/entries?from=0&follow=true")
+        with suppress(OSError, HTTPException), request as response:
+            response.readline()
+            is_following.set()
+            deque(response, maxlen=0)
+
+    threading.Thread(target=follow_entries, daemon=True).start()
+    with stopped_cluster.run_load(node_id=1):
+        assert is_following.wait(TIMEOUT_S)
+        assert len(gateway.fetch_lines(QUERY_PATH)) == 1
+        firewall.silent_connections = firewall.grpc_connections.copy()
+        assert firewall.silent_connections
+        yield gateway
+
+
+def test_a_cancelled_query_replaces_the_silent_connection(pinned_gateway):
+    with closing(pinned_gateway.create_connection()) as connection, suppress(TimeoutError):
+        connection.timeout = 0.9 * GATEWAY_TIMEOUT_S
+        headers = {"Authorization": f"Bearer {pinned_gateway.token}"}
+        connection.request("GET", f"/v1{QUERY_PATH}", headers=headers)
+        connection.getresponse()
+    assert len(pinned_gateway.fetch_lines(QUERY_PATH)) == 1
+
+
+def test_appends_replace_the_silent_connection(pinned_gateway, firewall):
+    # Each request waits 1 s for that connection, so these span two of the gateway's timeouts.
+    for index in range(2 * GATEWAY_TIMEOUT_S):
+        assert pinned_gateway.put_entries(8, 2 * index, b"a\nb\n").status == 200
+    assert len(firewall.grpc_connections) > len(firewall.silent_connections)
