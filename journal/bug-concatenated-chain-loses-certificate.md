@@ -6,7 +6,9 @@
 
 **Cause:** The parser skips a section whose `BEGIN` does not start a line.
 
-**Fix:** The gateway keeps only the ASCII characters of both PEM files, and starts a line at each `BEGIN`.
+**Fix:** The gateway keeps only the ASCII characters of both PEM files, trims each line, and starts a line at a `BEGIN` that follows an `END`.
+
+**What failed:** Starting a line at every `BEGIN` made the gateway refuse files with a commented or indented section, which another tester found.
 
 **Cost:** None.
 

@@ -47,7 +47,13 @@ fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
     let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
     let ascii_bytes = bytes.into_iter().filter(|byte| byte.is_ascii() && *byte != 0);
     let text = String::from_iter(ascii_bytes.map(char::from));
-    Ok(text.replace("-----BEGIN ", "\n-----BEGIN ").into_bytes())
+    let lines =
+        text.split(['\r', '\n']).map(str::trim).map(|line| match line.starts_with("-----END ") {
+            // A concatenated file had no final newline. In any other line, the text is a comment.
+            true => line.replace("-----BEGIN ", "\n-----BEGIN ") + "\n",
+            false => format!("{line}\n"),
+        });
+    Ok(String::from_iter(lines).into_bytes())
 }
 
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
