@@ -146,7 +146,16 @@ impl Measurements {
                 ))
             }),
             check_damage(self.damaged_block_count, "blocks"),
-            check_damage(self.damaged_archive_file_count, "archived files"),
+            match self.archive_outage_duration.is_zero() {
+                true => check_damage(self.damaged_archive_file_count, "archived files"),
+                // An outage can make intact objects appear to be missing, so this claims no damage.
+                false => (self.damaged_archive_file_count > 0
+                    && self.archive_outage_duration <= MAX_ARCHIVE_OUTAGE)
+                    .then(|| {
+                        HistoryMissing
+                            .with_message("its archive is unreachable, and may lack files")
+                    }),
+            },
             check_damage(self.damaged_page_count, "index pages"),
             check_damage(self.damaged_file_count, "local files"),
             (self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS).then(|| {

@@ -153,11 +153,7 @@ impl Sampler {
             damaged_block_count: storage.damaged_block_count,
             damaged_page_count: storage.damaged_page_count,
             damaged_file_count: storage.damaged_file_count,
-            // Every object of an unmounted directory appears to be missing.
-            damaged_archive_file_count: (storage
-                .archive
-                .filter(|it| it.unreachable_since.is_none()))
-            .map_or(0, |it| it.damaged_file_count),
+            damaged_archive_file_count: storage.archive.map_or(0, |it| it.damaged_file_count),
             is_archive_failing: storage.archive.is_some_and(|archive| archive.is_failing),
             archive_outage_duration: (storage.archive.and_then(|it| it.unreachable_since))
                 .map_or(Duration::ZERO, |start| start.elapsed()),
