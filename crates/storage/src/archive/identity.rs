@@ -39,15 +39,8 @@ impl Archive {
             return;
         }
         let start = Instant::now();
-        let request = async {
-            let result = match self.read_marker().await {
-                Err(error) if error.fault != ArchiveFault::Slow => {
-                    self.check_any_segment_readable().await
-                }
-                result => result,
-            };
-            Ok(result.err().map(|error| error.fault))
-        };
+        let request =
+            async { Ok(self.check_marker_or_segment().await.err().map(|error| error.fault)) };
         let is_unreachable = match self.run_cancellable_request(stop, request) {
             Err(_) | Ok(Some(ArchiveFault::Slow)) => return,
             Ok(fault) => fault.is_some(),
@@ -90,6 +83,15 @@ impl Archive {
             self.check_prefix_exists().await?;
         }
         result
+    }
+
+    pub(super) async fn check_marker_or_segment(&self) -> Result<(), ArchiveError> {
+        match self.read_marker().await {
+            Err(error) if error.fault != ArchiveFault::Slow => {
+                self.check_any_segment_readable().await
+            }
+            result => result,
+        }
     }
 
     pub(super) async fn read_marker(&self) -> Result<(), ArchiveError> {

@@ -65,7 +65,7 @@ impl Archive {
             for file in unlisted {
                 // A listing may lag, and every object of an unmounted directory is missing.
                 if let Err(error) = self.fetch_chunks(file, 0..1).await {
-                    self.read_marker().await?;
+                    self.check_marker_or_segment().await?;
                     self.report_read_error(file, 0, &error);
                 }
             }

@@ -171,6 +171,21 @@ fn a_readable_archive_without_its_marker_is_reachable_while_the_archiver_is_busy
 }
 
 #[test]
+fn a_listing_finds_a_missing_object_in_an_archive_without_its_marker() {
+    let tiers = Tiers::with_history();
+    for name in [SEGMENT, "ledger-id"] {
+        fs::remove_file(tiers.get_object_path(name)).unwrap();
+    }
+    // The archiver cannot write the marker again.
+    tiers.store.set_hook(|request, _| match request {
+        Request::Write => Response::Hang,
+        _ => Response::Normal,
+    });
+    let node = tiers.open(tiers.change_options(|it| it.min_listing_pause = it.retry_interval));
+    wait_until("the segment counts", || get_status(&node).damaged_file_count > 0);
+}
+
+#[test]
 fn an_archive_that_fails_requests_is_unreachable_while_the_archiver_is_busy() {
     let tiers = Tiers::new();
     let (node, _) = open_with_blocked_upload(&tiers);
