@@ -47,13 +47,16 @@ fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
     let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
     let ascii_bytes = bytes.into_iter().filter(|byte| byte.is_ascii() && *byte != 0);
     let text = String::from_iter(ascii_bytes.map(char::from));
-    let lines =
-        text.split(['\r', '\n']).map(str::trim).map(|line| match line.starts_with("-----END ") {
-            // A concatenated file had no final newline. In any other line, the text is a comment.
-            true => line.replace("-----BEGIN ", "\n-----BEGIN ") + "\n",
-            false => format!("{line}\n"),
-        });
-    Ok(String::from_iter(lines).into_bytes())
+    let mut sections = text.split("-----BEGIN ");
+    let mut output = sections.next().unwrap_or_default().to_owned();
+    for section in sections {
+        // In a commented or indented section, `END` does not start a line either.
+        if section.split(['\r', '\n']).any(|line| line.starts_with("-----END ")) {
+            output.push('\n');
+        }
+        output.extend(["-----BEGIN ", section]);
+    }
+    Ok(output.into_bytes())
 }
 
 pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {

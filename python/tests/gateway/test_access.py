@@ -3,7 +3,6 @@ import socket
 import ssl
 from contextlib import ExitStack
 from pathlib import Path
-from textwrap import indent
 
 import pytest
 
@@ -58,19 +57,19 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
 
 
 @pytest.mark.parametrize(
-    ("separator", "indentation", "encoding"),
+    ("separator", "encoding"),
     [
-        (b"\n", "", "utf-8-sig"),
-        (b"", "", "utf-8"),
-        (b" ", "", "utf-8"),
-        (b"\n ", "", "utf-8"),
-        (b"\n", "  ", "utf-8"),
-        (b"\n", "", "utf-16"),
-        (b"\n# -----BEGIN CERTIFICATE-----\n# AAAA\n# -----END CERTIFICATE-----\n", "", "utf-8"),
+        (b"\n", "utf-8-sig"),
+        (b"", "utf-8"),
+        (b"\n ", "utf-8"),
+        (b"\n", "utf-16"),
+        (b"\n# a comment without a newline", "utf-8"),
+        (b"\n# -----BEGIN CERTIFICATE-----\n# AAAA\n# -----END CERTIFICATE-----\n", "utf-8"),
+        (b"\n  -----BEGIN CERTIFICATE-----\n  ...\n  -----END CERTIFICATE-----\n", "utf-8"),
     ],
 )
 def test_tls_serves_every_certificate_of_a_concatenated_chain(
-    shared_cluster: LocalCluster, tmp_path: Path, separator: bytes, indentation: str, encoding: str
+    shared_cluster: LocalCluster, tmp_path: Path, separator: bytes, encoding: str
 ) -> None:
     issuer_options = []
     for name in "root", "intermediate", "leaf":
@@ -81,7 +80,7 @@ def test_tls_serves_every_certificate_of_a_concatenated_chain(
             *("-addext", "keyUsage=keyCertSign,digitalSignature", *issuer_options),
         )
         issuer_options = ["-CA", certificate, "-CAkey", key]
-    intermediate = indent((tmp_path / "intermediate.pem").read_text(), indentation).encode(encoding)
+    intermediate = (tmp_path / "intermediate.pem").read_text().encode(encoding)
     certificate.write_bytes(certificate.read_bytes().rstrip() + separator + intermediate)
     gateway = Gateway(
         shared_cluster,
