@@ -19,14 +19,17 @@ def test_a_damaged_archive_is_no_complete_copy_during_an_outage(
     wait_until(lambda: not first_segment.exists(), "the first segment is evicted")
     cluster.wait_for_metric(3, ("nuvale_complete_copies",), 4)
 
-    # With its marker, the archive is damaged. Without its newest segments, it is also unreachable.
-    for path in list(archive.rglob("*")):
-        if path.is_file() and path.name not in ("ledger-id", "instance-id"):
-            path.unlink(missing_ok=True)
-
     def count_errors():
         return cluster.get_metrics(3)["nuvale_archive_errors_total", "foreign"]
 
+    def delete_objects():
+        for path in list(archive.rglob("*")):
+            if path.is_file() and path.name not in ("ledger-id", "instance-id"):
+                path.unlink(missing_ok=True)
+
+    # With its marker, the archive is damaged. Without its newest segments, it is also unreachable.
+    # The deletion repeats, because an upload in progress can add a segment after it.
+    wait_until(lambda: delete_objects() or count_errors(), "the archive is unreachable")
     wait_until(lambda: cluster.get_metrics(3)["nuvale_archive_damaged_files",], "damage is found")
     initial_count = count_errors()
     wait_until(lambda: count_errors() >= initial_count + 3, "three further rounds have failed")
