@@ -1,6 +1,8 @@
 """A simulated firewall silences a pinned gateway's gRPC connection, and passes its follower's."""
 
+import re
 import select
+import shutil
 import socket
 import socketserver
 import threading
@@ -89,3 +91,17 @@ def test_appends_replace_the_silent_connection(pinned_gateway, firewall):
     for index in range(2 * GATEWAY_TIMEOUT_S):
         assert pinned_gateway.put_entries(8, 2 * index, b"a\nb\n").status == 200
     assert len(firewall.grpc_connections) > len(firewall.silent_connections)
+
+
+@pytest.mark.xfail(reason="after 1 s without an answer, the gateway relies on the old limit")
+def test_a_request_above_a_lowered_limit_appends_nothing(stopped_cluster, firewall, tmp_path):
+    cluster, genesis = stopped_cluster, stopped_cluster.cluster_file
+    gateway = Gateway(cluster, timeout_s=GATEWAY_TIMEOUT_S, options=["--node", 0])
+    gateway.command[gateway.command.index(genesis)] = shutil.copy(genesis, tmp_path)
+    assert gateway.start_process().put_entries(0, 0, b"a\nb\n").status == 200
+    firewall.silent_connections = firewall.grpc_connections.copy()
+    text = re.sub(r"max_entry_bytes = \d+", "max_entry_bytes = 2000", genesis.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    gateway.put_entries(0, 2, (b"s" * 1000 + b"\n") * 300 + b"L" * 3000)
+    assert cluster.create_client().get_next_sequence(0) == 2
