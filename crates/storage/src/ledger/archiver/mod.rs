@@ -167,7 +167,7 @@ fn unlist_intact_files(
             (None, ..) => {}
             // A copy is complete without a snapshot, so the manifest drops it, as in a restoration.
             (Some(fault), FileId::Snapshot(_), Some(writer)) if fault.is_damage() => {
-                archive.check_marker()?;
+                archive.check_marker().or_else(|_| archive.check_readable())?;
                 writer.update_manifest(|manifest| manifest.files.remove_file(file))?;
             }
             _ => continue,

@@ -186,6 +186,18 @@ fn a_listing_finds_a_missing_object_in_an_archive_without_its_marker() {
 }
 
 #[test]
+fn a_node_without_archiving_drops_a_lost_snapshot_also_without_the_marker() {
+    let tiers = Tiers::with_history();
+    fs::remove_dir_all(tiers.get_object_path("snapshots")).unwrap();
+    fs::remove_file(tiers.get_object_path("ledger-id")).unwrap();
+    let read_manifest = || fs::read(tiers.get_data_path("archive.manifest")).unwrap();
+    let node = tiers.open(build_options());
+    let initial_manifest = read_manifest();
+    wait_until("the manifest drops a snapshot", || read_manifest() != initial_manifest);
+    wait_until("no damage remains", || get_status(&node).damaged_file_count == 0);
+}
+
+#[test]
 fn an_archive_that_fails_requests_is_unreachable_while_the_archiver_is_busy() {
     let tiers = Tiers::new();
     let (node, _) = open_with_blocked_upload(&tiers);
