@@ -9,7 +9,7 @@
 **Fix:** The gateway keeps only the ASCII characters of both PEM files, and starts a line at each `BEGIN` whose `END` starts one. Commented and indented sections stay ignored.
 
 **What failed:** Starting a line at every `BEGIN` made the gateway refuse files with a commented or indented section, which another tester found.
-Trimming each line then activated indented sections, which were ignored before.
+Trimming each line then activated indented sections, which were ignored before. The third attempt activated those with `#` only before `BEGIN`, or with no-break spaces.
 
 **Cost:** None.
 

@@ -45,13 +45,16 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// byte order marks or the padding of UTF-16, which a concatenation can have in any section.
 fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
     let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    let ascii_bytes = bytes.into_iter().filter(|byte| byte.is_ascii() && *byte != 0);
+    // A no-break space indents like a space.
+    let bytes = bytes.into_iter().map(|byte| if byte == 0xa0 { b' ' } else { byte });
+    let ascii_bytes = bytes.filter(|byte| byte.is_ascii() && *byte != 0);
     let text = String::from_iter(ascii_bytes.map(char::from));
     let mut sections = text.split("-----BEGIN ");
     let mut output = sections.next().unwrap_or_default().to_owned();
     for section in sections {
-        // In a commented or indented section, `END` does not start a line either.
-        if section.split(['\r', '\n']).any(|line| line.starts_with("-----END ")) {
+        let is_commented = output.trim_end_matches([' ', '\t']).ends_with('#');
+        // In an indented section, `END` does not start a line either.
+        if !is_commented && section.split(['\r', '\n']).any(|line| line.starts_with("-----END ")) {
             output.push('\n');
         }
         output.extend(["-----BEGIN ", section]);

@@ -61,6 +61,9 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
     [
         (b"\n", "utf-8-sig"),
         (b"", "utf-8"),
+        (b" ", "utf-8"),
+        (b"\n# -----BEGIN CERTIFICATE-----\n...\n-----END CERTIFICATE-----\n", "utf-8"),
+        (b"\n\xc2\xa0-----BEGIN CERTIFICATE-----\n.\n\xc2\xa0-----END CERTIFICATE-----\n", "utf-8"),
         (b"\n ", "utf-8"),
         (b"\n", "utf-16"),
         (b"\n# a comment without a newline", "utf-8"),
