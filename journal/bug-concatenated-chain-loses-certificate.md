@@ -6,10 +6,11 @@
 
 **Cause:** The parser skips a section whose `BEGIN` does not start a line.
 
-**Fix:** The gateway keeps only the ASCII characters of both PEM files, and starts a line at each `BEGIN` whose `END` starts one. Commented and indented sections stay ignored.
+**Fix:** The gateway removes byte order marks and the padding of UTF-16, and starts a line at a `BEGIN` that directly follows an `END` marker.
+A section after a space or a comment stays ignored, because it cannot be told from a disabled one.
 
 **What failed:** Starting a line at every `BEGIN` made the gateway refuse files with a commented or indented section, which another tester found.
-Trimming each line then activated indented sections, which were ignored before. The third attempt activated those with `#` only before `BEGIN`, or with no-break spaces.
+Trimming each line then activated indented sections, which were ignored before. The third attempt activated those with text only before `BEGIN`, or with non-ASCII spaces.
 
 **Cost:** None.
 

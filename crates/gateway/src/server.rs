@@ -41,20 +41,19 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The parser would skip each section that does not start a line. PEM is ASCII, so the other bytes are
-/// byte order marks or the padding of UTF-16, which a concatenation can have in any section.
+/// The parser would skip a section after a byte order mark, in UTF-16, or after a file without a final
+/// newline. A concatenation can have those anywhere.
 fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
-    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    // A no-break space indents like a space.
-    let bytes = bytes.into_iter().map(|byte| if byte == 0xa0 { b' ' } else { byte });
-    let ascii_bytes = bytes.filter(|byte| byte.is_ascii() && *byte != 0);
-    let text = String::from_iter(ascii_bytes.map(char::from));
+    let mut bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    // The padding and the byte order mark of UTF-16, and the end-of-file character of DOS.
+    bytes.retain(|byte| !matches!(byte, 0 | 0xfe | 0xff | 0x1a));
+    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
     let mut sections = text.split("-----BEGIN ");
     let mut output = sections.next().unwrap_or_default().to_owned();
     for section in sections {
-        let is_commented = output.trim_end_matches([' ', '\t']).ends_with('#');
-        // In an indented section, `END` does not start a line either.
-        if !is_commented && section.split(['\r', '\n']).any(|line| line.starts_with("-----END ")) {
+        // Any other text before `BEGIN` disables the section.
+        let prefix = output.rsplit(['\r', '\n']).next().unwrap_or_default().trim_end();
+        if prefix.starts_with("-----END ") && prefix.ends_with("-----") {
             output.push('\n');
         }
         output.extend(["-----BEGIN ", section]);
