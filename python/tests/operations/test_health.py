@@ -123,7 +123,8 @@ def test_node_far_behind(stopped_cluster: LocalCluster, page: Page) -> None:
         is_throttled.set()
         with cluster.run_load(node_id=1, entry_bytes=20_000):
             expect_cause(cluster, page, 0, "lagging", "s behind: it has")
-            assert cluster.get_metrics(0)["nuvale_lag_seconds",] > 5
+            # The lag decreases at each commit, so it can cross the threshold several times.
+            wait_until(lambda: cluster.get_metrics(0)["nuvale_lag_seconds",] > 5, "the lag is 5 s")
             expect_peer_state(cluster, page, 0, "lagging")
         is_throttled.clear()
         cluster.wait_until_ready(cluster.node_ids)
