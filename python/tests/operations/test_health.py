@@ -118,13 +118,22 @@ def test_node_far_behind(stopped_cluster: LocalCluster, page: Page) -> None:
     # All peers dial node 0, whose fourth port is unused.
     cluster, is_throttled, port = stopped_cluster, threading.Event(), stopped_cluster.base_port + 3
     (cluster.directory / "nodes/0/node.toml").write_text(f'peer_listen_address="127.0.0.1:{port}"')
+
+    def get_metrics_if_lagging():
+        metrics = cluster.get_metrics(0)
+        return metrics if metrics["nuvale_not_ready", "lagging"] else None
+
     with run_proxy(cluster.base_port, port, is_throttled):
         cluster.start_all_nodes()
         is_throttled.set()
         with cluster.run_load(node_id=1, entry_bytes=20_000):
+            metrics = wait_until(get_metrics_if_lagging, "the cause is `lagging`")
+            assert metrics["nuvale_lag_seconds",] > 5
+            # The lag decreases at each commit, so the cause is stable only far above 5 s.
+            wait_until(
+                lambda: cluster.get_metrics(0)["nuvale_lag_seconds",] > 10, "the lag exceeds 10 s"
+            )
             expect_cause(cluster, page, 0, "lagging", "s behind: it has")
-            # The lag decreases at each commit, so it can cross the threshold several times.
-            wait_until(lambda: cluster.get_metrics(0)["nuvale_lag_seconds",] > 5, "the lag is 5 s")
             expect_peer_state(cluster, page, 0, "lagging")
         is_throttled.clear()
         cluster.wait_until_ready(cluster.node_ids)
