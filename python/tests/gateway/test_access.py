@@ -56,6 +56,11 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
     assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
 
 
+IGNORED_SECTION = pytest.mark.xfail(
+    raises=ssl.SSLCertVerificationError, reason="text before `BEGIN` disables the section"
+)
+
+
 @pytest.mark.parametrize(
     ("separator", "encoding"),
     [
@@ -69,6 +74,8 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
         (b"\n# old: -----BEGIN CERTIFICATE-----\n...\n-----END CERTIFICATE-----\n", "utf-8"),
         (b"\n# -----BEGIN CERTIFICATE-----\n# AAAA\n# -----END CERTIFICATE-----\n", "utf-8"),
         (b"\n  -----BEGIN CERTIFICATE-----\n  ...\n  -----END CERTIFICATE-----\n", "utf-8"),
+        pytest.param(b"\n ", "utf-8", marks=IGNORED_SECTION),
+        pytest.param(b"\n# a comment without a newline", "utf-8", marks=IGNORED_SECTION),
     ],
 )
 def test_tls_serves_every_certificate_of_a_concatenated_chain(
