@@ -85,6 +85,10 @@ impl Resources {
         let restore_marker = get_restore_marker_file(&options.data_directory);
         let has_restore_marker = check_exists(&restore_marker)?;
         let is_restored = options.is_restored || has_restore_marker;
+        if is_restored {
+            // The marker may be of a stop that precedes the node's last vote.
+            nuvale_storage::remove_clean_marker(&options.data_directory)?;
+        }
         // J3: the last part of any other node's log may hold the only copy of its last vote.
         let deferrable_parts =
             match options.settings.join.enabled && (is_restored || has_lost_state) {

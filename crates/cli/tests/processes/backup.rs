@@ -47,6 +47,38 @@ async fn audit_copy(cluster_directory: &Path, data_directory: &Path) -> Value {
     audit.with_path("--data-dir", data_directory).read_json().await.remove(0)
 }
 
+async fn audit_incomplete_copy(cluster_directory: &Path, segments: &[PathBuf]) -> Value {
+    let (audit, copy) = (Invocation::new("audit --json"), copy_segments(segments));
+    let audit =
+        audit.with_path("--cluster", cluster_directory).with_path("--data-dir", copy.path());
+    audit.expect_error(3, "its log continues in segments").await.parse_lines().remove(0)
+}
+
+#[tokio::test]
+async fn the_audit_of_a_backup_without_its_last_segments_exits_3() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let settings_file = cluster.get_directory().get_settings_file(node_id);
+    fs::write(settings_file, "[storage]\nsegment_bytes = 40000").unwrap();
+    cluster.start_and_wait().await;
+    let lines = format!("{:0500}\n", 0).repeat(500);
+    for _ in 0..12 {
+        cluster.append_lines(0, &lines).await;
+    }
+    // The node seals the last segment that this audit has listed.
+    let audit = cluster.invoke_offline_audit(node_id).with_arguments(["--max-mb-per-s", "2"]);
+    tokio::select! {
+        outcome = audit.run() => drop(outcome.expect_exit_code(0)),
+        () = async { loop { cluster.append_lines(1, &lines).await; } } => {}
+    }
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let segments = list_segments(&cluster.get_state_path(node_id, StatePart::Data));
+    audit_incomplete_copy(cluster.get_directory().path(), &segments[..1]).await;
+
+    let copy = copy_segments(&segments[..1]);
+    let comparison = cluster.invoke_offline_audit(node_id).with_path("--data-dir", copy.path());
+    comparison.expect_error(3, "its log continues in segments").await;
+}
+
 #[tokio::test]
 async fn the_backup_of_a_joined_node_is_complete_and_no_part_of_it_passes_as_complete() {
     let (mut cluster, [joined, restored]) = (TestCluster::start(4).await, [3, 0].map(NodeId));
@@ -74,7 +106,7 @@ async fn the_backup_of_a_joined_node_is_complete_and_no_part_of_it_passes_as_com
     assert_eq!(counts.iter().sum::<u64>(), receipts.len() as u64);
     let segments = list_segments(&backup);
     for count in 1..=segments.len() - 2 {
-        let report = audit_copy(&root, copy_segments(&segments[..count]).path()).await;
+        let report = audit_incomplete_copy(&root, &segments[..count]).await;
         assert_eq!(report["may_be_incomplete"], true, "up to {:?}", segments[count - 1]);
     }
     let copy = copy_segments(&segments[..1]);

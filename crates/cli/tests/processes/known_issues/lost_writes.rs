@@ -6,46 +6,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::expect_failure;
-use crate::reconfiguration::disaster::format_export;
 use crate::reconfiguration::lost_history::{restore_later_lost_blocks, restore_partial_backup};
-use crate::support::TestCluster;
-
-/// The crash precedes the update of `log.end`. The other survivor was down, so no report has the lost vote.
-#[tokio::test]
-async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() {
-    expect_failure(async {
-        const LOST_PAYLOAD: &str = "acknowledged with the vote of node 0";
-        let mut cluster = TestCluster::start(4).await;
-        cluster.append_lines(0, "on both survivors").await;
-        cluster.stop_nodes(&[NodeId(1)]).await.unwrap();
-        let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
-        let end_bytes = fs::read(data_directory.join("log.end")).unwrap();
-        cluster.append_lines(0, LOST_PAYLOAD).await;
-        cluster.kill_all_nodes();
-        fs::write(data_directory.join("log.end"), end_bytes).unwrap();
-        let segment_file = data_directory.join("log/0000000000.segment");
-        let mut bytes = fs::read(&segment_file).unwrap();
-        let offset = memchr::memmem::find(&bytes, LOST_PAYLOAD.as_bytes()).unwrap();
-        bytes[offset..].fill(0);
-        fs::write(segment_file, bytes).unwrap();
-
-        let export = format_export(NodeId(0));
-        cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
-        let outcome = cluster.invoke_as_operator(&(export + " --ignore-counter")).run().await;
-        if outcome.exit_code == Some(1) {
-            return true;
-        }
-        outcome.expect_exit_code(0);
-        cluster.run_as_operator(&format_export(NodeId(1))).await;
-        let edits =
-            cluster.generate_nodes(&[4, 5, 6]).await + " --replace 0=4 --replace 2=5 --replace 3=6";
-        let plan = format!("recovery plan --output plan.json {edits} 0.report 1.report");
-        let outcome = cluster.invoke_as_operator(&plan).run().await;
-        assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
-        outcome.exit_code == Some(1)
-    })
-    .await;
-}
 
 /// The node that is down could have the rest of the lost blocks, and the wipe has erased its refusal.
 #[tokio::test]

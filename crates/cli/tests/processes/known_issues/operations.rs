@@ -16,7 +16,7 @@ use crate::reconfiguration::lost_history::{
 };
 use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
-use crate::support::{Invocation, TestCluster};
+use crate::support::TestCluster;
 
 /// The gap ends at no join snapshot, so J6 does not apply.
 #[tokio::test]
@@ -96,7 +96,7 @@ async fn a_plan_accepts_an_equivocation_that_the_votes_of_the_survivors_decide()
     .await;
 }
 
-/// The other survivor was down, so no report has a vote that the earlier copy lacks.
+/// The copy is of a clean stop. The other survivor was down, so no report has a vote that the copy lacks.
 #[tokio::test]
 async fn an_earlier_copy_of_a_data_directory_is_refused_without_its_counter() {
     expect_failure(async {
@@ -105,30 +105,6 @@ async fn an_earlier_copy_of_a_data_directory_is_refused_without_its_counter() {
         let outcome = plan.run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
         outcome.exit_code == Some(1)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn the_audit_of_a_backup_without_its_last_segments_exits_3() {
-    expect_failure(async {
-        const FIRST_SEGMENT: &str = "log/0000000000.segment";
-        let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
-        let settings_file = cluster.get_directory().get_settings_file(node_id);
-        fs::write(settings_file, "[storage]\nsegment_bytes = 40000").unwrap();
-        cluster.start_and_wait().await;
-        for _ in 0..5 {
-            cluster.append_lines(0, &format!("{:0500}\n", 0).repeat(100)).await;
-        }
-        cluster.stop_nodes(&[node_id]).await.unwrap();
-        let backup = cluster.resolve_path("backup");
-        fs::create_dir_all(backup.join("log")).unwrap();
-        let source = cluster.get_state_path(node_id, StatePart::Data).join(FIRST_SEGMENT);
-        fs::copy(source, backup.join(FIRST_SEGMENT)).unwrap();
-        let audit = Invocation::new("audit").with_path("--cluster", cluster.get_directory().path());
-        let outcome = audit.with_path("--data-dir", &backup).run().await;
-        assert!(matches!(outcome.exit_code, Some(0 | 3)), "{}", outcome.stderr);
-        outcome.exit_code == Some(3)
     })
     .await;
 }

@@ -1,4 +1,6 @@
-//! C6: a survivor whose data directory is an earlier copy, and whose counter is ignored.
+//! C6: a survivor whose data directory lacks its last votes, and whose counter is ignored.
+
+use std::fs;
 
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
@@ -6,12 +8,8 @@ use nuvale_types::NodeId;
 use super::disaster::format_export;
 use crate::support::{Invocation, TestCluster};
 
-/// An entry commits while `absent_id` is down, and node 0 then loses it. Nodes 0 and 1 survive.
-/// Returns their `plan`, or `None` if the export refuses node 0.
-pub async fn plan_with_outdated_log(
-    cluster: &mut TestCluster,
-    absent_id: NodeId,
-) -> Option<Invocation> {
+/// An entry commits while `absent_id` is down. Node 0 then gets a copy from an earlier clean stop.
+async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
     cluster.append_lines(0, "before the copy").await;
     cluster.stop_nodes(&[absent_id]).await.unwrap();
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
@@ -23,8 +21,21 @@ pub async fn plan_with_outdated_log(
     cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
     cluster.stop_nodes(&running_ids).await.unwrap();
     cluster.roll_back_state(&copy).unwrap();
-    let export = format_export(NodeId(0)) + " --ignore-counter";
-    cluster.invoke_as_operator(&export).run().await.exit_code.filter(|code| *code == 0)?;
+}
+
+fn invoke_export_without_counter(cluster: &TestCluster) -> Invocation {
+    cluster.invoke_as_operator(&(format_export(NodeId(0)) + " --ignore-counter"))
+}
+
+/// After [`roll_back_log`], node 0 loses its counter, and survives with node 1. Returns their `plan`, or
+/// `None` if the export refuses node 0.
+pub async fn plan_with_outdated_log(
+    cluster: &mut TestCluster,
+    absent_id: NodeId,
+) -> Option<Invocation> {
+    roll_back_log(cluster, absent_id).await;
+    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+    invoke_export_without_counter(cluster).run().await.exit_code.filter(|code| *code == 0)?;
     cluster.run_as_operator(&format_export(NodeId(1))).await;
     let edits =
         cluster.generate_nodes(&[4, 5, 6]).await + " --replace 0=4 --replace 2=5 --replace 3=6";
@@ -40,4 +51,71 @@ async fn a_plan_does_not_count_a_log_that_lacks_a_certified_vote_of_its_node() {
     let mut cluster = TestCluster::start(4).await;
     let plan = plan_with_outdated_log(&mut cluster, NodeId(3)).await.unwrap();
     plan.expect_error(1, "the logs of nodes [0] lack blocks for which").await;
+}
+
+#[tokio::test]
+async fn an_ignored_counter_that_is_readable_still_shows_an_earlier_copy() {
+    let mut cluster = TestCluster::start(4).await;
+    roll_back_log(&mut cluster, NodeId(1)).await;
+    invoke_export_without_counter(&cluster).expect_error(1, "its log was wiped or restored").await;
+}
+
+/// Node 0 has no counter and no peer, so it stops cleanly before it has voted.
+async fn start_and_stop_node(cluster: &mut TestCluster) {
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.wait_for_log(NodeId(0), "has_lost_state=true").await;
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+}
+
+/// The crash precedes the update of `log.end`. The other survivor was down, so no report has the lost vote.
+#[tokio::test]
+async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() {
+    const LOST_PAYLOAD: &str = "acknowledged with the vote of node 0";
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "on both survivors").await;
+    cluster.stop_nodes(&[0, 1].map(NodeId)).await.unwrap();
+    let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+    let end_bytes = fs::read(data_directory.join("log.end")).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    cluster.append_lines(0, LOST_PAYLOAD).await;
+    cluster.kill_all_nodes();
+    fs::write(data_directory.join("log.end"), end_bytes).unwrap();
+    let segment_file = data_directory.join("log/0000000000.segment");
+    let mut bytes = fs::read(&segment_file).unwrap();
+    let offset = memchr::memmem::find(&bytes, LOST_PAYLOAD.as_bytes()).unwrap();
+    bytes[offset..].fill(0);
+    fs::write(segment_file, bytes).unwrap();
+
+    let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
+    export.expect_error(1, "its log was wiped or restored").await;
+    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+    invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
+    start_and_stop_node(&mut cluster).await;
+    invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
+}
+
+#[tokio::test]
+async fn a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_without_the_counter() {
+    for is_wiped in [false, true] {
+        let mut cluster = TestCluster::start(4).await;
+        roll_back_log(&mut cluster, NodeId(1)).await;
+        let data_directory = cluster.get_state_path(NodeId(0), StatePart::Data);
+        match is_wiped {
+            true => cluster.wipe_state(NodeId(0), &[StatePart::Data]).unwrap(),
+            false => fs::write(data_directory.join("restored"), "").unwrap(),
+        }
+        cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+        start_and_stop_node(&mut cluster).await;
+        invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
+    }
+}
+
+#[tokio::test]
+async fn a_clean_stop_still_counts_after_a_start_without_the_counter() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "before the stop").await;
+    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
+    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+    start_and_stop_node(&mut cluster).await;
+    invoke_export_without_counter(&cluster).run().await.expect_exit_code(0);
 }
