@@ -18,6 +18,11 @@ pub enum AuditError {
          start its node, and audit again"
     )]
     MissingAttachments { name: String },
+    #[error(
+        "{name} is incomplete, because its log continues in segments or records that it lacks: copy \
+         every file of the node's log/ again"
+    )]
+    MissingSegments { name: String },
     #[error("the audit checkpoint is invalid: {0}")]
     InvalidCheckpoint(VerifyError),
     #[error("the receipts have more than {limit} {what}: supply the newest receipt of each bank")]

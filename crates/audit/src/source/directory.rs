@@ -168,10 +168,18 @@ impl DirectorySource {
         let log = self.log.clone();
         let segment_end = log.get_segment_range()?.end;
         let absent_segments = [log.list_missing_segments()?, vec![segment_end]].concat();
+        let (is_last_part, probed_log) = (self.joined.is_none(), log.clone());
         let lacks_continuation = move |record: &RawRecord| {
             let end = record.extent.get_end();
-            end.is_history_end()
-                || (record.kind == RecordKind::Seal && absent_segments.contains(&(end.segment + 1)))
+            // A running node creates the next segment before the seal, possibly after the listing.
+            let is_created_since = || {
+                end.segment + 1 == segment_end
+                    && probed_log.get_segment_range().is_ok_and(|range| range.end > segment_end)
+            };
+            (is_last_part && end.is_history_end())
+                || (record.kind == RecordKind::Seal
+                    && absent_segments.contains(&(end.segment + 1))
+                    && !is_created_since())
         };
         let segment_count = f64::from(segment_end.max(1));
         let segment_bytes = log.get_total_bytes()?.max(1) as f64 / segment_count;
@@ -192,8 +200,9 @@ impl DirectorySource {
             let fraction = (f64::from(offset.segment) + within_segment) / segment_count;
             Some(Item { content, offset: Some(offset), sender: None, fraction })
         };
-        let mut scanner = self.log.scan_existing_segments(start)?;
+        // In the other order, a running node could record an end after the listed segments.
         let mut recorded_end = self.log.find_recorded_end()?;
+        let mut scanner = self.log.scan_existing_segments(start)?;
         let items = std::iter::from_fn(move || {
             let mut items = (&mut scanner).filter_map(|item| item.map(&convert_item).transpose());
             items.next().map(|item| item.map_err(AuditError::from)).or_else(|| {

@@ -252,6 +252,7 @@ async fn save_checkpoint_at_epoch_start(cluster: &TestCluster) {
         let segment =
             fs::File::options().write(true).open(data_directory.join("log/0000000000.segment"));
         segment.unwrap().set_len(offset.byte.into()).unwrap();
+        fs::remove_file(data_directory.join("log.end")).unwrap();
     }
     let audit = cluster.invoke_offline_audit(NodeId(0));
     let report = audit.with_path("--resume", cluster.resolve_path("epoch-start")).read_json().await;

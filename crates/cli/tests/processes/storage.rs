@@ -199,7 +199,8 @@ async fn sealed_segments_copied_under_load_restore_another_node() {
         fs::copy(path, backup.join("log").join(path.file_name().unwrap())).unwrap();
     }
     let audit = cluster.invoke_as_auditor("audit --json").with_path("--data-dir", &backup);
-    assert!(audit.read_json().await[0]["entry_count"].as_u64() > Some(0));
+    let report = audit.expect_error(3, "its log continues in segments").await.parse_lines();
+    assert!(report[0]["entry_count"].as_u64() > Some(0) && report[0]["finding"].is_null());
 
     let restored = NodeId(0);
     cluster.kill_nodes(&[restored]).unwrap();

@@ -14,7 +14,7 @@ use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
-    Audit, AuditCheckpoint, AuditError, DirectorySource, NodeSource, Report, Source,
+    Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
 };
 use nuvale_client::{ClientOptions, format_self_contained_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
@@ -92,10 +92,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let report = tokio::task::block_in_place(run_audit).map_err(classify_error)?;
     print_summary(&report, start.elapsed(), arguments.is_json)?;
-    let Report { outcome, epochs, .. } = report;
+    let Report { outcome, epochs, copies, .. } = report;
     match (outcome, &arguments.resume_file) {
-        (Ok(_), None) => Ok(()),
-        (Ok(checkpoint), Some(path)) => save_checkpoint(path, &checkpoint),
+        (Ok(_), None) => check_last_segments(&copies),
+        (Ok(checkpoint), Some(path)) => {
+            save_checkpoint(path, &checkpoint).and_then(|()| check_last_segments(&copies))
+        }
         (Err(finding), _) => {
             if !finding.evidence.is_empty() {
                 let saved = save_evidence(&arguments.evidence_file, &finding.evidence, &epochs);
@@ -107,6 +109,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Err(finding.into())
         }
     }
+}
+
+/// Fails if a data directory shows that its log continues. Every archive lacks the newest segments.
+fn check_last_segments(copies: &[CopySummary]) -> anyhow::Result<()> {
+    let incomplete = copies.iter().find(|copy| copy.lacks_later_segments && !copy.is_archive);
+    incomplete.map_or(Ok(()), |copy| {
+        Err(classify_error(AuditError::MissingSegments { name: copy.name.clone() }))
+    })
 }
 
 impl Arguments {
@@ -201,6 +211,7 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
         AuditError::Client(error) => error.into(),
         AuditError::MissingBlock { .. }
         | AuditError::MissingAttachments { .. }
+        | AuditError::MissingSegments { .. }
         | AuditError::Thread(_)
         | AuditError::Storage(
             StorageError::MissingHistory
