@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use nuvale_api::files::{ClusterDirectory, check_exists};
+use nuvale_api::files::{ClusterDirectory, check_exists, replace_file};
 use nuvale_consensus::{Input, Replica, StateMachine, TestSwitch};
 use nuvale_enclave::{Counter, ProcessError};
 use nuvale_execution::Attachment;
@@ -109,11 +109,8 @@ impl Resources {
         let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, is_restored)?;
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
-        if has_restore_marker
-            && counter.has_lost_state
-            && let Err(error) = std::fs::remove_file(&restore_marker)
-        {
-            tracing::warn!(%error, "cannot remove {restore_marker:?}, so each start has lost state");
+        if is_restored && counter.has_lost_state {
+            record_restore(&options.data_directory, has_restore_marker);
         }
         storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
@@ -142,6 +139,24 @@ impl Resources {
 /// R2: an operator creates this file to declare a restore for the next start alone.
 pub fn get_restore_marker_file(data_directory: &Path) -> PathBuf {
     data_directory.join("restored")
+}
+
+/// R2: has the time of the last restore, which also applies to an older key that is activated later.
+pub fn get_last_restore_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("restored.last")
+}
+
+/// A failure is only logged, so that a node with a full disk still starts.
+fn record_restore(data_directory: &Path, has_restore_marker: bool) {
+    let (marker_file, path) =
+        (get_restore_marker_file(data_directory), get_last_restore_file(data_directory));
+    if has_restore_marker {
+        if let Err(error) = std::fs::rename(&marker_file, path) {
+            tracing::warn!(%error, "cannot remove {marker_file:?}, so each start has lost state");
+        }
+    } else if let Err(error) = replace_file(&path, &[]) {
+        tracing::warn!(%error, "cannot create {path:?}, so start any next keys with --restored");
+    }
 }
 
 /// Returns the counter and the attachments of the enclave at `socket`, which must be that of `node_id`.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use nuvale_api::epoch_file::read_epochs;
 use nuvale_api::files::{check_exists, generate_key, read_key_file, write_key_file};
-use nuvale_node::get_restore_marker_file;
+use nuvale_node::{get_last_restore_file, get_restore_marker_file};
 use nuvale_types::{
     AuditorId, ClientIdentity, Epoch, MemberId, NodeIdentity, OperatorId, PublicKey,
     validate_address,
@@ -186,6 +186,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     );
     for data_directory in list_data_directories(location)? {
         remove_outdated_restore_marker(&data_directory, &next_enclave_file)?;
+        repeat_restore_declaration(&data_directory, &next_enclave_file)?;
     }
     let counter_directory = std::path::absolute(location.get_counter_directory()?)?;
     let existing_directory = counter_directory.ancestors().find(|path| path.exists());
@@ -243,6 +244,18 @@ fn remove_outdated_restore_marker(
         File::open(marker_file.with_file_name("."))?.sync_all()
     };
     remove_marker().with_context(|| format!("cannot remove {marker_file:?}"))
+}
+
+/// R2: a start with the old keys has recorded the restore only in the counter that is being replaced.
+fn repeat_restore_declaration(data_directory: &Path, next_key_file: &Path) -> anyhow::Result<()> {
+    let path = get_last_restore_file(data_directory);
+    let marker_file = get_restore_marker_file(data_directory);
+    if !check_exists(&path)? || check_exists(&marker_file)? {
+        return Ok(());
+    }
+    (fs::rename(&path, marker_file).and_then(|()| File::open(data_directory)?.sync_all()))
+        .with_context(|| format!("cannot rename {path:?}"))?;
+    remove_outdated_restore_marker(data_directory, next_key_file)
 }
 
 /// Gives the counter and the directories that root has created below `existing_directory` to its owner,

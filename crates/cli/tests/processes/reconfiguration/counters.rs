@@ -141,3 +141,26 @@ async fn an_activation_finds_the_restore_marker_of_the_systemd_layout() {
     cluster.run_as_operator(&format!("{ACTIVATE_COMMAND} --state-dir nuvale-enclave")).await;
     assert!(!marker_file.exists());
 }
+
+/// The next key may have signed between the machine's snapshot and the restore.
+#[tokio::test]
+async fn a_start_with_the_old_keys_does_not_hide_a_restore_from_the_activation() {
+    for has_marker in [true, false] {
+        let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        cluster.rotate_keys(node_id).await;
+        if has_marker {
+            let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+            fs::write(data_directory.join("restored"), "").unwrap();
+            cluster.start_node(node_id).unwrap();
+        } else {
+            cluster.start_restored_node(node_id).unwrap();
+        }
+        cluster.wait_for_log(node_id, "has_lost_state=true").await;
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        cluster.run_as_operator(ACTIVATE_COMMAND).await;
+        let export = cluster.invoke_as_operator(&format_export(node_id));
+        export.expect_error(1, "lost or restored").await;
+        cluster.start_and_wait().await;
+    }
+}
