@@ -12,7 +12,7 @@ Probably [the copies of each page](bug-complete-pages-count-as-short.md) had rep
 **What failed:** Replacing connections only before a query passed the tester's script. The mock serves only gRPC, where the standby call itself uses the pooled connection.
 A fixed wait of 250 ms [discarded healthy connections](bug-long-round-trip-fails-repeat.md).
 
-**Not fixed:** Over gRPC, a pinned writer whose connection becomes silent before its first query still times out. `a_pinned_writer_replaces_a_silent_grpc_connection` is expected to fail.
+**See also:** [A connection that is silent before the first query](bug-silent-connection-fails-first-request.md).
 
 **Cost:** While a repeat's pages are late, the client reconnects to the nodes that it asks, at most once per second and node.
 

@@ -15,6 +15,7 @@ use crate::connection::{ConnectionPool, Rpc};
 use crate::own_entries::KnownEntries;
 use crate::read_confirmation::ConfirmationState;
 use crate::receipt_times::ReachabilityProbe;
+use crate::receive_meter::SilenceTimer;
 use crate::{Cluster, Error, Fork, NodeError};
 
 #[derive(Clone, Debug)]
@@ -77,6 +78,8 @@ pub(crate) struct Node {
     pub client: Client,
     pub id: NodeId,
     pub rpc: Rpc,
+    /// Of the connection on which the attempt awaits a response. Clones share it.
+    pub active_timer: Arc<Mutex<SilenceTimer>>,
     /// Whether reads pass the node's read barrier.
     pub awaits_validated_blocks: bool,
 }
@@ -168,8 +171,9 @@ impl Client {
         self.cluster().poll_epoch_file();
         let committee = self.cluster().get_committee();
         let identity = committee.find_node(id).ok_or(Error::UnknownNode(id))?;
-        let rpc = self.0.connections.get_connection(identity, &self.0.key);
-        Ok(Node { client: self.clone(), id, rpc, awaits_validated_blocks: false })
+        let (rpc, timer) = self.0.connections.get_connection(identity, &self.0.key);
+        let active_timer = Arc::new(Mutex::new(timer));
+        Ok(Node { client: self.clone(), id, rpc, active_timer, awaits_validated_blocks: false })
     }
 
     /// Records a failed attempt of which no `Writer` or `Request` knows.

@@ -97,15 +97,15 @@ impl ConnectionPool {
     }
 
     /// Replaces the connection if an epoch has changed the node's address or key.
-    pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> Rpc {
+    pub fn get_connection(&self, node: &NodeIdentity, key: &SigningKey) -> (Rpc, SilenceTimer) {
         let mut connections = self.connections.lock();
         match connections.get(&node.id) {
-            Some((identity, rpc, _)) if identity == node => rpc.clone(),
+            Some((identity, rpc, timer)) if identity == node => (rpc.clone(), timer.clone()),
             _ => {
                 let timer = SilenceTimer::default();
                 let rpc = build_connection(node, key, self.get_meter(node.id), timer.clone());
-                connections.insert(node.id, (node.clone(), rpc.clone(), timer));
-                rpc
+                connections.insert(node.id, (node.clone(), rpc.clone(), timer.clone()));
+                (rpc, timer)
             }
         }
     }
@@ -119,12 +119,12 @@ impl ConnectionPool {
         node: &NodeIdentity,
         key: &SigningKey,
         kept_count: usize,
-    ) -> Arc<ReadChannel> {
+    ) -> (Arc<ReadChannel>, SilenceTimer) {
         let (mut channels, now) = (self.read_channels.lock(), Instant::now());
         let channel = match channels.get_mut(&node.id) {
             Some(pooled) if pooled.node == *node && !pooled.channel.has_failed() => {
                 pooled.used_at = now;
-                pooled.channel.clone()
+                (pooled.channel.clone(), pooled.timer.clone())
             }
             _ => {
                 let connect = connect_framed(node, key, FRAMED_READ_PROTOCOL);
@@ -141,10 +141,10 @@ impl ConnectionPool {
                         node: node.clone(),
                         channel: channel.clone(),
                         used_at: now,
-                        timer,
+                        timer: timer.clone(),
                     },
                 );
-                channel
+                (channel, timer)
             }
         };
         if channels.len() > kept_count {

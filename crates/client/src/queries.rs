@@ -55,8 +55,11 @@ impl Node {
         if let Some(node) = committee.find_node(self.id) {
             // A read and its confirmations.
             let kept_count = 1 + committee.quorums().max_faulty;
-            let channel = state.connections.get_read_channel(node, &state.key, kept_count);
-            if let Some(answer) = channel.send_query(query).await? {
+            let (channel, timer) = state.connections.get_read_channel(node, &state.key, kept_count);
+            let grpc_timer = std::mem::replace(&mut *self.active_timer.lock(), timer);
+            let result = channel.send_query(query).await;
+            *self.active_timer.lock() = grpc_timer;
+            if let Some(answer) = result? {
                 return Ok(answer);
             }
         }

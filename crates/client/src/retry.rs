@@ -6,15 +6,18 @@ mod quorum;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use nuvale_flow::{Failure, Request, RequestAction, RequestError, RequestOptions, Target};
 use nuvale_types::{ClientRole, NodeId, StreamId};
+use parking_lot::Mutex;
 use tokio::time::timeout_at;
 
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
+use crate::receive_meter::SilenceTimer;
 use crate::{Client, Error, NodeError};
 
 impl Client {
@@ -104,6 +107,8 @@ impl Client {
         let (mut attempts, mut failures) = (Vec::new(), BTreeMap::new());
         let max_silence = self.0.options.timeout / 2;
         let replacement_time = read_time() + wait + max_silence;
+        // Of the pinned node's attempt, until that has been repeated on a new connection.
+        let mut active_timer = None::<Arc<Mutex<SilenceTimer>>>;
         loop {
             self.check_fork()?;
             // A pinned client has no probe, and its caller may cancel the request before the deadline.
@@ -112,6 +117,12 @@ impl Client {
                 && attempts.iter().any(|(id, _)| *id == node_id)
             {
                 self.0.connections.discard_silent_connections(node_id, max_silence);
+                // The first attempt continues, because the node may only be slow to answer.
+                if active_timer.take_if(|timer| timer.lock().has_reached(max_silence)).is_some()
+                    && let Ok(node) = self.get_node(node_id)
+                {
+                    attempts.push((node_id, Box::pin(attempt(node))));
+                }
             }
             if let Some(&(node_id, _)) = attempts.iter().find(|(id, _)| self.is_receiving_from(*id))
             {
@@ -120,7 +131,12 @@ impl Client {
             while let Some(action) = request.poll_action(read_time()) {
                 match action {
                     RequestAction::Start(id) => match self.get_node(id) {
-                        Ok(node) => attempts.push((id, Box::pin(attempt(node)))),
+                        Ok(node) => {
+                            if self.0.options.pinned_node == Some(id) {
+                                active_timer = Some(node.active_timer.clone());
+                            }
+                            attempts.push((id, Box::pin(attempt(node))));
+                        }
                         Err(error) if is_pinned(id) => return Err(error),
                         // A new epoch has removed the node since the request chose it.
                         Err(_) => request.handle_failure(id, Failure::Unavailable, read_time()),
@@ -147,6 +163,13 @@ impl Client {
                     if matches!(error, NodeError::Connection(_)) && failures.is_empty() {
                         self.search_for_moved_node(target);
                     }
+                    // A node that is at its limit of connections may still answer the first attempt.
+                    if matches!(error, NodeError::Connection(_))
+                        && attempts.iter().any(|(id, _)| *id == node_id)
+                    {
+                        continue;
+                    }
+                    attempts.retain(|(id, _)| *id != node_id);
                     request.handle_failure(node_id, error.to_failure(), read_time());
                     failures.insert(node_id, error);
                 }

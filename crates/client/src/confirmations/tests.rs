@@ -58,7 +58,7 @@ async fn a_silent_node_costs_one_timeout_and_keeps_no_connection() {
     let (client, listener) = (build_client(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let mut node = client.cluster().get_committee().find_node(NodeId(2)).unwrap().clone();
     node.client_address = listener.local_addr().unwrap().to_string();
-    let channel = Arc::downgrade(&client.0.connections.get_read_channel(&node, &client.0.key, 3));
+    let channel = Arc::downgrade(&client.0.connections.get_read_channel(&node, &client.0.key, 3).0);
     assert_eq!(confirm_answer(&client, &[], &[2]).await, (vec![1, 2, 3], CONFIRMATION_TIMEOUT));
     assert_eq!(channel.strong_count(), 0);
     assert_eq!(confirm_answer(&client, &[], &[2]).await, (vec![1, 3], Duration::ZERO));

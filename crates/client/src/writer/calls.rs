@@ -97,11 +97,18 @@ pub(super) struct Calls {
     states: Vec<(CallId, NodeId, State)>,
     /// The start of the first query since the last page, also of a call that is closed.
     first_query_time: Option<Instant>,
+    /// The start of the first call since one has opened or failed.
+    first_open_time: Option<Instant>,
 }
 
 impl Calls {
     pub fn new(writer: TaskHandle) -> Self {
-        Self { writer, states: Vec::with_capacity(1), first_query_time: None }
+        Self {
+            writer,
+            states: Vec::with_capacity(1),
+            first_query_time: None,
+            first_open_time: None,
+        }
     }
 
     pub fn open_call(
@@ -113,6 +120,12 @@ impl Calls {
     ) {
         // A call over gRPC uses a pooled connection too.
         self.replace_silent_connections(client);
+        let max_silence = client.0.options.timeout / SILENCE_PERIODS_PER_TIMEOUT;
+        if client.is_pinned()
+            && self.first_open_time.get_or_insert_with(Instant::now).elapsed() >= max_silence
+        {
+            client.0.connections.discard_silent_connections(node_id, max_silence);
+        }
         let (client, writer) = (client.clone(), self.writer.clone());
         let opening = Some(Operation::start(&self.writer, async move {
             // An epoch may just have removed the node.
@@ -226,8 +239,10 @@ impl Calls {
         let event = self.states.iter_mut().find_map(|(call_id, node_id, state)| {
             Some((*call_id, *node_id, state.poll_event(&self.writer, registry).transpose()?))
         });
-        if matches!(event, Some((.., Ok(CallEvent::Page(..))))) {
-            self.first_query_time = None;
+        match event {
+            Some((.., Ok(CallEvent::Page(..)))) => self.first_query_time = None,
+            Some((.., Ok(CallEvent::Opened) | Err(_))) => self.first_open_time = None,
+            _ => {}
         }
         event
     }

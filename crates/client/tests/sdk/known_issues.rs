@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use nuvale_client::{ClientOptions, StreamOptions, TimeRange};
-use nuvale_types::NodeId;
 
 use crate::mock::{MockCluster, STREAM};
 
@@ -39,16 +38,6 @@ async fn a_repeat_of_long_entries_requests_only_what_the_link_carries_within_the
     let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
     mock.get_link().limit_rate();
     report_outcome(try_join_all(writer.append_many(payloads[..1].to_vec())).await);
-}
-
-#[tokio::test]
-async fn a_pinned_writer_replaces_a_silent_grpc_connection() {
-    let (mock, pinned_node) = (MockCluster::start().await, Some(NodeId(0)));
-    let options = ClientOptions { pinned_node, timeout: TIMEOUT, ..Default::default() };
-    let client = mock.build_client_with(options);
-    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
-    mock.stall_connections(0);
-    report_outcome(try_join_all(writer.append_many(vec![Bytes::from("entry")])).await);
 }
 
 #[tokio::test]

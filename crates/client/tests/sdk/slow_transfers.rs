@@ -394,3 +394,22 @@ async fn a_pinned_client_keeps_a_connection_whose_responses_pause() {
     tokio::join!(client.read_stream(STREAM, 0, 1), read_periodically).0.unwrap();
     assert_eq!(mock.count_grpc_connections(0), initial_count);
 }
+
+#[tokio::test]
+async fn a_pinned_writer_replaces_a_silent_grpc_connection() {
+    let (mock, pinned_node) = (MockCluster::start().await, Some(NodeId(0)));
+    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    mock.stall_connections(0);
+    writer.append("entry".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_pinned_client_repeats_each_request_of_a_silent_connection() {
+    let (mock, pinned_node) = (MockCluster::start().await, Some(NodeId(0)));
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+    client.read(Position(0), 1, 0).await.unwrap();
+    mock.stall_connections(0);
+    try_join_all((0..3).map(|_| client.read(Position(0), 1, 0))).await.unwrap();
+}
