@@ -6,6 +6,13 @@
 
 **Cause:** The gateway waits 1 s for the current limit, and then relies on the one that it knows.
 
-**Not fixed:** No fix has been tried. Waiting for the answer would make bulk requests fail while that connection is silent.
+**Fix:** A request with several entries sends none until a quorum or the pinned node has stated its epoch. Without that answer it gets 503.
+A repeat whose last entry is proved to be committed can append nothing, so it still needs no quorum. A [silent connection](bug-silent-connection-fails-first-request.md) no longer fails that wait.
 
-**Test:** `test_a_request_above_a_lowered_limit_appends_nothing`, which is expected to fail.
+`nuvale append --first-sequence` had the same defect if its first node was behind: it waited only 1 s for a quorum. A test of `--node` without that option passed on 0.5.0, so that path is unchanged.
+
+**Cost:** Without a quorum, a bulk request with a new entry gets 503 instead of 504, and neither it nor such a command reports the entries that were committed before.
+A bulk request on a silent connection waits half of the timeout. `append --first-sequence` takes two more round trips.
+
+**Tests:** `test_a_request_above_a_lowered_limit_appends_nothing` and `an_outdated_node_cannot_confirm_the_entry_limit`.
+`test_a_repeated_bulk_request_needs_no_quorum_for_the_limit` guards repeats.

@@ -1,7 +1,9 @@
 //! `max_entry_bytes` limits new entries. A repeat of a committed entry may exceed a limit that was lowered since.
 
+use nuvale_flow::limits::CATCH_UP_WAIT;
 use nuvale_types::{Epoch, StreamKey};
 
+use crate::read_stream::CertificateChoice;
 use crate::{Client, Cluster, Error};
 
 /// The length limits for consecutive entries of a stream.
@@ -41,6 +43,24 @@ impl Cluster {
 }
 
 impl Client {
+    /// Fetches the current `max_entry_bytes` from a quorum or the pinned node, for an input that ends at
+    /// `last_sequence` and must not commit in part. If that entry is committed, a proof of it suffices.
+    pub async fn confirm_entry_limit(
+        &self,
+        stream: StreamKey,
+        last_sequence: u64,
+    ) -> Result<(), Error> {
+        let find_last_entry = async {
+            tokio::time::sleep(CATCH_UP_WAIT.min(self.0.options.timeout / 4)).await;
+            let search = self.find_entries(stream, last_sequence, 1, CertificateChoice::Newest);
+            Box::pin(search).await.ok()?.pop()
+        };
+        tokio::select! {
+            result = Box::pin(self.confirm_epochs()) => result,
+            Some(_) = find_last_entry => Ok(()),
+        }
+    }
+
     /// The limits for the entries of `stream` from `first_sequence` on. Sends a request only if a verified
     /// epoch has lowered `max_entry_bytes`.
     pub async fn fetch_entry_limits(

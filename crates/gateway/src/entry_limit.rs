@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::error::{ApiError, ErrorCode};
 
-/// How long a request waits to learn of a lower limit.
+/// How long a request with one entry waits to learn of a lower limit.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 /// For how long a request with one entry, which cannot commit in part, relies on an earlier refresh.
 const MAX_REFRESH_AGE: Duration = Duration::from_secs(1);
@@ -60,16 +60,20 @@ impl EntryLimit {
         let is_valid = || Self::check_known_limit(payloads, get_limits()).is_ok();
         let refresh = async {
             let now = Instant::now();
-            if is_valid() && (payloads.len() > 1 || now >= *self.next_refresh_time.lock()) {
+            let stream = StreamKey { member_id: self.client.get_member_id().await?, stream_id };
+            if is_valid() && payloads.len() == 1 && now >= *self.next_refresh_time.lock() {
                 self.refresh_limit().await;
                 *self.next_refresh_time.lock() = now + MAX_REFRESH_AGE;
             }
             self.client.fetch_epochs_until(is_valid).await?;
+            if is_valid() && payloads.len() > 1 {
+                let last_sequence = first_sequence.saturating_add(payloads.len() as u64 - 1);
+                self.client.confirm_entry_limit(stream, last_sequence).await?;
+            }
             let limits = get_limits();
             if Self::check_known_limit(payloads, limits).is_ok() {
                 return Ok(limits);
             }
-            let stream = StreamKey { member_id: self.client.get_member_id().await?, stream_id };
             self.client.fetch_entry_limits(stream, first_sequence).await
         };
         let limits = timeout(self.timeout, refresh).await.map_err(|_| {

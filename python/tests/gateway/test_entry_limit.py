@@ -12,6 +12,15 @@ from gateway_support import Gateway
 from support import BINARY, run_command
 
 
+def lower_entry_limit(cluster, tmp_path):
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    for node_id in cluster.node_ids:
+        cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
+
+
 def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_path):
     def copy_genesis(name):
         (tmp_path / name).mkdir()
@@ -113,3 +122,13 @@ def test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_l
     assert (response.status, response.parse_lines()[0].get("position")) == (200, original.position)
     assert gateway.put_entry(0, 2, bytes(3000)).status == 413
     assert gateway.put_entry(0, 2, b"next").status == 200
+
+
+def test_a_repeated_bulk_request_needs_no_quorum_for_the_limit(cluster):
+    gateway = Gateway(cluster).start_process()
+    positions = gateway.put_entries(0, 0, b"a\nb\n").parse_positions()
+    for node_id in (0, 1):
+        list(cluster.create_client(pinned_node=node_id).read(0, 2, min_size=2))
+    for node_id in (2, 3):
+        cluster.stop_process(node_id)
+    assert gateway.put_entries(0, 0, b"a\nb\n").parse_positions() == positions

@@ -93,7 +93,6 @@ def test_appends_replace_the_silent_connection(pinned_gateway, firewall):
     assert len(firewall.grpc_connections) > len(firewall.silent_connections)
 
 
-@pytest.mark.xfail(reason="after 1 s without an answer, the gateway relies on the old limit")
 def test_a_request_above_a_lowered_limit_appends_nothing(stopped_cluster, firewall, tmp_path):
     cluster, genesis = stopped_cluster, stopped_cluster.cluster_file
     gateway = Gateway(cluster, timeout_s=GATEWAY_TIMEOUT_S, options=["--node", 0])
@@ -103,5 +102,5 @@ def test_a_request_above_a_lowered_limit_appends_nothing(stopped_cluster, firewa
     text = re.sub(r"max_entry_bytes = \d+", "max_entry_bytes = 2000", genesis.read_text())
     (tmp_path / "next.toml").write_text(text)
     cluster.change_configuration("--from", tmp_path / "next.toml")
-    gateway.put_entries(0, 2, (b"s" * 1000 + b"\n") * 300 + b"L" * 3000)
-    assert cluster.create_client().get_next_sequence(0) == 2
+    response = gateway.put_entries(0, 2, (b"s" * 1000 + b"\n") * 300 + b"L" * 3000)
+    assert (response.status, cluster.create_client().get_next_sequence(0)) == (413, 2)

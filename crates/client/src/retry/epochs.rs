@@ -25,7 +25,17 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
-    pub(crate) async fn fetch_epochs_from_reachable_nodes(&self) {
+    /// Like [`Client::refresh_epochs`], and fails unless a quorum or the pinned node answers.
+    pub(crate) async fn confirm_epochs(&self) -> Result<(), Error> {
+        self.retry(Node::fetch_epochs).await?;
+        if !self.is_pinned() && !self.fetch_epochs_from_reachable_nodes().await {
+            self.fetch_epochs_until(|| false).await?;
+        }
+        Ok(self.check_fork()?)
+    }
+
+    /// Returns whether a quorum of the newest epoch has answered.
+    pub(crate) async fn fetch_epochs_from_reachable_nodes(&self) -> bool {
         loop {
             let committee = self.cluster().get_committee();
             let voters = committee.configuration().nodes.iter();
@@ -34,9 +44,9 @@ impl Client {
             let answers = requests.filter_map(|result| ready(result.ok()));
             let timeout = SILENT_NODE_TIMEOUT.min(self.0.options.timeout);
             let quorum = answers.take(committee.quorums().quorum).count();
-            tokio::time::timeout(timeout, quorum).await.ok();
+            let answer_count = tokio::time::timeout(timeout, quorum).await;
             if self.cluster().get_committee().epoch() == committee.epoch() {
-                return;
+                return answer_count == Ok(committee.quorums().quorum);
             }
         }
     }

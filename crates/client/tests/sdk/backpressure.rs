@@ -211,3 +211,21 @@ async fn a_chain_can_repeat_a_cancelled_call_ahead_of_later_calls() {
 fn cancel_call(call: impl Future, is_polled: bool) {
     assert!(!is_polled || call.now_or_never().is_none());
 }
+
+#[tokio::test]
+async fn an_outdated_node_cannot_confirm_the_entry_limit() {
+    let mock = MockCluster::start().await;
+    let outdated_ledger = mock.lock_ledger().clone();
+    let mut configuration = mock.genesis.clone();
+    configuration.limits.max_entry_bytes = 2000;
+    mock.lock_ledger().change_configuration(configuration);
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, Behavior::Serve(std::sync::Arc::new(outdated_ledger.into())));
+    let client =
+        mock.build_client_with(ClientOptions { timeout: TEST_TIMEOUT, ..Default::default() });
+    let mut confirmation = Box::pin(client.confirm_entry_limit(STREAM, 1));
+    timeout(SHORT_TIMEOUT, &mut confirmation).await.unwrap_err();
+    mock.set_all_behaviors(&Behavior::Honest);
+    confirmation.await.unwrap();
+    assert_eq!(client.cluster().get_max_entry_bytes(), 2000);
+}

@@ -34,7 +34,6 @@ impl Input {
     }
 
     pub fn into_checked_payloads(self, limits: EntryLimits) -> anyhow::Result<Payloads> {
-        self.check_regular_files(limits).context("nothing was appended")?;
         match self {
             Self::Files(paths) => {
                 let paths = paths.into_iter().enumerate();
@@ -46,18 +45,21 @@ impl Input {
         }
     }
 
-    fn check_regular_files(&self, limits: EntryLimits) -> anyhow::Result<()> {
+    /// Returns the number of entries, or 0 for the lines of a pipe.
+    pub fn check_regular_files(&self, limits: EntryLimits) -> anyhow::Result<usize> {
         let is_regular = |path: &Path| !is_stdin(path) && path.is_file();
-        match self {
+        let result = match self {
             Self::Files(paths) => (paths.iter().enumerate().filter(|(_, path)| is_regular(path)))
                 .try_for_each(|(index, path)| {
                     read_file(path, limits.get_max_bytes(index)).map(drop)
-                }),
+                })
+                .map(|()| paths.len()),
             Self::Lines(path) if is_regular(path) => {
-                read_lines(path.clone(), limits)?.try_for_each(|line| line.map(drop))
+                read_lines(path.clone(), limits)?.map(|line| line.map(|_| 1)).sum()
             }
-            Self::Lines(_) => Ok(()),
-        }
+            Self::Lines(_) => Ok(0),
+        };
+        result.context("nothing was appended")
     }
 }
 

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::future::{Either, Ready, ready};
 use futures::{FutureExt, StreamExt};
-use nuvale_client::{AppendError, CommittedEntry, PendingAppend, StreamOptions, StreamWriter};
+use nuvale_client::{
+    AppendError, Client, CommittedEntry, EntryLimits, PendingAppend, StreamOptions, StreamWriter,
+};
 use nuvale_types::StreamId;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -69,14 +71,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut session = Session::open(&client).await?;
     let options = StreamOptions { first_sequence, ..Default::default() };
     let writer = session.client.open_stream_on_pinned_node(stream, options).await?;
-    // The current epoch sets the limit. Without `first_sequence`, a quorum has just revealed it.
-    let limits = match first_sequence {
-        Some(first_sequence) => {
-            session.client.refresh_epochs().await?;
-            session.client.fetch_entry_limits(writer.stream(), first_sequence).await?
-        }
-        None => session.client.cluster().get_entry_limits(0),
-    };
+    let limits = check_input(&session.client, &input, &writer, first_sequence).await?;
     let payloads = input.into_checked_payloads(limits)?;
 
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
@@ -86,6 +81,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)))
         .context("cannot start the input thread; no entry was sent")?;
     print_outcomes(&mut session, queue, tally).await
+}
+
+/// Checks the regular files of `input` against the current epoch's limits, and returns those.
+async fn check_input(
+    client: &Client,
+    input: &Input,
+    writer: &StreamWriter,
+    first_sequence: Option<u64>,
+) -> anyhow::Result<EntryLimits> {
+    let Some(first_sequence) = first_sequence else {
+        // The search for the head has just revealed the epoch.
+        let limits = client.cluster().get_entry_limits(0);
+        return input.check_regular_files(limits).map(|_| limits);
+    };
+    client.refresh_epochs().await?;
+    loop {
+        let max_entry_bytes = client.cluster().get_max_entry_bytes();
+        let limits = client.fetch_entry_limits(writer.stream(), first_sequence).await?;
+        if let entry_count @ 2.. = input.check_regular_files(limits)? {
+            let last_sequence = first_sequence.saturating_add(entry_count as u64 - 1);
+            let result = client.confirm_entry_limit(writer.stream(), last_sequence).await;
+            result.context("cannot confirm max_entry_bytes, so this command sent no entry")?;
+        }
+        if client.cluster().get_max_entry_bytes() == max_entry_bytes {
+            return Ok(limits);
+        }
+    }
 }
 
 /// Blocks its thread on the input. Stops when `queue` is closed.
