@@ -20,6 +20,4 @@ with truthful outcomes.
 
 **Test:** `an_idle_writer_applies_a_changed_entry_limit` and `test_a_changed_entry_limit_applies_to_the_whole_next_request`.
 
-**Still open:** An idle writer sends an entry above a lowered limit, and it times out as unknown. After the send, no client can call it rejected:
-a faulty node can keep the signed submission until the limit is raised again. So the writer must learn the limit first. Asking would add a round
-trip to each append of an idle stream. A notice from the node on open calls would not, and is untried.
+**See also:** [Idle writers](bug-idle-writer-misses-lowered-limit.md) and [slow links](bug-slow-gateway-commits-part-above-lowered-limit.md).

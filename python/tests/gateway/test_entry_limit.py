@@ -68,20 +68,43 @@ def test_a_running_command_stops_at_an_entry_above_a_lowered_limit(cluster, tmp_
     assert (process.returncode, cluster.create_client().get_next_sequence(0)) == (1, 2)
 
 
-@pytest.mark.xfail(
-    raises=nuvale.OutcomeUnknownError,
-    strict=True,
-    reason="an idle writer sends the entry before it learns of the lower limit",
-)
-def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(cluster, tmp_path):
+# The ninth writer of a client uses gRPC.
+@pytest.mark.parametrize(("first_sequence", "writer_count"), [(None, 9), (0, 1)])
+def test_an_idle_writer_rejects_an_entry_above_a_lowered_limit(
+    cluster, tmp_path, first_sequence, writer_count
+):
     genesis = nuvale.Cluster(shutil.copy(cluster.cluster_file, tmp_path))
-    writer = nuvale.Client(genesis, cluster.get_key_file()).open_stream()
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
-    with pytest.raises(nuvale.RejectedError):
-        writer.append(bytes(3000))
+    client = nuvale.Client(genesis, cluster.get_key_file())
+    writers = []
+    for stream_id in range(writer_count):
+        writers.append(client.open_stream(stream_id, first_sequence=first_sequence))
+        writers[-1].append(b"opens the call")
+    del writers[:-1]
+    lower_entry_limit(cluster, tmp_path)
+    with pytest.raises(nuvale.RejectedError, match="max_entry_bytes = 2000"):
+        writers[0].append(bytes(3000))
+
+
+def test_a_disconnected_writer_applies_a_lowered_limit_to_new_entries(cluster, tmp_path):
+    def open_writer(stream_id, first_sequence):
+        (tmp_path / str(stream_id)).mkdir()
+        genesis = nuvale.Cluster(shutil.copy(cluster.cluster_file, tmp_path / str(stream_id)))
+        client = nuvale.Client(genesis, cluster.get_key_file(), timeout=30)
+        writer = client.open_stream(stream_id, first_sequence=first_sequence)
+        writer.append(b"opens the call")
+        return writer
+
+    writer, repeating_writer = open_writer(0, None), open_writer(1, 0)
+    original = cluster.create_client().open_stream(1).append(bytes(3000))
+    for node_id in cluster.node_ids:
+        cluster.stop_process(node_id)
+    cluster.start_all_nodes()
+    lower_entry_limit(cluster, tmp_path)
+    with pytest.raises(nuvale.IncompleteAppendError) as error:
+        writer.append_many([b"short", bytes(3000)])
+    assert list(map(type, error.value.outcomes)) == [nuvale.Receipt, nuvale.RejectedError]
+    assert writer.append(b"later").sequence == 2
+    assert repeating_writer.append(bytes(3000)).position == original.position
 
 
 def test_a_repeat_of_an_entry_above_a_lowered_limit_gets_its_receipt(cluster, tmp_path):

@@ -49,6 +49,10 @@ impl Call {
         if frontier.compute_checkpoint() != checkpoint {
             return Err(NodeError::from_violation("the frontier is not of the known checkpoint"));
         }
+        // A newer epoch may have a lower `max_entry_bytes`, and an entry that was sent cannot be rejected.
+        if response.epoch > node.client.cluster().get_committee().epoch().0 {
+            Box::pin(node.clone().fetch_epochs()).await?;
+        }
         Ok(Self {
             node,
             stream,

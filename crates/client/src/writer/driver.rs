@@ -162,6 +162,8 @@ impl Driver {
                 self.writer.handle_transfer(call_id);
             }
         }
+        let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
+        self.writer.set_entry_limit(max_entry_bytes, self.inbox.get_committed_length());
         self.writer.advance(now);
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.signer) {
@@ -341,6 +343,7 @@ fn convert_error(
         EntryError::SequenceConflict { sequence, position } => {
             Rejection::SequenceConflict { sequence, position }.into()
         }
+        EntryError::TooLarge { length, limit } => Rejection::TooLarge { length, limit }.into(),
         EntryError::EarlierEntryRejected => Rejection::EarlierEntryRejected.into(),
     }
 }

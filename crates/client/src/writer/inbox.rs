@@ -176,6 +176,10 @@ impl Inbox {
         Ok(())
     }
 
+    pub fn get_committed_length(&self) -> u64 {
+        if self.has_fixed_sequences { self.state.lock().committed_length } else { 0 }
+    }
+
     /// Returns the chain's call index.
     pub fn open_chain(&self) -> u64 {
         let mut state = self.state.lock();

@@ -75,6 +75,11 @@ pub enum EntryError {
         position: Position,
     },
     EarlierEntryRejected,
+    /// `max_entry_bytes` was lowered to `limit` before the entry was signed.
+    TooLarge {
+        length: usize,
+        limit: usize,
+    },
 }
 
 pub type Outcome<Recipient, Proof> = (Recipient, Result<ProvedEntry<Proof>, EntryError>);

@@ -53,6 +53,13 @@ pub(super) struct Machine<Recipient, Proof> {
     expired_bytes: usize,
     /// The newest chain of which an entry was dropped without a commit.
     failed_chain_id: Option<u64>,
+    /// For the remaining entries of that chain.
+    chain_error: EntryError,
+    /// No longer entry is signed, unless its sequence number is below `committed_length`.
+    pub max_entry_bytes: usize,
+    pub committed_length: u64,
+    /// Of the last oversized entry that was looked up, because it may be a repeat.
+    oversized_sequence: Option<u64>,
     /// A chain that holds the first `entries` and starts at or before `head`. All have been sent.
     in_flight: VecDeque<InFlight<Proof>>,
     /// How many of the first `in_flight` the current node is presumed to hold.
@@ -87,6 +94,10 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             expired_count: 0,
             expired_bytes: 0,
             failed_chain_id: None,
+            chain_error: EntryError::NotSent,
+            max_entry_bytes: usize::MAX,
+            committed_length: 0,
+            oversized_sequence: None,
             in_flight: VecDeque::new(),
             sent_count: 0,
             transmission_count: 0,
@@ -121,7 +132,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     ) {
         for entry in entries {
             if self.is_of_failed_chain(&entry) {
-                self.report_failure(entry, EntryError::NotSent);
+                self.report_failure(entry, self.chain_error);
                 continue;
             }
             if !self.has_unsigned_entries() {
@@ -323,6 +334,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         if is_blocked
             || self.is_signing_paused
             || !self.has_unsigned_entries()
+            || self.is_oversized(self.get_signed_count())
             || self.in_flight.len() == MAX_IN_FLIGHT_SUBMISSIONS
             || self.has_submission_in_flight() && self.is_group_limited_by_span()
         {
@@ -344,10 +356,17 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         (self.get_signed_head().next_sequence - self.head.next_sequence) as usize
     }
 
+    fn is_oversized(&self, index: usize) -> bool {
+        self.entries.get(index).is_some_and(|entry| entry.payload.len() > self.max_entry_bytes)
+            && self.head.next_sequence + index as u64 >= self.committed_length
+    }
+
     /// The unsigned entries that fit into one submission.
     fn iter_group(&self) -> impl Iterator<Item = &QueuedEntry<Recipient>> {
         let mut length = 0;
-        let unsigned = self.entries.range(self.get_signed_count()..);
+        let indexes = self.get_signed_count()..self.entries.len();
+        let unsigned =
+            indexes.map_while(|index| (!self.is_oversized(index)).then(|| &self.entries[index]));
         unsigned.take(MAX_SUBMISSION_ENTRIES).take_while(move |entry| {
             let is_first = length == 0;
             length += Submission::ENTRY_OVERHEAD_BYTES + entry.payload.len();

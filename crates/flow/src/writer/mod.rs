@@ -233,6 +233,12 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         self.machine.postpone_chains(renew_deadline);
     }
 
+    /// Applies to the entries that are not signed yet, from the sequence number `committed_length` on.
+    pub fn set_entry_limit(&mut self, max_entry_bytes: usize, committed_length: u64) {
+        self.machine.max_entry_bytes = max_entry_bytes;
+        self.machine.committed_length = committed_length;
+    }
+
     /// Ends every entry, present and future.
     pub fn handle_permanent_error(&mut self) {
         self.machine.handle_permanent_error();
@@ -255,6 +261,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Runs the timers that have expired.
     pub fn advance(&mut self, now: Timestamp) {
         self.machine.handle_timeout(now);
+        self.machine.reject_oversized_entries();
         if !self.is_waiting() {
             self.overload = OverloadDetector::default();
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use nuvale_api::encode_hashes;
 use nuvale_api::proto::{self, AppendRequest, AppendResponse, Appended, Freshness};
 use nuvale_flow::{CallId, Refusal, RefusalReason};
@@ -18,6 +19,7 @@ use tonic::Status;
 
 use super::call::{Call, Read};
 use crate::ingress::{Ingress, OpenCall, ReplySink};
+use crate::membership::Membership;
 
 /// How long a new call waits for the node to reach the client's size.
 const START_WAIT_MS: u32 = 200;
@@ -31,6 +33,8 @@ pub struct StartedCall {
     pub proven_size: u64,
     pub first_response: AppendResponse,
     pub first_submissions: Vec<Bytes>,
+    /// Ends the call, so that an idle writer learns the new limit before it signs another entry.
+    pub limit_decrease: BoxFuture<'static, Status>,
 }
 
 pub async fn start_call(
@@ -43,7 +47,8 @@ pub async fn start_call(
     let first = first_request.await?.unwrap_or_default();
     let start =
         first.start.ok_or_else(|| Status::invalid_argument("the first request lacks start"))?;
-    let ledger_id = call.served.membership.get_committee().ledger_id();
+    let committee = call.served.membership.get_committee();
+    let ledger_id = committee.ledger_id();
     if start.ledger_id != ledger_id.0[..] {
         return Err(Status::invalid_argument(format!(
             "this node serves ledger {ledger_id}, and the request is for another"
@@ -59,13 +64,32 @@ pub async fn start_call(
     });
     let frontier = read_frontier.await?;
     let proven_size = if frontier.is_empty() { 0 } else { known_size };
+    let max_entry_bytes = committee.configuration().limits.max_entry_bytes;
     Ok(StartedCall {
+        limit_decrease: wait_for_limit_decrease(call.served.membership.clone(), max_entry_bytes)
+            .boxed(),
         prover: Prover { call, accepts_empty_frontier },
         member_id,
         proven_size,
-        first_response: AppendResponse { hashes: encode_hashes(&frontier), ..Default::default() },
+        first_response: AppendResponse {
+            hashes: encode_hashes(&frontier),
+            epoch: committee.epoch().0,
+            ..Default::default()
+        },
         first_submissions: first.submissions,
     })
+}
+
+async fn wait_for_limit_decrease(mut membership: Membership, mut max_entry_bytes: u32) -> Status {
+    loop {
+        let current_bytes = membership.get_committee().configuration().limits.max_entry_bytes;
+        if current_bytes < std::mem::replace(&mut max_entry_bytes, current_bytes) {
+            return Status::unavailable(format!(
+                "max_entry_bytes was lowered to {current_bytes}: start another call"
+            ));
+        }
+        membership.wait_for_epoch_change().await;
+    }
 }
 
 /// Adds the Merkle proof to each reply of one call.
@@ -113,6 +137,7 @@ fn convert_reply(reply: &Reply, hashes: &[Digest]) -> AppendResponse {
         refusals: reply.refusals.iter().cloned().map(convert_refusal).collect(),
         group_interval_us: reply.group_interval.as_micros() as u32,
         suggested_node_id: reply.suggested_node.map(|node_id| node_id.0.into()),
+        epoch: 0,
     }
 }
 
@@ -152,6 +177,7 @@ struct StreamedCall {
     may_read: bool,
     has_ended: bool,
     replies: mpsc::UnboundedReceiver<Reply>,
+    limit_decrease: BoxFuture<'static, Status>,
 }
 
 pub async fn start_append(
@@ -159,13 +185,27 @@ pub async fn start_append(
     ingress: Arc<Ingress>,
     mut requests: Requests,
 ) -> Result<BoxStream<'static, Result<AppendResponse, Status>>, Status> {
-    let StartedCall { prover, member_id, proven_size, first_response, first_submissions } =
-        start_call(call, requests.try_next()).await?;
+    let StartedCall {
+        prover,
+        member_id,
+        proven_size,
+        first_response,
+        first_submissions,
+        limit_decrease,
+    } = start_call(call, requests.try_next()).await?;
     let (sink, replies) = mpsc::unbounded_channel();
     let open_call = ingress.open_call(member_id, proven_size, Arc::new(sink));
     let may_read = ingress.handle_request(open_call.id, first_submissions);
-    let call =
-        StreamedCall { prover, ingress, open_call, requests, may_read, has_ended: false, replies };
+    let call = StreamedCall {
+        prover,
+        ingress,
+        open_call,
+        requests,
+        may_read,
+        has_ended: false,
+        replies,
+        limit_decrease,
+    };
     let responses = futures::stream::try_unfold(call, async |mut call| {
         Ok(call.wait_for_response().await?.map(|response| (response, call)))
     });
@@ -185,6 +225,7 @@ impl StreamedCall {
                         return self.prover.build_response(&reply).await.map(Some);
                     }
                 }
+                status = &mut self.limit_decrease => return Err(status),
                 request = self.requests.try_next(), if self.may_read => self.receive_request(request?)?,
             }
         }

@@ -183,16 +183,22 @@ pub async fn serve_framed_append(
         let call = Call::start_for_caller(&served, caller.clone())?;
         start_call(call, read_request(&mut connection, &caller.requests)).await
     };
-    let StartedCall { prover, member_id, proven_size, first_response, first_submissions } =
-        match started.await {
-            Ok(started) => started,
-            Err(status) => {
-                send_response(&mut connection, Err(status)).await?;
-                return Ok(timeout(TRANSFER_TIMEOUT, connection.shutdown())
-                    .await
-                    .map_err(io::Error::from)??);
-            }
-        };
+    let StartedCall {
+        prover,
+        member_id,
+        proven_size,
+        first_response,
+        first_submissions,
+        limit_decrease,
+    } = match started.await {
+        Ok(started) => started,
+        Err(status) => {
+            send_response(&mut connection, Err(status)).await?;
+            return Ok(timeout(TRANSFER_TIMEOUT, connection.shutdown())
+                .await
+                .map_err(io::Error::from)??);
+        }
+    };
     let ((socket, _charges), (task, replies)) =
         (connection.into_socket()?, mpsc::unbounded_channel());
     let output = Output { socket, charge: caller.responses.create_empty_charge() }.into();
@@ -213,7 +219,10 @@ pub async fn serve_framed_append(
         call: call.clone(),
         first_submissions,
     });
-    let outcome = call.write_deferred_replies(call_id, replies).await;
+    let outcome = tokio::select! {
+        outcome = call.write_deferred_replies(call_id, replies) => outcome,
+        status = limit_decrease => Err(status),
+    };
     drop(open_call);
     call.intake.send_message(IntakeMessage::RemoveCall(call_id));
     timeout(TRANSFER_TIMEOUT, call.close_connection(outcome)).await.map_err(io::Error::from)?

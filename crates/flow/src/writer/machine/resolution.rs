@@ -20,7 +20,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             let expired = self.entries.range(..self.expired_count);
             let chain_id = expired.filter_map(|entry| entry.chain_id).next_back();
             self.remove_entries(self.expired_count);
-            self.reject_chain(chain_id);
+            self.reject_chain(chain_id, EntryError::NotSent);
         }
     }
 
@@ -115,20 +115,43 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             self.rejection = Some(rejection);
             self.resolve_entries();
         } else {
-            self.reject_chain(chain_id);
+            self.reject_chain(chain_id, EntryError::NotSent);
+        }
+    }
+
+    /// Rejects each entry above `max_entry_bytes` once all earlier ones have their outcomes.
+    pub fn reject_oversized_entries(&mut self) {
+        while self.in_flight.is_empty() && self.lookup.is_none() && self.is_oversized(0) {
+            let sequence = self.head.next_sequence;
+            if self.has_fixed_sequences
+                && self.oversized_sequence.replace(sequence) != Some(sequence)
+            {
+                self.lookup = Some(Lookup::EntriesFromHead);
+                return;
+            }
+            let entry = self.pop_entry();
+            let (chain_id, length, limit) =
+                (entry.chain_id, entry.payload.len(), self.max_entry_bytes);
+            self.report_failure(entry, EntryError::TooLarge { length, limit });
+            if self.has_fixed_sequences {
+                self.rejection = Some(EntryError::EarlierEntryRejected);
+                self.resolve_entries();
+            } else {
+                self.reject_chain(chain_id, EntryError::EarlierEntryRejected);
+            }
         }
     }
 
     /// Rejects the chain's remaining entries, present and future. No submission in flight may hold them.
-    fn reject_chain(&mut self, chain_id: Option<u64>) {
+    fn reject_chain(&mut self, chain_id: Option<u64>, error: EntryError) {
         if chain_id <= self.failed_chain_id {
             return;
         }
-        self.failed_chain_id = chain_id;
+        (self.failed_chain_id, self.chain_error) = (chain_id, error);
         for entry in self.entries.split_off(self.expired_count) {
             if self.is_of_failed_chain(&entry) {
                 self.queued_bytes -= get_queue_cost(&entry.payload);
-                self.report_failure(entry, EntryError::NotSent);
+                self.report_failure(entry, error);
             } else {
                 self.entries.push_back(entry);
             }
