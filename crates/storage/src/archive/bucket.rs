@@ -57,6 +57,8 @@ struct LazyRuntime {
     runtime: OnceLock<Runtime>,
     /// Held while `runtime` is built.
     build_lock: Mutex<()>,
+    /// When a transfer of any bucket on this runtime last advanced. They share one link.
+    last_progress_time: Mutex<Option<Instant>>,
 }
 
 /// Each part of a joined log has a bucket. They share one runtime, which ends with the last of them.
@@ -132,7 +134,7 @@ impl Bucket {
 
     /// Fails if the process lacks threads or descriptors. The next call tries again.
     pub fn get_runtime(&self) -> Result<&Runtime, ArchiveError> {
-        let LazyRuntime { runtime: cell, build_lock } = &*self.runtime;
+        let LazyRuntime { runtime: cell, build_lock, .. } = &*self.runtime;
         let _guard = build_lock.lock();
         if let Some(runtime) = cell.get() {
             return Ok(runtime);
@@ -157,6 +159,14 @@ impl Bucket {
             }
         };
         PendingRequest { result, task: task.map(|task| task.abort_handle()) }
+    }
+
+    pub fn record_transfer_progress(&self) {
+        *self.runtime.last_progress_time.lock() = Some(Instant::now());
+    }
+
+    pub fn has_transfer_progress_since(&self, time: Instant) -> bool {
+        *self.runtime.last_progress_time.lock() >= Some(time)
     }
 
     /// Awaits `request`, which concerns the object `name`, until the timeout.
@@ -228,6 +238,7 @@ impl Bucket {
                     && let Some(bytes) = self.run_request(name, stream.try_next()).await?
                 {
                     body.extend_from_slice(&bytes);
+                    self.record_transfer_progress();
                 }
             }
             // The library's stream of a file has steps of only 8 KiB.
@@ -241,6 +252,7 @@ impl Bucket {
                     let to_error = |source| object_store::Error::Generic { store: "file", source };
                     let step = async { step.await?.map_err(to_error) };
                     (file, body) = self.run_request(name, step).await?;
+                    self.record_transfer_progress();
                 }
             }
         }

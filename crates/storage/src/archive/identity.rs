@@ -32,8 +32,8 @@ impl Archive {
         request.wait_for_result().inspect_err(|error| self.count_error(error))
     }
 
-    /// Records an outage while neither the marker nor a segment is readable. A timeout proves nothing,
-    /// because an upload may fill the link.
+    /// Records an outage while neither the marker nor a segment is readable. A timeout is no outage
+    /// while a transfer advances, because that transfer may fill the link.
     pub(super) fn check_marker_during_round(&self, stop: &Receiver<Infallible>) {
         if self.get_files().get_segment_end() == 0 {
             return;
@@ -42,7 +42,8 @@ impl Archive {
         let request =
             async { Ok(self.check_marker_or_segment().await.err().map(|error| error.fault)) };
         let is_unreachable = match self.run_cancellable_request(stop, request) {
-            Err(_) | Ok(Some(ArchiveFault::Slow)) => return,
+            Err(_) => return,
+            Ok(Some(ArchiveFault::Slow)) => !self.bucket.has_transfer_progress_since(start),
             Ok(fault) => fault.is_some(),
         };
         let mut status = self.status.lock();

@@ -99,8 +99,10 @@ impl ArchiveOptions {
 /// The totals count from the opening of the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ArchiveStatus {
-    /// Whether the archiver's last round ended with an error.
+    /// Whether a step of the archiver has failed, and has not succeeded since.
     pub is_failing: bool,
+    /// [`Archive::get_status`] reports it as `is_failing`.
+    pub(crate) is_retrying_write: bool,
     /// Set while an archive that holds files does not respond, or the URL names another.
     pub unreachable_since: Option<Instant>,
     /// Found during the current round. [`Archive::get_status`] reports it as `unreachable_since`.
@@ -244,7 +246,9 @@ impl Archive {
         let is_current = status.instance_id_expiry.is_none_or(|expiry| Instant::now() < expiry);
         let instance_id = status.instance_id.filter(|_| is_current);
         let unreachable_since = status.unreachable_since.or(status.round_outage_start);
-        ArchiveStatus { damaged_file_count, instance_id, unreachable_since, ..status }
+        let is_failing =
+            status.is_failing || status.is_retrying_write || status.round_outage_start.is_some();
+        ArchiveStatus { is_failing, damaged_file_count, instance_id, unreachable_since, ..status }
     }
 
     /// The names of the objects with the bytes and with the tags of `file`.

@@ -15,7 +15,7 @@ use object_store::{
 use tokio::task::JoinSet;
 
 use super::bucket::retry_request;
-use super::{Archive, ArchiveError, ArchiveFault};
+use super::{Archive, ArchiveError, ArchiveFault, Bucket};
 use crate::file;
 
 /// A shorter object is uploaded with one request.
@@ -167,9 +167,12 @@ impl Archive {
     ) -> Result<T, ArchiveError> {
         let report_error = |error: &ArchiveError| {
             self.report_retry(error);
-            self.status.lock().is_failing = true;
+            self.status.lock().is_retrying_write = true;
         };
-        retry_request(RETRY_DURATION, || self.run_write(name, payload, send()), report_error).await
+        let send_write = || self.run_write(name, payload, send());
+        let response = retry_request(RETRY_DURATION, send_write, report_error).await?;
+        self.status.lock().is_retrying_write = false;
+        Ok(response)
     }
 
     /// The timeout applies to each step of sending `payload`, and then to the response. The buffers of
@@ -182,14 +185,14 @@ impl Archive {
     ) -> Result<T, ArchiveError> {
         let raised = self.raised_write_timeout.lock().filter(|(_, end)| Instant::now() < *end);
         let timeout = raised.map_or(self.bucket.timeout, |(timeout, _)| timeout);
-        let result =
-            self.bucket.run_request_until(wait_for_stall(payload, timeout), name, request).await;
+        let timer = wait_for_stall(&self.bucket, payload, timeout);
+        let result = self.bucket.run_request_until(timer, name, request).await;
         if result.as_ref().is_err_and(|error| error.fault == ArchiveFault::Slow) {
             let doubled = (2 * timeout).min(MAX_TIMEOUT_FACTOR * self.bucket.timeout);
             let end = Instant::now() + RAISED_TIMEOUT_DURATION;
             *self.raised_write_timeout.lock() = Some((doubled, end));
         }
-        result
+        result.inspect(|_| self.bucket.record_transfer_progress())
     }
 }
 
@@ -216,12 +219,16 @@ async fn complete_directory_upload(
 
 /// Returns `timeout` once the upload of `payload` has not advanced for that long. The library has no
 /// callback for progress, but its connection holds a reference to just the chunks that it is sending.
-async fn wait_for_stall(payload: &PutPayload, timeout: Duration) -> Duration {
+async fn wait_for_stall(bucket: &Bucket, payload: &PutPayload, timeout: Duration) -> Duration {
     let (mut last_index, mut last_progress_time) = (None, tokio::time::Instant::now());
     while last_progress_time.elapsed() < timeout {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL.min(timeout)).await;
         let index = payload.iter().position(|chunk| !chunk.is_unique());
         if index != last_index {
+            // The first step only fills the socket's buffer, which a hung server permits too.
+            if last_index.is_some() {
+                bucket.record_transfer_progress();
+            }
             (last_index, last_progress_time) = (index, tokio::time::Instant::now());
         }
     }
@@ -236,7 +243,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::archive::{Bucket, CHUNK_BYTES, FileSet, s3};
+    use crate::archive::{CHUNK_BYTES, FileSet, s3};
 
     /// Much more than the buffers of two sockets hold.
     const CHUNK_COUNT: usize = 1500;

@@ -22,12 +22,12 @@ pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::StorageError;
 use crate::archive::{Archive, ArchiveWriter};
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotBounds};
 use crate::worker::{Worker, lower_thread_priority};
+use crate::{ArchiveFault, StorageError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_ID_INTERVAL: Duration = Duration::from_secs(10);
@@ -53,6 +53,13 @@ impl RateLimit {
     }
 }
 
+/// A step whose success ends the report of its failure, because the rest of a round can take hours.
+#[derive(Clone, Copy, PartialEq)]
+enum RoundStep {
+    IdentityCheck,
+    Upload,
+}
+
 pub(super) struct Archiver {
     ledger: Arc<Ledger>,
     archive: Arc<Archive>,
@@ -71,6 +78,8 @@ pub(super) struct Archiver {
     /// The restoration continues after this file, so that none holds up the others.
     last_checked_file: Option<FileId>,
     slow_objects: slow_objects::SlowObjects,
+    /// Set if only this step has failed in the last round.
+    failed_step: Option<RoundStep>,
     /// The start of the pause before the next round, and the replay segment whose change ends it early.
     pause: Option<(Instant, Option<u32>)>,
 }
@@ -200,6 +209,7 @@ impl Archiver {
             pending_snapshot: None,
             last_checked_file: None,
             slow_objects: Default::default(),
+            failed_step: None,
             pause: None,
         };
         // This replaces a damaged copy of the manifest.
@@ -220,12 +230,24 @@ impl Archiver {
     /// Fails only with [`Interruption::Stopped`].
     fn run_and_report_round(&mut self, evictor: &mut Evictor) -> Result<(), Interruption> {
         let bounds = self.ledger.snapshot_bounds.lock().clone();
-        let result = self.run_round(&bounds, evictor);
+        let mut failed_step = None;
+        let result = self.run_round(&bounds, evictor, &mut failed_step);
         self.stop.sleep(Duration::ZERO)?;
         if let Err(error) = self.archive.save_status() {
             tracing::warn!(%error, "cannot save the archive's status");
         }
-        self.archive.status.lock().is_failing = result.is_err();
+        let mut status = self.archive.status.lock();
+        (status.is_failing, status.is_retrying_write) = (result.is_err(), false);
+        drop(status);
+        self.failed_step = match &result {
+            // Every step checks the marker.
+            Err(Interruption::Failed(StorageError::Archive(error)))
+                if error.fault == ArchiveFault::Foreign =>
+            {
+                Some(RoundStep::IdentityCheck)
+            }
+            _ => failed_step,
+        };
         self.pause = match result {
             Ok(true) => None,
             Ok(false) => Some((Instant::now(), Some(bounds.replay_segment))),
@@ -238,11 +260,12 @@ impl Archiver {
         Ok(())
     }
 
-    /// Returns whether it has moved a file, so that more may be due.
+    /// Returns whether it has moved a file, so that more may be due. Sets `failed_step` if only that fails.
     fn run_round(
         &mut self,
         bounds: &SnapshotBounds,
         evictor: &mut Evictor,
+        failed_step: &mut Option<RoundStep>,
     ) -> Result<bool, Interruption> {
         if self.archive.contains(FileId::Segment(self.next_bounds.last_segment)) {
             self.final_bounds = Some(std::mem::replace(&mut self.next_bounds, bounds.clone()));
@@ -261,7 +284,8 @@ impl Archiver {
         let local_bytes = local_bytes
             + backlog_bytes.min(PEAK_BACKLOG_SEGMENT_COUNT * self.rate_limit.segment_bytes);
 
-        self.confirm_identity()?;
+        self.confirm_identity().inspect_err(|_| *failed_step = Some(RoundStep::IdentityCheck))?;
+        self.clear_failure(RoundStep::IdentityCheck);
         self.writer.refresh_instance_id();
         self.writer.refresh_archive_id().map_err(StorageError::from)?;
         // The two concern different files. A restoration may concern any, so it follows both.
@@ -282,7 +306,16 @@ impl Archiver {
         self.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
         evictor.pacer.bytes_per_second = self.rate_limit.max_bytes_per_second;
         let has_restored = self.restore_files(evictor, &archived);
+        if snapshot_result.is_ok() && has_evicted.is_ok() && has_restored.is_ok() {
+            *failed_step = has_uploaded.is_err().then_some(RoundStep::Upload);
+        }
         snapshot_result.and(Ok(has_uploaded? | has_evicted? | has_restored?))
+    }
+
+    fn clear_failure(&mut self, successful_step: RoundStep) {
+        if self.failed_step.take_if(|step| *step == successful_step).is_some() {
+            self.archive.status.lock().is_failing = false;
+        }
     }
 
     fn confirm_identity(&mut self) -> Result<(), StorageError> {
@@ -307,6 +340,7 @@ impl Archiver {
                 if !self.upload_file(file)? {
                     break;
                 }
+                self.clear_failure(RoundStep::Upload);
                 has_uploaded = true;
             }
         }

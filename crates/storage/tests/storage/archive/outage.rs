@@ -205,6 +205,74 @@ fn an_archive_that_fails_requests_is_unreachable_while_the_archiver_is_busy() {
     wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
 }
 
+/// Opens a node whose upload of its second segment lasts longer than the test. Requests fail at first.
+fn open_with_rate_limited_upload(tiers: &Tiers) -> TestNode {
+    let mut history = History::with_blocks(50);
+    history.write_to(&tiers.get_data_path(""), 0);
+    (0..40).for_each(|_| history.add_entries(build_stream(2, 7), &[[7; 2000]; 33]));
+    history.add_blocks(250);
+    // The first segment is too short for a pause of the rate limiter.
+    let options =
+        StorageOptions { segment_bytes: 2 << 20, snapshot_interval_bytes: 0, ..build_options() };
+    super::backups::commit_missing_blocks(&mut tiers.open(options), &history);
+    tiers.store.set_hook(|_, _| Response::Error("connection refused"));
+    tiers.open(tiers.change_options(|archive| {
+        archive.max_bytes_per_second = 100;
+        archive.timeout = Duration::from_secs(2);
+    }))
+}
+
+#[test]
+fn an_archive_that_hangs_is_unreachable_during_a_rate_limited_upload() {
+    let tiers = Tiers::new();
+    let node = open_with_rate_limited_upload(&tiers);
+    // The last request of an upload, before it reads its file, looks for existing tags.
+    let (sender, upload_starts) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        let response = if sender.is_empty() { Response::Normal } else { Response::Hang };
+        path.ends_with(&format!("{SEGMENT}.tags")).then(|| sender.send(()));
+        response
+    });
+    wait_until("an upload starts", || !upload_starts.is_empty());
+    assert_eq!(get_status(&node).unreachable_since, None);
+    wait_until("the outage is noticed", || get_status(&node).unreachable_since.is_some());
+    assert!(get_status(&node).is_failing);
+    tiers.store.set_hook(|_, _| Response::Normal);
+    wait_until("the outage ends", || get_status(&node).unreachable_since.is_none());
+}
+
+#[test]
+fn an_archive_that_returns_is_not_failing_during_a_rate_limited_upload() {
+    let tiers = Tiers::new();
+    let node = open_with_rate_limited_upload(&tiers);
+    wait_until("the failure is reported", || get_status(&node).is_failing);
+    tiers.store.set_hook(|_, _| Response::Normal);
+    wait_until("the recovery is reported", || !get_status(&node).is_failing);
+    assert!(!tiers.get_object_path(SEGMENT).exists());
+}
+
+#[test]
+fn a_failed_write_is_not_reported_after_a_successful_upload_in_a_long_round() {
+    // The first error repeats the request, and the second one ends the round.
+    for message in ["500 Internal Server Error", "403 Forbidden"] {
+        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let is_segment_write =
+            |request, path: &str| request == Request::Write && path.ends_with(".segment");
+        tiers.store.set_hook(move |request, path| match is_segment_write(request, path) {
+            true => Response::Error(message),
+            false => Response::Normal,
+        });
+        let node = tiers.open(tiers.change_options(|it| it.timeout = Duration::from_secs(3600)));
+        wait_until("the failure is reported", || get_status(&node).is_failing);
+        tiers.store.set_hook(|_, path| match path.ends_with(SEGMENT) {
+            true => Response::Hang,
+            false => Response::Normal,
+        });
+        wait_until("the recovery is reported", || !get_status(&node).is_failing);
+    }
+}
+
 #[test]
 fn a_restart_keeps_an_outage_that_was_found_while_the_archiver_was_busy() {
     let tiers = Tiers::new();
