@@ -12,7 +12,9 @@
 
 **Cost.** At least one more challenge per counted node. A node that has failed delays the removal by the timeout.
 
-**What remains.** Health still counts such a directory twice for up to 10 s, until each node has listed it again. Damage after a node's pass counts only if that node has noticed it.
+**What remains.** Health counted such a directory twice until each node had listed it again. It now counts directories with an equal `instance-id` once, even separate ones with a copy of that file.
+The double count remains while the file is too new to be reported. Damage after a node's pass counts only if that node has noticed it.
 
 **Test.** `a_removal_counts_only_answers_that_hold_at_one_time`, with simulated answers.
-For health, `a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted` is expected to fail. It blocks one node's archiver to simulate the time between two listings.
+For health, `a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted` blocks one node's archiver to simulate the time between two listings.
+`a_shared_directory_with_a_new_instance_id_counts_once_after_its_lowest_prefix_changes` is expected to fail.

@@ -13,8 +13,11 @@ The same run then showed no second copy, with an object that was 3 minutes old b
 
 **Cost.** One HEAD request per round of the archiver. Separate servers with equal names count once for their first 3 minutes. The expiry at first [merged separate servers during slow uploads](bug-slow-upload-merges-separate-servers.md).
 
-**What remains.** The age compares the server's clock with the node's, so a server that is behind has the window again. A simulated offset of 3 minutes reproduced it.
-From reading, it starts at 2 minutes if a node's round takes a minute, and nodes of earlier releases have it too.
+**Clock offsets.** The age compares the server's clock with the node's, so a server that is behind has the window again. A simulated offset of 3 minutes reproduced it.
+From reading, it starts at 2 minutes if a node's round takes a minute, and nodes of earlier releases have it too. So a node that reads another object than before now also waits 3 minutes by its own clock.
+
+**What remains.** A node that starts within that window has read no earlier object. Waiting after every start would merge separate servers for 3 minutes in each rolling restart.
 
 **Test.** `the_replacement_of_a_deleted_instance_id_in_a_bucket_is_not_reported_while_it_is_new`, with a directory in place of the server. Two earlier tests of separate servers now backdate the object, and keep their assertions.
-`a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted` is expected to fail. It backdates the new object, and blocks the other node's archiver.
+`a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted` backdates the new object, and blocks the other node's archiver.
+`a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a_restart` is expected to fail.

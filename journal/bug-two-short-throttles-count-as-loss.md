@@ -7,7 +7,12 @@ from peers and uploaded it again. No data was lost.
 
 **Cause:** The node keeps only the time of an object's first throttled verification, and only a successful verification of that part clears it.
 
-**Not fixed.** Two changes were considered, and neither was built. Retries can be further apart than the period, so a gap between failures cannot restart it.
+**Fix:** A background task reads the throttled part again after each `timeout_ms`. Any result but a transient fault clears the time.
+
+**Rejected:** Retries can be further apart than the period, so a gap between failures cannot restart it.
 If clients' reads cleared it, reads of intact chunks could hide a lost chunk of the same part, and its repair would never start.
 
-**Test:** `an_object_that_was_readable_between_two_throttled_verifications_is_not_damaged` is expected to fail, with simulated responses.
+**Cost:** One read of up to 4 MiB per throttled object and timeout.
+
+**Test:** `an_object_that_was_readable_between_two_throttled_verifications_is_not_damaged`, with simulated responses. `a_throttled_object_counts_as_lost_only_if_one_part_stays_throttled`
+identified a part by counting reads, which the new ones shift. It now uses the read's offset.

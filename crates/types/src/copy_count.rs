@@ -6,7 +6,8 @@ use crate::Digest;
 
 /// Each item has a node's archive ID, which is absent if all data is on its own disk, and the digests of
 /// its S3 URL and of the instance ID there. Nodes with one archive ID count once, unless they have read
-/// different instance IDs at one URL. All directories have one URL digest.
+/// different instance IDs at one URL. All directories have the URL digest zero. Those with one instance ID
+/// count once too, because the archive ID of a directory changes with its lowest prefix.
 pub fn count_independent_copies(
     storages: impl IntoIterator<Item = (Option<Digest>, Option<(Digest, Digest)>)>,
 ) -> usize {
@@ -24,5 +25,12 @@ pub fn count_independent_copies(
             *server_count = ids.len().max(*server_count);
         }
     }
-    disk_count + server_counts.values().sum::<usize>()
+    let mut directory_ids = BTreeSet::new();
+    for ((archive_id, url_digest), ids) in instance_ids {
+        if url_digest == Digest::ZERO {
+            server_counts.entry(archive_id).and_modify(|count| *count -= ids.len());
+            directory_ids.extend(ids);
+        }
+    }
+    disk_count + directory_ids.len() + server_counts.values().sum::<usize>()
 }

@@ -1,17 +1,19 @@
 //! Tells one object that gives only server errors from an outage.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::bucket::PendingRequest;
 use super::sequential::BACKGROUND_PART_BYTES;
 use super::{Archive, ArchiveError, ArchiveFault, CHUNK_BYTES};
 use crate::file_id::FileId;
 
 /// An object counts as lost once it alone has failed for this many times the bucket's timeout.
 const FAILURE_TIMEOUT_COUNT: u32 = 6;
+const PART_CHUNK_COUNT: u64 = (BACKGROUND_PART_BYTES / CHUNK_BYTES) as u64;
 
 /// Follows the attempts of one read.
 #[derive(Default)]
@@ -42,15 +44,49 @@ impl FailureTracker {
     }
 }
 
+/// A part of an object that alone was throttled, and that no background read has read since.
+pub(super) struct ThrottledPart {
+    index: u64,
+    start_time: Instant,
+    /// The next verification may be months later, and must not take two short throttles for a long one.
+    _probe: PendingRequest<()>,
+}
+
+/// Reads part `part_index` of `file` after each `interval`, until that read has no transient fault.
+async fn probe_throttled_part(
+    archive: Weak<Archive>,
+    file: FileId,
+    part_index: u64,
+    interval: Duration,
+) -> Result<(), ArchiveError> {
+    let chunks = part_index * PART_CHUNK_COUNT..(part_index + 1) * PART_CHUNK_COUNT;
+    loop {
+        tokio::time::sleep(interval).await;
+        let Some(archive) = archive.upgrade() else { return Ok(()) };
+        let result = archive.fetch_chunks(file, chunks.clone()).await;
+        if !result.is_err_and(|error| error.fault.is_transient()) {
+            archive.throttled_files.lock().remove(&file);
+            return Ok(());
+        }
+    }
+}
+
 impl Archive {
     /// Call it after a throttled background read of `file` at `offset`. Some stores answer 503 for an
     /// object that they have lost.
     pub fn record_throttled_read(self: &Arc<Self>, file: FileId, offset: u64) {
-        let (archive, chunk_count) = (self.clone(), (BACKGROUND_PART_BYTES / CHUNK_BYTES) as u64);
-        let request = async move { Ok(archive.can_read_other_segment(file, chunk_count).await) };
+        let archive = self.clone();
+        let request =
+            async move { Ok(archive.can_read_other_segment(file, PART_CHUNK_COUNT).await) };
         if self.bucket.spawn_request(request).wait_for_result().unwrap_or(false) {
-            let part_index = offset / BACKGROUND_PART_BYTES as u64;
-            self.throttled_files.lock().entry(file).or_insert((part_index, Instant::now()));
+            let index = offset / BACKGROUND_PART_BYTES as u64;
+            let probe =
+                probe_throttled_part(Arc::downgrade(self), file, index, self.bucket.timeout);
+            self.throttled_files.lock().entry(file).or_insert_with(|| ThrottledPart {
+                index,
+                start_time: Instant::now(),
+                _probe: self.bucket.spawn_request(probe),
+            });
         } else {
             self.throttled_files.lock().remove(&file);
         }
@@ -61,14 +97,14 @@ impl Archive {
     pub fn record_successful_read(&self, file: FileId, offset: u64) {
         let (mut files, part_index) =
             (self.throttled_files.lock(), offset / BACKGROUND_PART_BYTES as u64);
-        if files.get(&file).is_some_and(|(index, _)| *index == part_index) {
+        if files.get(&file).is_some_and(|part| part.index == part_index) {
             files.remove(&file);
         }
     }
 
     /// Returns `error`, as a server error if `file` alone has been throttled for long.
     pub(super) fn classify_throttling(&self, file: FileId, error: ArchiveError) -> ArchiveError {
-        let duration = self.throttled_files.lock().get(&file).map(|(_, start)| start.elapsed());
+        let duration = self.throttled_files.lock().get(&file).map(|part| part.start_time.elapsed());
         match error.fault {
             ArchiveFault::Throttled if duration >= Some(self.get_max_failure_duration()) => {
                 ArchiveError { fault: ArchiveFault::Unavailable, ..error }

@@ -12,7 +12,7 @@ use crossbeam_channel::Receiver;
 use nuvale_types::{Digest, generate_random_bytes};
 use object_store::{ObjectStoreExt, PutMode};
 
-use super::{Archive, ArchiveError, ArchiveWriter, Bucket};
+use super::{Archive, ArchiveError, ArchiveWriter};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const INSTANCE_ID_BYTES: u64 = 32;
@@ -24,24 +24,47 @@ const REFRESH_READ_AGE: Duration = Duration::from_secs(10);
 /// minute for which an NFS client caches it. The rest allows for the clock of the server.
 const MIN_FILE_AGE: Duration = Duration::from_secs(180);
 
-/// Whether all nodes that share `bucket` report the object that was just read, or none.
-async fn is_reportable(bucket: &Bucket) -> Result<bool, ArchiveError> {
-    let path = bucket.get_path(INSTANCE_ID_OBJECT);
-    let metadata = bucket.run_request(INSTANCE_ID_OBJECT, bucket.get_store()?.head(&path)).await?;
-    Ok(SystemTime::from(metadata.last_modified).elapsed().is_ok_and(|age| age >= MIN_FILE_AGE))
+/// Notices a replaced object by this node's clock, because the server's may be behind.
+#[derive(Default)]
+pub(super) struct InstanceIdTracker {
+    last_id: Option<Digest>,
+    change_time: Option<Instant>,
 }
 
-async fn read_reportable_id(bucket: &Bucket) -> Result<Option<Digest>, ArchiveError> {
-    let bytes = bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await?;
-    let Some(bytes) = bytes else { return Ok(None) };
-    Ok(is_reportable(bucket).await?.then(|| Digest::hash_parts(&[&bytes])))
+impl InstanceIdTracker {
+    /// Returns whether the ID has changed within `MIN_FILE_AGE`.
+    fn record_id(&mut self, id: Digest) -> bool {
+        if self.last_id.replace(id).is_some_and(|last_id| last_id != id) {
+            self.change_time = Some(Instant::now());
+        }
+        self.change_time.is_some_and(|time| time.elapsed() < MIN_FILE_AGE)
+    }
 }
 
 impl Archive {
+    /// The ID in `bytes`, which were just read, if all nodes that share the bucket report that or none.
+    async fn find_reportable_id(&self, bytes: &[u8]) -> Result<Option<Digest>, ArchiveError> {
+        let (bucket, id) = (&self.bucket, Digest::hash_parts(&[bytes]));
+        if self.instance_id_tracker.lock().record_id(id) {
+            return Ok(None);
+        }
+        let path = bucket.get_path(INSTANCE_ID_OBJECT);
+        let metadata =
+            bucket.run_request(INSTANCE_ID_OBJECT, bucket.get_store()?.head(&path)).await?;
+        let age = SystemTime::from(metadata.last_modified).elapsed();
+        Ok(age.is_ok_and(|age| age >= MIN_FILE_AGE).then_some(id))
+    }
+
+    async fn read_reportable_id(&self) -> Result<Option<Digest>, ArchiveError> {
+        let bytes = self.bucket.find_object(INSTANCE_ID_OBJECT, INSTANCE_ID_BYTES).await?;
+        let Some(bytes) = bytes else { return Ok(None) };
+        self.find_reportable_id(&bytes).await
+    }
+
     /// The digests of the URL and of the object. `None` after an error, and for a new object.
     pub fn read_instance_id(self: &Arc<Self>) -> Option<(Digest, Digest)> {
-        let bucket = self.bucket.clone();
-        let request = async move { read_reportable_id(&bucket).await };
+        let archive = self.clone();
+        let request = async move { archive.read_reportable_id().await };
         let id = self.bucket.spawn_request(request).wait_for_result().ok()??;
         Some((self.compute_url_digest(), id))
     }
@@ -53,7 +76,7 @@ impl Archive {
         let is_stale = |expiry| start + MAX_READ_AGE >= expiry + REFRESH_READ_AGE;
         if status.unreachable_since.is_none() && status.instance_id_expiry.is_some_and(is_stale) {
             // The object is optional, so an error is not counted as a fault of the archive.
-            let request = async { Ok(read_reportable_id(&self.bucket).await.ok().flatten()) };
+            let request = async { Ok(self.read_reportable_id().await.ok().flatten()) };
             self.set_instance_id(self.run_cancellable_request(stop, request).ok().flatten(), start);
             self.check_marker_during_round(stop);
         }
@@ -100,8 +123,8 @@ impl ArchiveWriter {
                 .inspect_err(|error| self.may_create_instance_id = error.fault.is_transient())?;
         }
         let Some(bytes) = bytes else { return Ok(None) };
-        let request = async { Ok(is_reportable(&self.archive.bucket).await) };
-        Ok(self.run_request(request)??.then(|| Digest::hash_parts(&[&bytes])))
+        let request = async { Ok(self.archive.find_reportable_id(&bytes).await) };
+        self.run_request(request)?
     }
 
     /// Never replaces the file, because another client of a network file system may have cached it.

@@ -39,6 +39,8 @@ use branch::Branch;
 use bucket::Bucket;
 use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
+use failing_object::ThrottledPart;
+use instance_id::InstanceIdTracker;
 pub(crate) use manifest::{FileSet, Manifest};
 use read::{ChunkCache, ReadGate};
 use saved_status::SavedStatus;
@@ -182,8 +184,8 @@ pub(crate) struct Archive {
     pub min_voter_size: AtomicU64,
     /// With the offset at which a read has failed.
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
-    /// With the index of a part that no verification has read since it alone was throttled, and that time.
-    throttled_files: Mutex<BTreeMap<FileId, (u64, Instant)>>,
+    throttled_files: Mutex<BTreeMap<FileId, ThrottledPart>>,
+    instance_id_tracker: Mutex<InstanceIdTracker>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
     /// The path and the content of `archive.status`.
     saved_status: Mutex<Option<(PathBuf, SavedStatus)>>,
@@ -206,6 +208,7 @@ impl Archive {
             min_voter_size: AtomicU64::default(),
             damaged_files: Mutex::default(),
             throttled_files: Mutex::default(),
+            instance_id_tracker: Mutex::default(),
             stored_damage_list: Mutex::default(),
             saved_status: Mutex::default(),
             status: Mutex::default(),

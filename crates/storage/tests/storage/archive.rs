@@ -8,6 +8,7 @@ pub mod known_issues;
 mod local_damage;
 mod missing_positions;
 mod outage;
+mod sharing;
 mod times;
 mod transfers;
 

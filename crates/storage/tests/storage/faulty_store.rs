@@ -9,8 +9,9 @@ use futures::stream::{self, BoxStream, StreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result,
 };
 use parking_lot::Mutex;
 
@@ -29,7 +30,7 @@ pub enum Response {
     Slow(Duration),
 }
 
-type Hook = Box<dyn FnMut(Request, &str) -> Response + Send>;
+type Hook = Box<dyn FnMut(Request, &str, u64) -> Response + Send>;
 
 #[derive(Default)]
 pub struct FaultyStore {
@@ -43,20 +44,34 @@ impl FaultyStore {
     }
 
     /// `hook` takes the object's path in the file system.
-    pub fn set_hook(&self, hook: impl FnMut(Request, &str) -> Response + Send + 'static) {
+    pub fn set_hook(&self, mut hook: impl FnMut(Request, &str) -> Response + Send + 'static) {
+        self.set_offset_hook(move |request, path, _| hook(request, path));
+    }
+
+    /// Like [`Self::set_hook`]. `hook` also takes the offset at which a read starts.
+    pub fn set_offset_hook(
+        &self,
+        hook: impl FnMut(Request, &str, u64) -> Response + Send + 'static,
+    ) {
         *self.hook.lock() = Some(Box::new(hook));
     }
 
     async fn start_write(&self, path: &Path) -> Result<&LocalFileSystem> {
-        if let Some(duration) = self.run_hook(Request::Write, path).await? {
+        if let Some(duration) = self.run_hook(Request::Write, path, 0).await? {
             tokio::time::sleep(duration).await;
         }
         Ok(&self.files)
     }
 
     /// Returns the duration of a slow transfer.
-    async fn run_hook(&self, request: Request, path: &Path) -> Result<Option<Duration>> {
-        let response = self.hook.lock().as_mut().map(|hook| hook(request, &format!("/{path}")));
+    async fn run_hook(
+        &self,
+        request: Request,
+        path: &Path,
+        offset: u64,
+    ) -> Result<Option<Duration>> {
+        let response =
+            self.hook.lock().as_mut().map(|hook| hook(request, &format!("/{path}"), offset));
         match response.unwrap_or(Response::Normal) {
             Response::Normal => Ok(None),
             Response::Slow(duration) => Ok(Some(duration)),
@@ -100,7 +115,9 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let duration = self.run_hook(Request::Read, path).await?;
+        let offset =
+            if let Some(GetRange::Bounded(range)) = &options.range { range.start } else { 0 };
+        let duration = self.run_hook(Request::Read, path, offset).await?;
         let mut response = self.files.get_opts(path, options).await?;
         if let Some(duration) = duration {
             let bytes = self.files.get_range(path, response.range.clone()).await?;

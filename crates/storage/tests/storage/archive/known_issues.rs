@@ -1,12 +1,12 @@
 //! Tests of the README's known issues of archives, each of which is expected to fail.
 
 use std::io::Write;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use nuvale_types::{Epoch, count_independent_copies};
+use nuvale_types::Epoch;
 
 use super::backups::commit_missing_blocks;
 use super::identity::{remove_objects, upload_history};
+use super::sharing::{count_copies, open_nodes_with_shared_archive, set_modification_time};
 use super::*;
 use crate::continuations::write_continuations;
 
@@ -104,104 +104,36 @@ fn a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced() {
     });
 }
 
+/// Without a reported instance ID, only the lowest prefix name identifies the directory.
 #[test]
-fn an_object_that_was_readable_between_two_throttled_verifications_is_not_damaged() {
-    expect_failure(|| {
-        let (tiers, timeout) = (Tiers::with_history(), Duration::from_secs(1));
-        let node = tiers.open(tiers.change_options(|archive| archive.timeout = timeout));
-        let verify_while_throttled = || {
-            tiers.store.set_hook(|_, path| match path.ends_with("log/0000000000.segment") {
-                true => Response::Error("503 Service Unavailable"),
-                false => Response::Normal,
-            });
-            let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
-            let poll_pass = || verifier.poll_pass(nuvale_types::Digest::ZERO);
-            wait_until("the pass ends", || !poll_pass().is_ok_and(|it| !it.is_finished));
-            get_status(&node).damaged_file_count
-        };
-        assert_eq!(verify_while_throttled(), 0);
-        tiers.store.set_hook(|_, _| Response::Normal);
-        HISTORY.assert_matches(&node.storage.ledger);
-        std::thread::sleep(6 * timeout);
-        verify_while_throttled() == 0
-    });
-}
-
-fn set_modification_time(path: &Path, time: SystemTime) {
-    wait_until(&format!("{} exists", path.display()), || path.exists());
-    File::open(path).unwrap().set_modified(time).unwrap();
-}
-
-/// The count that health derives from the statuses of `nodes`.
-fn count_copies(nodes: &[TestNode; 2]) -> usize {
-    count_independent_copies(nodes.iter().map(get_status).map(|it| (it.archive_id, it.instance_id)))
-}
-
-/// Opens two nodes that archive to `directory`, whose URL starts with `url_prefix`, and count as one copy.
-/// The first node's archiver then blocks at the start of a round, which simulates the pause between rounds.
-fn open_nodes_with_shared_archive(
-    tiers: &[Tiers; 2],
-    url_prefix: &str,
-    directory: &Path,
-) -> [TestNode; 2] {
-    let history = History::with_blocks(400);
-    let nodes = tiers.each_ref().map(|tiers| {
-        history.write_to(&tiers.get_data_path(""), history.commits.len());
-        let url = format!("{url_prefix}{}", directory.display());
-        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
-        tiers.wait_until_evicted(&[SEGMENT]);
-        set_modification_time(&directory.join("instance-id"), UNIX_EPOCH);
-        wait_until("the node has both IDs and no backlog", || {
-            let status = get_status(&node);
-            status.archive_id.is_some() && status.instance_id.is_some() && status.backlog_bytes == 0
-        });
-        node
-    });
-    let (sender, blocked_reads) = crossbeam_channel::unbounded();
-    tiers[0].store.set_hook(move |_, path| {
-        if !path.ends_with("instance-id") {
-            return Response::Normal;
-        }
-        sender.send(()).ok();
-        Response::Hang
-    });
-    wait_until("the first node's archiver blocks", || !blocked_reads.is_empty());
-    assert_eq!(count_copies(&nodes), 1);
-    nodes
-}
-
-/// A directory's ID is its lowest prefix name, which each node lists at its own time.
-#[test]
-fn a_shared_directory_counts_once_after_its_lowest_prefix_is_deleted() {
+fn a_shared_directory_with_a_new_instance_id_counts_once_after_its_lowest_prefix_changes() {
     expect_failure(|| {
         let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-        let lowest_prefix = directory.path().join("node-0-0000000000000000");
-        fs::create_dir(&lowest_prefix).unwrap();
+        fs::create_dir(directory.path().join("lost+found")).unwrap();
         let nodes = open_nodes_with_shared_archive(&tiers, "file://", directory.path());
-        fs::remove_dir(lowest_prefix).unwrap();
+        fs::remove_file(directory.path().join("instance-id")).unwrap();
+        fs::create_dir(directory.path().join("node-0-0000000000000000")).unwrap();
         let archive_id = nodes[1].storage.ledger.find_archive_id().unwrap();
-        wait_until("the second node has listed the directory", || {
-            get_status(&nodes[1]).archive_id == archive_id
+        wait_until("the second node has seen both changes", || {
+            let status = get_status(&nodes[1]);
+            (status.archive_id, status.instance_id) == (archive_id, None)
         });
         count_copies(&nodes) == 1
     });
 }
 
-/// A directory simulates the server. With its clock 3 minutes behind, a new object is reported at once.
+/// A new process has not read the earlier object, so it relies on the server's timestamp.
 #[test]
-fn a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_deleted() {
+fn a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a_restart() {
     expect_failure(|| {
         let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-        let nodes = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
+        let [first, _] = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
         let id_path = directory.path().join("instance-id");
         fs::remove_file(&id_path).unwrap();
-        set_modification_time(&id_path, SystemTime::now() - Duration::from_secs(180));
-        let (sender, id_requests) = crossbeam_channel::unbounded();
-        tiers[1].store.set_hook(move |_, path| {
-            path.ends_with("instance-id").then(|| sender.send(()));
-            Response::Normal
-        });
-        wait_until("the second node has run several rounds", || id_requests.len() > 6);
-        count_copies(&nodes) == 1
+        let url = format!("s3://ledger{}", directory.path().display());
+        let second = tiers[1].open(tiers[1].change_options(|archive| archive.url = url));
+        set_modification_time(&id_path, std::time::UNIX_EPOCH);
+        super::sharing::wait_for_instance_id_reads(&tiers[1]);
+        count_copies(&[first, second]) == 1
     });
 }

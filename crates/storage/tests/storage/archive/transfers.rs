@@ -126,7 +126,7 @@ fn a_failed_completion_of_an_upload_leaves_no_staging_file() {
 
 #[test]
 fn a_throttled_object_counts_as_lost_only_if_one_part_stays_throttled() {
-    for (readable_indexes, is_lost) in [([3, 3], false), ([0, 4], true)] {
+    for is_lost in [false, true] {
         let (tiers, mut history) = (Tiers::new(), History::with_blocks(1));
         (0..170).for_each(|_| history.add_entries(build_stream(2, 7), &[[7; 2000]; 33]));
         history.add_blocks(300);
@@ -135,10 +135,11 @@ fn a_throttled_object_counts_as_lost_only_if_one_part_stays_throttled() {
         let mut node = tiers.open(StorageOptions { segment_bytes, ..build_options() });
         super::backups::commit_missing_blocks(&mut node, &history);
         drop(node);
-        let mut read_indexes = 0..;
-        tiers.store.set_hook(move |request, path| {
+        // The second part is always throttled. Unless `is_lost`, only the second verification reaches it.
+        let mut throttled_first_reads = 0..if is_lost { 0 } else { 3 };
+        tiers.store.set_offset_hook(move |request, path, offset| {
             let is_counted = request == Request::Read && path.ends_with("log/0000000000.segment");
-            match is_counted && !readable_indexes.contains(&read_indexes.next().unwrap()) {
+            match is_counted && (offset > 0 || throttled_first_reads.next().is_some()) {
                 true => Response::Error("503 Service Unavailable"),
                 false => Response::Normal,
             }
@@ -155,4 +156,25 @@ fn a_throttled_object_counts_as_lost_only_if_one_part_stays_throttled() {
         });
         assert_eq!(count_errors(ArchiveFault::Unavailable) > 0, is_lost);
     }
+}
+
+#[test]
+fn an_object_that_was_readable_between_two_throttled_verifications_is_not_damaged() {
+    let (tiers, timeout) = (Tiers::with_history(), Duration::from_secs(3));
+    let node = tiers.open(tiers.change_options(|archive| archive.timeout = timeout));
+    let verify_while_throttled = || {
+        tiers.store.set_hook(|_, path| match path.ends_with("log/0000000000.segment") {
+            true => Response::Error("503 Service Unavailable"),
+            false => Response::Normal,
+        });
+        let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+        let poll_pass = || verifier.poll_pass(nuvale_types::Digest::ZERO);
+        wait_until("the pass ends", || !poll_pass().is_ok_and(|it| !it.is_finished));
+        get_status(&node).damaged_file_count
+    };
+    assert_eq!(verify_while_throttled(), 0);
+    tiers.store.set_hook(|_, _| Response::Normal);
+    HISTORY.assert_matches(&node.storage.ledger);
+    std::thread::sleep(6 * timeout);
+    assert_eq!(verify_while_throttled(), 0);
 }
