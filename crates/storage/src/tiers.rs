@@ -1,7 +1,7 @@
 //! Finds a file in the data directory, or else in the archive.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
@@ -30,12 +30,24 @@ pub(crate) struct Tiers {
     pub archive: Option<Arc<Archive>>,
     /// Whether another process may archive and evict files meanwhile.
     is_shared: bool,
+    /// The URL that the manifest had when a shared reader opened `archive`.
+    recorded_url: Option<String>,
+    /// Replaces `archive` once the other process has recorded another URL.
+    successor: OnceLock<Box<Self>>,
 }
 
 impl Tiers {
     pub fn new(directory: Option<&Path>, disk: Arc<Disk>, archive: Option<Arc<Archive>>) -> Self {
         let data_directory = directory.map(Path::to_owned);
-        Self { data_directory, part: LogPart::First, disk, archive, is_shared: false }
+        Self {
+            data_directory,
+            part: LogPart::First,
+            disk,
+            archive,
+            is_shared: false,
+            recorded_url: None,
+            successor: OnceLock::new(),
+        }
     }
 
     pub fn with_part(self, part: LogPart) -> Self {
@@ -43,8 +55,12 @@ impl Tiers {
     }
 
     /// For a reader that does not hold the directory's lock.
-    pub fn into_shared(self) -> Self {
-        Self { is_shared: true, ..self }
+    pub fn into_shared(self, manifest: Option<&Manifest>) -> Self {
+        Self { is_shared: true, recorded_url: manifest.map(|it| it.url.clone()), ..self }
+    }
+
+    fn get_newest(&self) -> &Self {
+        self.successor.get().map_or(self, |successor| successor.get_newest())
     }
 
     pub fn has_data_directory(&self) -> bool {
@@ -57,7 +73,7 @@ impl Tiers {
     }
 
     pub fn get_archived_files(&self) -> Arc<FileSet> {
-        self.archive.as_ref().map(|archive| archive.get_files()).unwrap_or_default()
+        self.get_newest().archive.as_ref().map(|archive| archive.get_files()).unwrap_or_default()
     }
 
     /// The local path of a [`FileId`] or of a subdirectory.
@@ -83,7 +99,7 @@ impl Tiers {
 
     /// The archive, if `file` was uploaded to it.
     pub fn find_archive(&self, file: FileId) -> Option<&Arc<Archive>> {
-        let archive = self.archive.as_ref()?;
+        let archive = self.get_newest().archive.as_ref()?;
         self.disk.io.record_lookups(1);
         archive.contains(file).then_some(archive)
     }
@@ -93,13 +109,21 @@ impl Tiers {
         &self,
         file: FileId,
     ) -> Result<Option<&Arc<Archive>>, StorageError> {
+        let newest = self.get_newest();
         if self.is_shared
-            && let Some((archive, directory)) =
-                self.archive.as_ref().zip(self.data_directory.as_ref())
-            && !archive.contains(file)
+            && let Some(directory) = &self.data_directory
             && let Some(manifest) = Manifest::read(directory, self.part)?
         {
-            archive.set_files(manifest.files);
+            if newest.recorded_url.as_ref() != Some(&manifest.url) {
+                let archive = Some(Archive::open_for_reading(&manifest)?);
+                let tiers = Self::new(Some(directory), self.disk.clone(), archive);
+                let tiers = tiers.with_part(self.part).into_shared(Some(&manifest));
+                if newest.successor.set(tiers.into()).is_err() {
+                    return self.refresh_and_find_archive(file);
+                }
+            } else if let Some(archive) = newest.archive.as_ref().filter(|it| !it.contains(file)) {
+                archive.set_files(manifest.files);
+            }
         }
         Ok(self.find_archive(file))
     }

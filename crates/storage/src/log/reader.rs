@@ -40,7 +40,8 @@ impl LogReader {
         let manifest = Manifest::read(data_directory, part)?;
         let archive =
             manifest.as_ref().map(|it| Archive::open_moved(it, archive_urls)).transpose()?;
-        let tiers = Tiers::new(Some(data_directory), disk, archive).with_part(part).into_shared();
+        let tiers = Tiers::new(Some(data_directory), disk, archive).with_part(part);
+        let tiers = tiers.into_shared(manifest.as_ref());
         let segments = SegmentDirectory::open_existing(tiers, manifest.as_ref())?;
         Ok(Self { segments: segments.ok_or_else(|| StorageError::NoLog(data_directory.into()))? })
     }
@@ -95,11 +96,16 @@ impl LogReader {
     /// The segments below the end of [`LogReader::get_segment_range`] that are in neither tier.
     pub fn list_missing_segments(&self) -> Result<Vec<u32>, StorageError> {
         let (range, local) = (self.get_segment_range()?, self.segments.list_segments()?);
-        let is_missing = |index: &u32| {
-            local.binary_search(index).is_err()
-                && self.segments.tiers.find_archive(FileId::Segment(*index)).is_none()
-        };
-        Ok(range.filter(is_missing).collect())
+        let (tiers, mut missing) = (&self.segments.tiers, Vec::new());
+        for index in range.filter(|index| local.binary_search(index).is_err()) {
+            let file = FileId::Segment(index);
+            if tiers.find_archive(file).is_none()
+                && matches!(tiers.locate_file(file)?, Tier::Missing)
+            {
+                missing.push(index);
+            }
+        }
+        Ok(missing)
     }
 
     /// The total length of the local segment files, with preallocated space.
