@@ -75,8 +75,8 @@ pub use documents::{
 pub use entry_limits::EntryLimits;
 pub use error::{AppendError, Error, NodeError, Rejection};
 pub use line_formatter::{
-    format_dated_receipts, format_line, format_receipts, format_receipts_in_parallel,
-    format_self_contained_line,
+    format_dated_receipts, format_evidence_line, format_line, format_receipts,
+    format_receipts_in_parallel, format_self_contained_line,
 };
 pub use line_reader::{LineError, LineReader};
 pub use member_reader::MemberReader;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nuvale_types::{BlockTime, EpochChain, EpochProof, Receipt};
+use nuvale_types::{BlockTime, EpochChain, EpochProof, Evidence, Receipt};
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 
@@ -34,6 +34,21 @@ pub fn format_self_contained_line(
     epochs: &EpochChain,
 ) -> serde_json::Result<()> {
     format_line(buffer, &SelfContainedLine { content, epoch_proofs: epochs.proofs() })
+}
+
+/// Like [`format_self_contained_line`], with only the proofs that lead to the epoch of `evidence`. The
+/// sides of a fork can end that epoch differently, and each must accept the line.
+pub fn format_evidence_line(
+    buffer: &mut Vec<u8>,
+    evidence: &Evidence,
+    epochs: &EpochChain,
+) -> serde_json::Result<()> {
+    let proofs = epochs.proofs();
+    let proof_count = proofs.partition_point(|it| it.certificate.header.epoch < evidence.epoch);
+    format_line(
+        buffer,
+        &SelfContainedLine { content: evidence, epoch_proofs: &proofs[..proof_count] },
+    )
 }
 
 /// Appends one line per receipt to `buffer`. Neighboring receipts mostly share their certificate,

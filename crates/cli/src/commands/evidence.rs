@@ -1,7 +1,9 @@
 //! `nuvale evidence`.
 
+use nuvale_client::format_evidence_line;
+
 use crate::options::ClientOptions;
-use crate::proof_printer::print_self_contained;
+use crate::output::print_bytes;
 use crate::session::Session;
 
 /// Print the proofs of broken enclaves that the nodes hold
@@ -20,5 +22,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = Session::open_client(&arguments.client).await?;
     let proofs = client.get_evidence().await?;
-    proofs.iter().try_for_each(|evidence| print_self_contained(&**evidence, client.cluster()))
+    let (epochs, mut lines) = (client.cluster().get_epochs(), Vec::new());
+    proofs.iter().try_for_each(|evidence| format_evidence_line(&mut lines, evidence, &epochs))?;
+    print_bytes(&lines)
 }

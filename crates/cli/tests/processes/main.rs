@@ -7,6 +7,7 @@ mod append;
 mod arbitrary_input;
 mod archive;
 mod audit;
+mod audit_evidence;
 mod backup;
 mod bad_input;
 mod bench;

@@ -7,6 +7,7 @@ mod summary;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::num::NonZero;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -16,7 +17,7 @@ use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
 };
-use nuvale_client::{ClientOptions, format_self_contained_line};
+use nuvale_client::{ClientOptions, format_evidence_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
@@ -91,7 +92,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         audit.run_resumably(|progress| display.update(progress), save_progress)
     };
     let report = tokio::task::block_in_place(run_audit).map_err(classify_error)?;
-    print_summary(&report, start.elapsed(), arguments.is_json)?;
+    match print_summary(&report, start.elapsed(), arguments.is_json) {
+        Err(error) if report.outcome.is_err() => print_progress(format_args!("error: {error:#}")),
+        result => result?,
+    }
     let Report { outcome, epochs, copies, .. } = report;
     match (outcome, &arguments.resume_file) {
         (Ok(_), None) => check_last_segments(&copies),
@@ -229,14 +233,22 @@ fn save_evidence(
     epochs: &EpochChain,
 ) -> anyhow::Result<()> {
     let mut lines = Vec::new();
-    evidence
-        .iter()
-        .try_for_each(|proof| format_self_contained_line(&mut lines, &**proof, epochs))?;
-    let file = File::options().create(true).append(true).open(path);
-    file.and_then(|mut file| file.write_all(&lines).and_then(|()| file.sync_all()))
-        .with_context(|| format!("cannot save the evidence in {path:?}"))?;
+    evidence.iter().try_for_each(|proof| format_evidence_line(&mut lines, proof, epochs))?;
+    append_lines(path, &lines).with_context(|| format!("cannot save the evidence in {path:?}"))?;
     print_progress(format_args!("saved {} proofs of broken enclaves in {path:?}", evidence.len()));
     Ok(())
+}
+
+/// Starts on a new line, and leaves no partial line after a failed write.
+fn append_lines(path: &Path, lines: &[u8]) -> std::io::Result<()> {
+    let mut file = File::options().create(true).read(true).append(true).open(path)?;
+    let (length, mut last_byte) = (file.metadata()?.len(), *b"\n");
+    if length > 0 {
+        file.read_exact_at(&mut last_byte, length - 1)?;
+    }
+    let separator: &[u8] = if last_byte == *b"\n" { b"" } else { b"\n" };
+    file.write_all(&[separator, lines].concat()).inspect_err(|_| drop(file.set_len(length)))?;
+    file.sync_all()
 }
 
 async fn submit_evidence(sources: &[Source], evidence: &[VerifiedEvidence]) -> anyhow::Result<()> {
