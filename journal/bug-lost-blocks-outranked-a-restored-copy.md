@@ -24,14 +24,24 @@ a node that is down does the same for new and wiped nodes.
 and a node without one still counted. The answer to the challenge now has the number of lost entries. If that is not 0, the client compares it with later statuses, and waits up to its timeout for missing ones.
 So after an accepted loss, a node that is down delays `submit` and `status --verify` by that timeout.
 
-**What remains.** A holder that is down or recovering for that long, or that lacks as many other entries, can still be removed. Running nodes never fetch the later blocks of such a holder,
-so it keeps their copies from counting, and any removal then needs a lower `--min-history-copies`. The error says so.
-
 **A defect of the first fix.** A model reviewer showed on real nodes that after a partial backup, one dead node and a rolling restart left no node ready, because refusals were only in memory.
 A node now stores the block whose successor all have refused, and forgets the refusal of a peer that disconnects. A new or wiped node still needs every node: without that rule, a holder
 that crashes during the transfer could be removed.
 
-**Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks` and `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
-`a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks`,
-`a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`, and the expected failures `a_wiped_node_completes_its_copy_after_a_partial_backup_while_a_node_is_down`,
-`running_nodes_copy_the_later_lost_blocks_of_a_restored_log` and `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`.
+**Counts and timeouts still failed open** in 0.5.0. On real nodes, `submit` removed a holder that had refused the first block and was then killed, and `status --verify` passed a node whose backup had 300 other entries than the holder's.
+- The status and the challenge now list the gaps, and the client compares positions. It compares counts only with a node of 0.5.0.
+- A removal needs the removed node's own status with a complete copy, unless a remaining node has lost nothing. A node with missing history does not pass, because a deferred replay hides what it has.
+- That protects a holder that crashes during the transfer, so nodes no longer need or store the refusal of every node. A node that is down no longer keeps new copies incomplete. The check before a wipe already needs every node.
+- Each 5 s, a node asks its peers for one byte of the last block of a lost gap with entries. If one serves it, the search of J6 runs.
+
+A node that is down with a restored backup looks like one that is down without. So after an accepted loss, replacing a dead node takes a second `submit` with `--min-history-copies 0`. The refusal comes after the challenge,
+so the first has verified the remaining copies.
+
+Searching without the probe was rejected: it would transfer the blocks between two gaps again at each search, and then fail to confirm their snapshot.
+
+**What remains.** Those blocks are not copied. No later snapshot confirms the stream heads before them, so one faulty peer could make a node miscount a stream's entries.
+
+**Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks`, `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
+`a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks`, `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`,
+`a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder`, `a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`,
+`running_nodes_copy_the_later_lost_blocks_of_a_restored_log`, and the expected failure `running_nodes_copy_restored_blocks_between_two_gaps`.

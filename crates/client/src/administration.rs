@@ -1,5 +1,6 @@
 //! Status, evidence, blocks and fault injection.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use nuvale_types::{
 use tokio::time::timeout;
 
 use crate::client::Node;
+use crate::lost_entries::decode_history_gaps;
 use crate::{Client, Error, NodeError};
 
 /// How long [`Client::get_status`] waits for each node.
@@ -66,34 +68,8 @@ pub struct NodeStatus {
     pub missing_entry_count: Option<u64>,
     /// The entries that it lacks after an accepted loss, apart from `missing_entry_count`.
     pub lost_entry_count: u64,
-}
-
-impl NodeReport {
-    /// J7: why this node's copy does not count, if it has lost more entries than a node of `reports` lacks.
-    pub fn describe_avoidable_loss(&self, reports: &[Self]) -> Option<String> {
-        let lost_count = self.status.as_ref().ok()?.lost_entry_count;
-        describe_excess_loss(self.node_id, lost_count, reports)
-    }
-}
-
-/// Returns `None` unless a node of `reports` lacks fewer than the `lost_count` entries of `node_id`.
-pub(crate) fn describe_excess_loss(
-    node_id: NodeId,
-    lost_count: u64,
-    reports: &[NodeReport],
-) -> Option<String> {
-    let holder = reports.iter().find(|report| {
-        report.status.as_ref().is_ok_and(|status| {
-            let missing_count = status.missing_entry_count.unwrap_or(0);
-            status.has_rejoined()
-                && status.lost_entry_count.saturating_add(missing_count) < lost_count
-        })
-    })?;
-    Some(format!(
-        "node {node_id} lacks lost entries that another node has: back up node {}, and replace \
-         the nodes that lack them with --min-history-copies 1",
-        holder.node_id
-    ))
+    /// The positions that are missing or lost. `None` during a start, and before release 0.6.0.
+    pub history_gaps: Option<Vec<Range<u64>>>,
 }
 
 impl NodeStatus {
@@ -262,6 +238,7 @@ impl Node {
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
             missing_entry_count: status.missing_entry_count,
             lost_entry_count: status.lost_entry_count,
+            history_gaps: decode_history_gaps(&status.history_gaps)?,
             summary: status.summary,
         })
     }

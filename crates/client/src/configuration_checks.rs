@@ -36,7 +36,14 @@ impl Client {
         let (size, versions) = wait_until_ready(self, current, next, may_lower_block_times).await?;
         let challenge = HistoryChallenge::new(current.configuration(), next, min_history_copies);
         let Some(challenge) = challenge else { return Ok(()) };
+        let remaining_ids = challenge.remaining_ids().to_vec();
         run_challenge(self, challenge.with_versions(versions), size).await?;
+        let epochs = self.cluster().get_epochs();
+        if min_history_copies != Some(0)
+            && epochs.proofs().iter().any(|proof| proof.certificate.header.is_recovery())
+        {
+            self.check_removed_nodes(&remaining_ids).await?;
+        }
         // The nodes may have read their copies for hours.
         wait_until_ready(self, current, next, may_lower_block_times).await.map(drop)
     }

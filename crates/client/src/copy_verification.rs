@@ -1,6 +1,5 @@
 //! Challenges a node's history, and waits while that node reads its whole copy (J5).
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use nuvale_api::proto::{ChallengeHistoryRequest, ChallengeHistoryResponse};
@@ -8,13 +7,12 @@ use nuvale_types::encoding::{decode, encode};
 use nuvale_types::{Digest, NodeId, generate_random_bytes};
 use tonic::Status;
 
-use crate::administration::describe_excess_loss;
 use crate::client::Node;
-use crate::{ChallengeAnswer, Client, Error, NodeError, NodeStatus};
+use crate::lost_entries::{LostEntries, decode_history_gaps};
+use crate::{ChallengeAnswer, Client, Error, NodeError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Client {
@@ -33,7 +31,7 @@ impl Client {
 
     /// Operators only. Succeeds once the node has read all of its log and its archive, and has repaired
     /// any damage. The timeout applies to each period without progress, and the progress is logged.
-    /// Fails if the node has lost more entries than another lacks (J7).
+    /// Fails if the node has lost entries that another has (J7).
     pub async fn verify_copy(&self, node_id: NodeId) -> Result<(), Error> {
         let nonce = Digest(generate_random_bytes());
         self.challenge_verified_copy(node_id, nonce, 0, false).await.map(drop)
@@ -55,7 +53,9 @@ impl Client {
         loop {
             let poll_node = |node: Node| async move {
                 let (answer, response) = node.send_challenge(request).await?;
-                let answer = (answer, response.lost_entry_count);
+                let positions = decode_history_gaps(&response.history_gaps)?;
+                let answer =
+                    (answer, LostEntries { node_id, count: response.lost_entry_count, positions });
                 let cause = match response.verified_bytes {
                     None if accepts_old_release => return Ok((answer, None)),
                     None => "its release cannot verify its copy: upgrade it",
@@ -66,8 +66,8 @@ impl Client {
                 Err(Status::unavailable(cause).into())
             };
             match self.retry_on_node(node_id, poll_node).await? {
-                ((answer, lost_count), None) => {
-                    return self.check_lost_count(node_id, lost_count).await.map(|()| answer);
+                ((answer, lost), None) => {
+                    return self.check_lost_entries(&lost).await.map(|()| answer);
                 }
                 (_, verified_bytes) => previous_bytes = verified_bytes,
             }
@@ -77,30 +77,6 @@ impl Client {
             }
             tokio::time::sleep(poll_interval).await;
             poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
-        }
-    }
-
-    /// J7: fails if a node lacks fewer than the `lost_count` entries of `node_id`. Waits up to the timeout
-    /// for the nodes that do not answer or have not rejoined.
-    async fn check_lost_count(&self, node_id: NodeId, lost_count: u64) -> Result<(), Error> {
-        if lost_count == 0 {
-            return Ok(());
-        }
-        let (started_at, mut compared_ids) = (Instant::now(), BTreeSet::from([node_id]));
-        loop {
-            let reports = self.get_status().await;
-            if let Some(cause) = describe_excess_loss(node_id, lost_count, &reports) {
-                return Err(Error::IncompleteCopy(cause));
-            }
-            let rejoined =
-                reports.iter().filter(|it| it.status.as_ref().is_ok_and(NodeStatus::has_rejoined));
-            compared_ids.extend(rejoined.map(|report| report.node_id));
-            if reports.iter().all(|report| compared_ids.contains(&report.node_id))
-                || started_at.elapsed() >= self.0.options.timeout
-            {
-                return Ok(());
-            }
-            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
         }
     }
 }

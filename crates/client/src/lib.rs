@@ -37,6 +37,7 @@ mod error;
 mod follower_lag;
 mod line_formatter;
 mod line_reader;
+mod lost_entries;
 mod member_reader;
 mod own_entries;
 mod parallel;

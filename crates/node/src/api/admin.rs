@@ -101,6 +101,7 @@ impl Admin {
                 .map(|node_id| node_id.0.into())
                 .collect(),
             lost_entry_count: history.map_or(0, |history| history.lost_entry_count),
+            history_gaps: encode(&ledger.list_history_gaps()).into(),
             missing_entry_count: history
                 .filter(|history| !history.is_complete)
                 .map(|history| history.missing_entry_count),
@@ -209,6 +210,7 @@ pub async fn challenge_history(
             is_copy_verified: progress.is_some_and(|progress| progress.is_finished),
             lost_entry_count: (reader.ledger().find_history_status())
                 .map_or(0, |it| it.lost_entry_count + it.missing_entry_count),
+            history_gaps: encode(&reader.ledger().list_history_gaps()).into(),
         })
     })
     .await

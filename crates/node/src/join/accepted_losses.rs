@@ -1,6 +1,6 @@
 //! J7: the lost blocks that operators have signed with their recovery plans.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -9,14 +9,10 @@ use nuvale_api::files::{check_exists, read_json_file, replace_public_json_file};
 use nuvale_types::{AcceptedLoss, Epoch, EpochChain, Height};
 use parking_lot::Mutex;
 
-const BACKUP_ENDS_FILE: &str = "recovery.backup-ends.json";
-
 /// Each is verified, and is stored under the epoch that its plan ends.
 pub struct AcceptedLosses {
     data_directory: PathBuf,
     losses: Mutex<BTreeMap<Epoch, AcceptedLoss>>,
-    /// Lost blocks that this node has fetched, and whose successors every node has refused.
-    backup_ends: Mutex<BTreeSet<(Epoch, Height)>>,
 }
 
 fn verify_loss(epochs: &EpochChain, epoch: Epoch, loss: &AcceptedLoss) -> anyhow::Result<()> {
@@ -53,10 +49,7 @@ impl AcceptedLosses {
                 }
             }
         }
-        // Without the file, every node must refuse again.
-        let backup_ends =
-            Mutex::new(read_json_file(&data_directory.join(BACKUP_ENDS_FILE)).unwrap_or_default());
-        Self { data_directory: data_directory.into(), losses: losses.into(), backup_ends }
+        Self { data_directory: data_directory.into(), losses: losses.into() }
     }
 
     /// Verifies and saves what a peer has sent.
@@ -77,19 +70,6 @@ impl AcceptedLosses {
 
     pub fn list_losses(&self) -> BTreeMap<Epoch, AcceptedLoss> {
         self.losses.lock().clone()
-    }
-
-    /// Whether `block` is lost, and its source may have the next block too.
-    pub fn may_have_successor(&self, block: (Epoch, Height)) -> bool {
-        self.losses.lock().values().flat_map(|it| &it.blocks).any(|range| range.contains(&block))
-            && !self.backup_ends.lock().contains(&block)
-    }
-
-    /// Records that every node has refused the successor of `block`.
-    pub fn insert_backup_end(&self, block: (Epoch, Height)) -> anyhow::Result<()> {
-        let mut backup_ends = self.backup_ends.lock();
-        backup_ends.insert(block);
-        Ok(replace_public_json_file(&self.data_directory.join(BACKUP_ENDS_FILE), &*backup_ends)?)
     }
 
     /// The last of the consecutive lost blocks that follow `last_block`, or else `last_block`.

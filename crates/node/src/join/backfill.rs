@@ -14,6 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use super::AcceptedLosses;
 use super::gap::{Gap, Refusals};
+use super::gap_end_probe::GapEndProbe;
 use super::lost_blocks::SnapshotSearch;
 use super::service::{JoinClient, ReceivedReply};
 use crate::events::EventSender;
@@ -45,6 +46,7 @@ struct PartFetch<'writer> {
     refusing_ids: BTreeSet<NodeId>,
     /// When a peer last sent data of the next block.
     served_at: Option<Instant>,
+    end_probe: GapEndProbe,
 }
 
 impl PartFetch<'_> {
@@ -91,7 +93,7 @@ impl Backfill {
                 if fetches.is_empty() {
                     return Ok(());
                 }
-                if fetches.iter().any(|it| !it.writer.is_gap_accepted())
+                if fetches.iter().any(|it| !it.writer.is_gap_accepted() || it.end_probe.is_served())
                     && Instant::now() >= next_search_time
                 {
                     if self.insert_part(&fetches, inserted_count, search_interval)? {
@@ -130,16 +132,13 @@ impl Backfill {
             Refusals::Few
         } else if !self.client.peers.list_connected().into_iter().all(lacks_block) {
             Refusals::Quorum
-        } else if !configuration.iter_all_nodes().all(|node| lacks_block(node.id)) {
-            Refusals::Connected
         } else {
-            Refusals::All
+            Refusals::Connected
         };
         Gap {
             last_block,
             size: fetch.writer.get_size(),
             last_lost_block: self.losses.skip_lost_blocks(last_block),
-            has_lost_block: self.losses.may_have_successor(last_block),
             refusals,
             stall_duration: fetch.progressed_at.elapsed(),
             inserted_part_count,
@@ -154,12 +153,6 @@ impl Backfill {
             return;
         }
         writer.accept_gap();
-        if gap.has_lost_block
-            && gap.is_refused()
-            && let Err(error) = self.losses.insert_backup_end(gap.last_block)
-        {
-            tracing::warn!(%error, "cannot store the last block that a backup has supplied");
-        }
         if gap.is_refused() && !writer.set_gap_refused(true) {
             let positions = writer.get_size()..target.size;
             tracing::warn!(?positions, "the copy counts as complete without lost blocks");
@@ -183,6 +176,10 @@ impl Backfill {
             for (peer, request) in fetch.fetcher.poll_requests(now, &peers, bytes_per_second) {
                 client.send_request(peer, request);
             }
+            let (writer, target) = (&fetch.writer, fetch.writer.target());
+            if writer.is_gap_accepted() && writer.get_size() < target.size {
+                fetch.end_probe.send_requests(client, &self.ledger.get_epochs(), target);
+            }
         }
     }
 
@@ -194,6 +191,7 @@ impl Backfill {
         epoch: Epoch,
         page: BlockPage,
     ) -> anyhow::Result<bool> {
+        fetch.end_probe.handle_page(sender, epoch, &page);
         if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
             match page.page.content {
                 PageContent::Unavailable => _ = fetch.refusing_ids.insert(sender),
@@ -250,7 +248,9 @@ impl Backfill {
                 );
                 continue;
             }
-            if gap.is_lost_until(writer.target()) {
+            // A peer that also has the first block needs no further part.
+            let has_later_blocks = gap.is_refused() && fetch.end_probe.is_served();
+            if gap.is_lost_until(writer.target()) && !has_later_blocks {
                 continue;
             }
             let Some(snapshot) = search.find_snapshot(gap, writer.target()) else {
@@ -285,5 +285,6 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         progressed_at: Instant::now(),
         refusing_ids: BTreeSet::new(),
         served_at: None,
+        end_probe: GapEndProbe::default(),
     }))
 }

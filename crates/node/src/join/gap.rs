@@ -19,8 +19,6 @@ pub enum Refusals {
     Quorum,
     /// Every connected peer.
     Connected,
-    /// Every voting and standby node.
-    All,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,9 +28,6 @@ pub struct Gap {
     pub size: u64,
     /// The blocks after `last_block` up to this one are in signed losses.
     pub last_lost_block: (Epoch, Height),
-    /// `last_block` is in a signed loss itself, so some node has had a copy of lost blocks, and not
-    /// every node has refused its successor yet.
-    pub has_lost_block: bool,
     pub refusals: Refusals,
     /// Since the part's last commit, or the start of its transfer.
     pub stall_duration: Duration,
@@ -47,9 +42,9 @@ impl Gap {
             || self.refusals >= Refusals::Quorum && target.size == self.size
     }
 
-    /// J7: whether no node is expected to have the first block. The source of a lost block may be down.
+    /// J7: whether no reachable node has the first block.
     pub fn is_refused(&self) -> bool {
-        self.refusals >= if self.has_lost_block { Refusals::All } else { Refusals::Connected }
+        self.refusals == Refusals::Connected
     }
 
     /// J6: a slow transfer needs no search.
@@ -77,7 +72,6 @@ mod tests {
         last_block: (Epoch(0), Height(10)),
         size: 100,
         last_lost_block: (Epoch(0), Height(20)),
-        has_lost_block: false,
         refusals: Refusals::Few,
         stall_duration: Duration::ZERO,
         inserted_part_count: MAX_INSERTED_PARTS,
@@ -104,7 +98,7 @@ mod tests {
 
     #[test]
     fn refusals_never_make_an_entry_count_as_lost() {
-        let refused = Gap { refusals: Refusals::All, ..GAP };
+        let refused = Gap { refusals: Refusals::Connected, ..GAP };
         assert!(GAP.is_lost_until(build_id(20, 200)));
         assert!(!refused.is_lost_until(build_id(21, 101)));
         assert!(refused.is_lost_until(build_id(21, 100)));

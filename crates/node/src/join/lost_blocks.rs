@@ -35,6 +35,10 @@ impl SnapshotSearch<'_> {
             .filter_map(|peer| self.fetch_snapshot_below(peer, target))
             .filter(|snapshot| gap.accepts_snapshot(snapshot.state().compute_snapshot_id()))
             .collect();
+        // In a lost gap, only entries justify a restart.
+        if gap.is_lost_until(target) {
+            snapshots.retain(|snapshot| snapshot.state().frontier().size() < target.size);
+        }
         // Only a recovery accepts the loss of entries.
         if !self.has_recovery_since(gap.last_block.0) {
             snapshots.retain(|snapshot| snapshot.state().frontier().size() == gap.size);

@@ -6,6 +6,7 @@ mod adoption;
 mod backfill;
 mod deferred_replay;
 mod gap;
+mod gap_end_probe;
 mod lost_blocks;
 mod service;
 

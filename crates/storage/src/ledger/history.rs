@@ -48,6 +48,12 @@ impl Ledger {
         histories.filter(|history| history.has_gap()).map(|history| &history.snapshot)
     }
 
+    /// The positions that are missing or lost, newest first.
+    pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
+        let histories = self.iter_stores().filter_map(|store| store.history.as_ref());
+        histories.map(History::get_gap_positions).filter(|gap| !gap.is_empty()).collect()
+    }
+
     pub(crate) fn get_indexed_size(&self) -> u64 {
         self.index.read().size()
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use nuvale_testkit::local_cluster::StatePart;
+use nuvale_testkit::local_cluster::{StateBackup, StatePart};
 use nuvale_types::NodeId;
 
 use super::disaster::{format_export, install_plan};
@@ -127,9 +127,8 @@ async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
     }
 }
 
-/// Node 4 gets the log of lost node 2.
-async fn restore_lost_log(cluster: &mut TestCluster) {
-    let holder_id = NodeId(4);
+/// `holder_id` gets the log of lost node 2.
+async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
     cluster.stop_nodes(&[holder_id]).await.unwrap();
     let [backup, data_directory] =
         [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
@@ -152,7 +151,7 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
         cluster.start_and_wait().await;
     }
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    restore_lost_log(&mut cluster).await;
+    restore_lost_log(&mut cluster, NodeId(4)).await;
     let read = format!("read --from {} --count 1 --node 4 --timeout 60s", LOST_ENTRY_COUNT - 1);
     cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
 
@@ -166,26 +165,74 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
     cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
 }
 
-/// The log that node 4 gets lacks the first lost block too, so no other node notices its later ones.
-/// Node 6 is a standby.
-pub async fn restore_later_lost_blocks() -> TestCluster {
-    let mut cluster = TestCluster::start(4).await;
+/// Appends 300 entries. Node 2 then joins with an empty disk, and fetches no history.
+async fn join_after_appends(cluster: &mut TestCluster) {
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
     cluster.kill_nodes(&[NodeId(2)]).unwrap();
     cluster.wipe_state(NodeId(2), &[StatePart::Data]).unwrap();
     let settings = "[join]\nmin_lag_entries = 100\nhistory_bytes_per_second = 1";
     fs::write(cluster.get_directory().get_settings_file(NodeId(2)), settings).unwrap();
     cluster.start_and_wait().await;
+}
+
+/// Appends 600 entries, which gives the ledger `size`. Returns a backup of node 2 with only the last 300.
+async fn back_up_joined_log(cluster: &mut TestCluster, size: u64) -> StateBackup {
+    join_after_appends(cluster).await;
+    cluster.append_lines(0, &"x\n".repeat(300)).await;
+    wait_until("node 2 has committed the entries", async || {
+        let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
+        status[0]["nodes"][2]["committed_size"] == size
+    })
+    .await;
+    cluster.stop_nodes(&[NodeId(2)]).await.unwrap();
+    let backup = cluster.back_up_state(NodeId(2), &[StatePart::Data]).unwrap();
+    cluster.start_and_wait().await;
+    backup
+}
+
+/// The restored log lacks the first lost block too, and has the last one.
+#[tokio::test]
+async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
+    let mut cluster = TestCluster::start(4).await;
+    join_after_appends(&mut cluster).await;
+    let mut cluster = lose_history(cluster).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    for node_id in [0, 1, 5] {
+        let read = format!("read --from 1799 --count 1 --node {node_id} --timeout 60s");
+        cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    wait_for_shared_completeness(&cluster).await;
+    cluster.run_as_operator("status --verify").await;
+}
+
+/// Node 4 gets a log that has positions 300 to 599, and neither end of the loss. Node 6 is a standby.
+pub async fn restore_later_lost_blocks() -> TestCluster {
+    let mut cluster = TestCluster::start(4).await;
+    let backup = back_up_joined_log(&mut cluster, 600).await;
     let mut cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     cluster.start_standby_nodes(&[6]).await;
-    // A node that joins after the restore would copy the blocks.
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
-    restore_lost_log(&mut cluster).await;
-    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    let read = "read --from 1000 --count 1 --node 4 --timeout 60s";
-    cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
+    cluster.roll_back_state(&backup).unwrap();
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    cluster.wait_for_log(NodeId(4), "positions=0..300").await;
     cluster
+}
+
+/// Node 4 has refused the first lost block, and only its status would show that it has later ones.
+#[tokio::test]
+async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
+    let mut cluster = restore_later_lost_blocks().await;
+    cluster.prepare_change("--replace 4=6").await;
+    cluster.kill_nodes(&[NodeId(4)]).unwrap();
+    let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
+    submit.expect_error(1, "node 4 may hold lost entries").await;
+    cluster
+        .run_as_operator("configuration submit --timeout 60s --min-history-copies 0 change.json")
+        .await;
 }
 
 #[tokio::test]
@@ -196,6 +243,27 @@ async fn the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed() {
     submit.expect_error(1, "node 0 lacks lost entries that another node has").await;
     let status = cluster.invoke_as_operator("status --verify --node 0");
     status.expect_error(1, "node 0 lacks lost entries that another node has").await;
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder() {
+    let mut cluster = TestCluster::start(4).await;
+    let first_backup = back_up_joined_log(&mut cluster, 600).await;
+    let second_backup = back_up_joined_log(&mut cluster, 1200).await;
+    let mut cluster = lose_history(cluster).await;
+    cluster.start_standby_nodes(&[6]).await;
+    for (backup, holder_id) in [(first_backup, 4), (second_backup, 5)] {
+        wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+        cluster.roll_back_state(&backup).unwrap();
+        restore_lost_log(&mut cluster, NodeId(holder_id)).await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    let status = cluster.invoke_as_operator("status --verify --node 5 --timeout 60s");
+    status.expect_error(1, "node 5 lacks lost entries that another node has").await;
+    cluster.prepare_change("--replace 4=6").await;
+    let submit = "configuration submit --timeout 60s --min-history-copies 1 change.json";
+    let submit = cluster.invoke_as_operator(submit);
+    submit.expect_error(1, "node 5 lacks lost entries that another node has").await;
 }
 
 /// Node 5 misses the statuses that precede the challenge, and then answers the challenge.
@@ -216,7 +284,7 @@ async fn a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lo
 }
 
 /// Returns once all nodes have copied a backup that has only the first lost blocks. Node 5 is then killed.
-pub async fn restore_partial_backup() -> TestCluster {
+async fn restore_partial_backup() -> TestCluster {
     let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(2));
     cluster.append_lines(0, &("x".repeat(10_000) + "\n").repeat(300)).await;
     let read = "read --node 2 --count 0 --min-size 300 --timeout 60s";
@@ -227,7 +295,7 @@ pub async fn restore_partial_backup() -> TestCluster {
     let mut cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     cluster.roll_back_state(&backup).unwrap();
-    restore_lost_log(&mut cluster).await;
+    restore_lost_log(&mut cluster, NodeId(4)).await;
     for node_id in [0, 1].map(NodeId) {
         wait_until("the node lacks only the entries after the backup", async || {
             let lost_count = cluster.read_metric(node_id, "nuvale_history_lost_entries").await;
@@ -246,6 +314,10 @@ async fn a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down() {
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
     cluster.start_node(NodeId(0)).unwrap();
     wait_for_complete_copies(&cluster, &[0, 1, 4]).await;
+
+    cluster.start_standby_nodes(&[6]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 6]).await;
+    cluster.wait_for_log(NodeId(6), "positions=300..1800").await;
 }
 
 async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
