@@ -131,11 +131,15 @@ fn list_branch_segments(
     let branches = names.iter().filter_map(|name| Branch::parse_name(name));
     let mut files_by_id = BTreeMap::<u32, FileSet>::new();
     for branch in branches.chain([Branch::ROOT]).collect::<BTreeSet<_>>() {
-        let names = list_children(bucket, format!("{copy_name}/{branch}/{LOG_DIRECTORY}"))?;
-        let indexes: BTreeSet<_> =
-            names.iter().filter_map(|name| FileId::parse_segment_name(name)).collect();
-        if indexes.is_empty() {
-            continue;
+        let list_indexes = || -> Result<BTreeSet<_>, ArchiveError> {
+            let names = list_children(bucket, format!("{copy_name}/{branch}/{LOG_DIRECTORY}"))?;
+            Ok(names.iter().filter_map(|name| FileId::parse_segment_name(name)).collect())
+        };
+        let mut indexes = list_indexes()?;
+        let Some(&last_index) = indexes.last() else { continue };
+        // A listing can omit an object that is created meanwhile, and yet include a later one.
+        if (branch.first_segment..last_index).any(|index| !indexes.contains(&index)) {
+            indexes.extend(list_indexes()?.range(..last_index));
         }
         let is_inherited = |file: &FileId| *file < FileId::Segment(branch.first_segment);
         let parent = files_by_id.get(&branch.parent_id);
@@ -152,4 +156,30 @@ fn list_children(bucket: &Arc<Bucket>, name: String) -> Result<Vec<String>, Arch
     let retry_duration = if name.is_empty() { Duration::ZERO } else { COMMAND_RETRY_DURATION };
     let request = async move { owned.list_children(&name, retry_duration).await };
     bucket.spawn_request(request).wait_for_result()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_during_uploads_has_no_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(directory.path().join("copy").join(LOG_DIRECTORY)).unwrap();
+        let url = format!("file://{}", directory.path().display());
+        let bucket = Bucket::new(&url, COMMAND_TIMEOUT, None).unwrap();
+        let create_segment = |index| {
+            let path = directory.path().join(format!("copy/{}", FileId::Segment(index)));
+            std::fs::write(path, "").unwrap();
+        };
+        create_segment(0);
+        std::thread::scope(|scope| {
+            let uploads = scope.spawn(|| (1..20_000).for_each(create_segment));
+            while !uploads.is_finished() {
+                let files = list_branch_segments(&bucket, "copy").unwrap().remove(0);
+                let mut indexes = 0..files.get_segment_end();
+                assert_eq!(indexes.find(|&index| !files.contains(FileId::Segment(index))), None);
+            }
+        });
+    }
 }
