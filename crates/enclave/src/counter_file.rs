@@ -5,11 +5,15 @@
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use nuvale_types::{Digest, LedgerId, PublicKey, generate_random_bytes};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{
+    Advice, AtFlags, FallocateFlags, OFlags, Stat, fadvise, fallocate, fcntl_getfl, fstat, stat,
+    statat,
+};
+use rustix::io::Errno;
 
 use crate::Counter;
 use crate::counter_content::{Content, has_downgrade_guards};
@@ -107,7 +111,18 @@ fn reserve_slots(file: &File) -> bool {
     !results.iter().any(|it| it.is_err_and(|errno| is_out_of_space(&errno.into())))
 }
 
+/// Whether the result of a lookup is `file`.
+fn is_same_file(file: &File, lookup: Result<Stat, Errno>) -> io::Result<bool> {
+    let opened = fstat(file)?;
+    match lookup {
+        Err(Errno::NOENT) => Ok(false),
+        lookup => Ok(lookup.map(|it| (it.st_dev, it.st_ino) == (opened.st_dev, opened.st_ino))?),
+    }
+}
+
 pub(crate) struct CounterFile {
+    directory: File,
+    directory_path: PathBuf,
     writer: PageWriter,
     mirror: MirrorWriter,
     /// Of the counter, and of an unreadable predecessor that another process may be waiting for.
@@ -158,6 +173,8 @@ impl CounterFile {
         let content = content.as_ref();
         let secret = content.map(|it| it.newest.secret).filter(|secret| *secret != Digest::ZERO);
         Ok(Self {
+            directory: File::open(directory)?,
+            directory_path: directory.to_owned(),
             writer: PageWriter::open(&path)?,
             mirror: MirrorWriter::start(PageWriter::open(&path)?)?,
             locks: vec![lock],
@@ -184,6 +201,33 @@ impl CounterFile {
         let mut file = Self::open(directory)?;
         file.locks.push(lock);
         Ok(file)
+    }
+
+    /// S3: writes the counter to its path again if the file was deleted, or replaced by an earlier copy.
+    /// Fails if the directory is gone, or if another process may have written the new file.
+    pub(crate) fn restore_if_unlinked(&mut self) -> io::Result<()> {
+        let lookup = statat(&self.directory, FILE_NAME, AtFlags::empty());
+        // A failed lookup shows no loss, and the next request repeats it.
+        if self.has_failed || is_same_file(&self.locks[0], lookup).unwrap_or(true) {
+            return Ok(());
+        }
+        self.has_failed = true;
+        let path = self.directory_path.join(FILE_NAME);
+        if !is_same_file(&self.directory, stat(&self.directory_path))? {
+            return Err(io::Error::other(format!("{path:?} was deleted with its directory")));
+        }
+        let replacement = Self::open(&self.directory_path)?;
+        let (secret, write_count, stored) = (self.secret, self.write_count, self.stored);
+        if replacement.stored.is_some()
+            && (replacement.secret != secret || replacement.write_count > write_count)
+        {
+            return Err(io::Error::other(format!("{path:?} was replaced by another counter")));
+        }
+        if !fcntl_getfl(&self.writer.0)?.contains(OFlags::DIRECT) {
+            replacement.disable_direct_io()?;
+        }
+        *self = Self { secret, write_count, ..replacement };
+        stored.map_or(Ok(()), |stored| (0..SLOT_COUNT).try_for_each(|_| self.write_slot(stored)))
     }
 
     /// Returns false if the disk still has no space for the slots.
@@ -270,8 +314,6 @@ fn acquire_lock(file: &File, path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::fs::{OFlags, fcntl_getfl};
-
     use super::*;
 
     #[test]

@@ -84,6 +84,7 @@ impl Enclave {
         let (mut file, mut signer) = (self.file.lock(), self.signer.lock());
         let (response, counter) = (signer.handle_request(request), *signer.counter());
         drop(signer);
+        file.restore_if_unlinked()?;
         // R2: a file without a counter already means lost state, so a start need not wait for space.
         if file.stored.is_none() && !file.reserve_space() {
             match request {

@@ -201,3 +201,55 @@ fn the_highest_timeout_is_durable_and_restricts_no_signature() {
     assert_eq!((counter.view, counter.timeout), (View(2), (Epoch(1), View(4))));
     assert_eq!([0, 1].map(|epoch| counter.find_timeout_view(Epoch(epoch))), [None, Some(View(4))]);
 }
+
+fn report_view(enclave: &Enclave, view: u64) -> std::io::Result<()> {
+    let (host, server) = UnixStream::pair()?;
+    write_frame(&host, &Request::Report { epoch: Epoch(0), view: View(view) })?;
+    host.shutdown(Shutdown::Write)?;
+    enclave.serve_connection(&server)
+}
+
+#[test]
+fn a_running_enclave_rewrites_a_counter_that_was_deleted_or_replaced_by_an_earlier_copy() {
+    for is_replaced in [false, true] {
+        let directory = build_counter(1);
+        let [path, copy_path] = ["counter", "copy"].map(|name| directory.path().join(name));
+        fs::copy(&path, &copy_path).unwrap();
+        let enclave = open_enclave(directory.path()).unwrap();
+        report_view(&enclave, 2).unwrap();
+        if is_replaced { fs::rename(&copy_path, &path) } else { fs::remove_file(&path) }.unwrap();
+        report_view(&enclave, 3).unwrap();
+        assert_eq!(decode_file(&fs::read(&path).unwrap_or_default()), (3, false));
+        assert!(fs::File::open(&path).unwrap().try_lock().is_err());
+    }
+}
+
+#[test]
+fn a_running_enclave_fails_if_its_directory_is_deleted_or_has_another_counter() {
+    for has_other_counter in [false, true] {
+        let (directory, other_directory) = (build_counter(1), build_counter(7));
+        let enclave = open_enclave(directory.path()).unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        if has_other_counter {
+            fs::rename(&other_directory, &directory).unwrap();
+        }
+        report_view(&enclave, 2).unwrap_err();
+        drop(enclave);
+        match has_other_counter {
+            true => assert_eq!(read_counter(directory.path()).view, View(7)),
+            false => assert!(!directory.path().exists()),
+        }
+    }
+}
+
+#[test]
+fn a_running_enclave_keeps_its_counter_in_a_moved_directory() {
+    let (directory, moved_directory) = (build_counter(1), TempDir::new().unwrap());
+    let enclave = open_enclave(directory.path()).unwrap();
+    fs::rename(&directory, &moved_directory).unwrap();
+    fs::create_dir(&directory).unwrap();
+    report_view(&enclave, 2).unwrap();
+    drop(enclave);
+    assert_eq!(read_counter(moved_directory.path()).view, View(2));
+    assert!(!directory.path().join("counter").exists());
+}
