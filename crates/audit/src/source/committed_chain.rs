@@ -1,7 +1,7 @@
 //! Compares two logs by their headers alone, for blocks that no replay compares. Nothing is verified
 //! here, so a mismatch only selects what the audit must replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nuvale_storage::{LogItem, LogOffset, LogReader, RawRecord, RecordKind, StorageError};
 use nuvale_types::encoding::decode;
@@ -70,6 +70,51 @@ pub(super) fn find_last_commit(log: &LogReader) -> Result<Option<LoggedCommit>, 
         }
         segment_count = segment_count.saturating_mul(2);
     }
+}
+
+/// Whether `earlier` reaches the first height of `joined` only with uncommitted blocks of another chain.
+/// Damage leaves that unknown.
+pub(super) fn find_hidden_gap(
+    earlier: &LogReader,
+    joined: &LogReader,
+) -> Result<Option<bool>, StorageError> {
+    let Some(first_headers) = list_intact_headers(joined, 0)? else { return Ok(None) };
+    let commit = find_last_commit(earlier)?;
+    let committed_digest = commit.map(|it| it.block.digest);
+    let (epoch, height) = commit.map_or((Epoch(0), Height(0)), |it| it.get_slot());
+    let follows_commit =
+        |it: &Header| it.height == Height(1) || (it.epoch, it.height) <= (epoch, height.next());
+    if first_headers.is_empty() || first_headers.iter().any(follows_commit) {
+        return Ok(Some(false));
+    }
+    // A start that has lost the first blocks logs them again, after a few of their descendants.
+    let Some(next_headers) = list_intact_headers(joined, 1)? else { return Ok(None) };
+    if next_headers.iter().any(follows_commit) {
+        return Ok(Some(false));
+    }
+    let parents: BTreeSet<_> =
+        first_headers.iter().chain(&next_headers).map(|it| it.parent).collect();
+    for index in earlier.get_segment_range()?.rev() {
+        let Some(headers) = list_intact_headers(earlier, index)? else { return Ok(None) };
+        if headers.iter().any(|header| parents.contains(&header.compute_digest())) {
+            return Ok(Some(false));
+        }
+        if headers.iter().any(|header| Some(header.compute_digest()) == committed_digest) {
+            break;
+        }
+    }
+    Ok(Some(true))
+}
+
+fn list_intact_headers(log: &LogReader, index: u32) -> Result<Option<Vec<Header>>, StorageError> {
+    let mut headers = Vec::new();
+    for item in log.scan_segment(index) {
+        match item? {
+            LogItem::Damage(_) => return Ok(None),
+            item => headers.extend(item.decode_header().map(|(_, header)| header)),
+        }
+    }
+    Ok(Some(headers))
 }
 
 /// The slot of the first block in the segment `index`.

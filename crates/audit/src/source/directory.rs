@@ -7,7 +7,8 @@ use nuvale_types::encoding::decode;
 use nuvale_types::{Certificate, Digest, LedgerId};
 
 use super::committed_chain::{
-    LoggedCommit, compare_commit, find_first_slot, find_last_commit, ignore_archive_damage,
+    LoggedCommit, compare_commit, find_first_slot, find_hidden_gap, find_last_commit,
+    ignore_archive_damage,
 };
 use super::{Content, Item, Items};
 use crate::audit::Slot;
@@ -70,6 +71,11 @@ impl DirectorySource {
         ledger_id: LedgerId,
     ) -> Result<Self, StorageError> {
         let (log, later) = logs.split_first().expect("a copy has a log");
+        if let Some(next) = later.first()
+            && ignore_archive_damage(find_hidden_gap(log, next))? == Some(true)
+        {
+            return Err(StorageError::MissingHistory);
+        }
         let joined = (!later.is_empty()).then(|| Self::from_logs(path.clone(), later, ledger_id));
         let (log, joined) = (log.clone(), joined.transpose()?.map(Box::new));
         match log.ledger_id() {

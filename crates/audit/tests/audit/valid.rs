@@ -116,3 +116,26 @@ fn a_data_directory_that_is_cut_between_two_records_does_not_pass_as_complete() 
     expect_checkpoint(&report, chain.commits[0].certificate.checkpoint());
     assert!(report.may_be_incomplete());
 }
+
+#[test]
+fn discarded_blocks_do_not_hide_the_gap_before_a_joined_part() {
+    let prefix = Chain::with_blocks(build_genesis(), 20);
+    let chain = prefix.clone().add_blocks("entry", 20);
+    let joined = DataDirectory::write(&chain.genesis, chain.build_records().split_off(22));
+    let open_after_tail = |label, is_committed: bool| {
+        let mut records = prefix.clone().add_blocks(label, 2).build_records();
+        records.truncate(records.len() - usize::from(!is_committed));
+        let directory = DataDirectory::write(&chain.genesis, records);
+        for entry in std::fs::read_dir(joined.get_path().join("log")).unwrap().map(Result::unwrap) {
+            let name = format!("log/joined-{}", entry.file_name().display());
+            std::fs::copy(entry.path(), directory.get_path().join(name)).unwrap();
+        }
+        let ledger_id = chain.genesis.ledger_id();
+        let source = nuvale_audit::DirectorySource::open(&directory.get_path(), ledger_id);
+        source.map(|_| run_audit(directory.prepare_audit()))
+    };
+    expect_checkpoint(&open_after_tail("entry", false).unwrap(), chain.get_checkpoint());
+    assert!(open_after_tail("forked", true).unwrap().outcome.is_err());
+    let result = open_after_tail("discarded", false);
+    assert!(matches!(result, Err(nuvale_storage::StorageError::MissingHistory)), "{result:?}");
+}
