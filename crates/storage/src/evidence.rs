@@ -63,7 +63,7 @@ impl EvidenceStore {
         let name = format!("epoch-{epoch}-node-{node_id}-kind-{}.{EVIDENCE_EXTENSION}", kind as u8);
         let bytes = file::encode_envelope(EVIDENCE_MAGIC, &**evidence);
         let path = self.directory.join(name);
-        let files = match file::write_atomically(&path, &bytes) {
+        let files = match write_evidence_file(&path, &bytes) {
             Err(error) if error.is_out_of_space() => {
                 tracing::error!(%error, "the disk is full: evidence stays in memory until it has space");
                 &self.unwritten_files
@@ -80,6 +80,12 @@ impl EvidenceStore {
     }
 }
 
+/// The directory is empty on most nodes, so a cleanup may have removed it.
+fn write_evidence_file(path: &Path, bytes: &[u8]) -> Result<(), StorageError> {
+    path.parent().map_or(Ok(()), file::create_directory)?;
+    file::write_atomically(path, bytes)
+}
+
 /// Writes each of `unwritten_files`, and moves it to `files`.
 pub(crate) fn flush_evidence(
     unwritten_files: &EvidenceFiles,
@@ -87,7 +93,7 @@ pub(crate) fn flush_evidence(
 ) -> Result<(), StorageError> {
     let contents = unwritten_files.lock().clone();
     for (path, bytes) in contents {
-        file::write_atomically(&path, &bytes)?;
+        write_evidence_file(&path, &bytes)?;
         unwritten_files.lock().remove(&path);
         files.lock().insert(path, bytes);
     }

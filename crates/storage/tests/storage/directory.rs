@@ -102,3 +102,12 @@ fn the_scrubber_restores_a_damaged_evidence_file() {
         nuvale_storage::read_stored_evidence(directory.path()).is_ok_and(|it| it.len() == 2)
     });
 }
+
+#[test]
+fn evidence_is_stored_after_its_empty_directory_was_removed() {
+    let directory = tempdir().unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    fs::remove_dir(directory.path().join("evidence")).unwrap();
+    node.storage.evidence.insert(&build_evidence(0, 1)).unwrap();
+    assert_eq!(nuvale_storage::read_stored_evidence(directory.path()).unwrap().len(), 1);
+}
