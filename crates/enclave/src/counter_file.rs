@@ -71,14 +71,20 @@ pub fn create_counter(directory: &Path, key: PublicKey) -> io::Result<()> {
 
 /// Gives `key`, which has never signed, a fresh counter (R2), and then calls `replace_key`, which durably
 /// installs it. In between, the enclave refuses to start. Fails if an enclave is using `directory`.
+/// Returns false, and keeps the counter, if it already belongs to `key`.
 pub fn reset_counter(
     directory: &Path,
     key: PublicKey,
     replace_key: impl FnOnce() -> io::Result<()>,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let mut file = CounterFile::open(directory)?;
-    file.replace_owner(Counter::default(), key)?;
-    replace_key()
+    let owned = file.stored.filter(|(_, owner)| owner.key.0 == *key.as_bytes());
+    match owned {
+        // An interrupted reset may have written only one slot.
+        Some(stored) => file.write_all_slots(stored)?,
+        None => file.replace_owner(Counter::default(), key)?,
+    }
+    replace_key().map(|()| owned.is_none())
 }
 
 /// Gives the installed `key` the counter of one of `retired_keys`, with lost state (R2), because it may
@@ -227,7 +233,7 @@ impl CounterFile {
             replacement.disable_direct_io()?;
         }
         *self = Self { secret, write_count, ..replacement };
-        stored.map_or(Ok(()), |stored| (0..SLOT_COUNT).try_for_each(|_| self.write_slot(stored)))
+        stored.map_or(Ok(()), |stored| self.write_all_slots(stored))
     }
 
     /// Returns false if the disk still has no space for the slots.
@@ -291,8 +297,11 @@ impl CounterFile {
 
     /// Writes both slots, so that no damage brings the previous key's counter back.
     fn replace_owner(&mut self, counter: Counter, key: PublicKey) -> io::Result<()> {
-        (0..SLOT_COUNT)
-            .try_for_each(|_| self.write_slot((counter, Owner::new(key, LedgerId::ZERO))))
+        self.write_all_slots((counter, Owner::new(key, LedgerId::ZERO)))
+    }
+
+    fn write_all_slots(&mut self, stored: (Counter, Owner)) -> io::Result<()> {
+        (0..SLOT_COUNT).try_for_each(|_| self.write_slot(stored))
     }
 
     pub(crate) fn read_attachments(&self) -> io::Result<Vec<Vec<u8>>> {

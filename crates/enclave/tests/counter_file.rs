@@ -253,3 +253,10 @@ fn a_running_enclave_keeps_its_counter_in_a_moved_directory() {
     assert_eq!(read_counter(moved_directory.path()).view, View(2));
     assert!(!directory.path().join("counter").exists());
 }
+
+#[test]
+fn a_repeated_reset_keeps_the_counter_of_its_key() {
+    let (directory, key) = (build_counter(3), derive_enclave_key(NodeId(0)).public_key());
+    nuvale_enclave::reset_counter(directory.path(), key, || Ok(())).unwrap();
+    assert_eq!(read_counter(directory.path()).view, View(3));
+}

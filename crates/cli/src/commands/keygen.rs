@@ -198,11 +198,13 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
         fs::rename(&next_enclave_file, &enclave_file)?;
         File::open(location.get_directory().get_node_directory(node_id))?.sync_all()
     };
-    nuvale_enclave::reset_counter(&counter_directory, next_key.public_key(), replace_keys)
-        .with_context(|| {
-            format!("cannot replace the keys of node {node_id}, which must be stopped")
-        })?;
-    print_progress(format_args!("node {node_id} has its new keys and a fresh counter"));
+    let is_fresh =
+        nuvale_enclave::reset_counter(&counter_directory, next_key.public_key(), replace_keys)
+            .with_context(|| {
+                format!("cannot replace the keys of node {node_id}, which must be stopped")
+            })?;
+    let counter = if is_fresh { "a fresh counter" } else { "their counter" };
+    print_progress(format_args!("node {node_id} has its new keys and {counter}"));
     Ok(())
 }
 
