@@ -15,10 +15,18 @@ segment to `damaged/`, and renames the new one. The ordinary repair then pads an
 
 **Cost.** A check reads 32 bytes of the table and hashes one header per block.
 
-**What remains.** No replacement is made of the segment with the newest committed block, or of one that is only in the archive. A check skips the comparison while the table is unreadable.
+**The newest segment** has uncommitted blocks that no row locates, so a rename would lose them. Once all blocks have arrived, the node writes them in place. It zeroes the bytes up to the adjacent logged blocks, and
+those after the log's end, because a replay would otherwise meet the other backup's blocks and its seal.
 
-**Tests.** `a_verification_finds_a_segment_of_another_backup_which_is_then_replaced` and `a_repair_overwrites_no_intact_record`.
-`known_issue_a_foreign_segment_in_place_of_the_newest_is_replaced` and `a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced` are expected to fail.
+**An archived segment** of another backup has valid tags, because backups share the key. The first test of it showed that the evictor also deleted intact local segments in favor of such objects.
+The read-back and a verification now look for each row's header. After a mismatch, the segment is downloaded if it is not local, replaced as above, and uploaded to a new branch. The object stays, because its backup may need it.
+The manifest changes only after that upload. Changing it first would have needed less code, but loses the reference to an intact object if the index is the wrong side.
+Each read-back now reads the segment's rows, and hashes one header per block.
+
+**What remains.** A check skips the comparison while the table is unreadable. The archive's scrubber checks only tags.
+
+**Tests.** `a_verification_finds_a_segment_of_another_backup_which_is_then_replaced`, `a_repair_overwrites_no_intact_record`,
+`a_foreign_segment_in_place_of_the_newest_is_replaced`, and `archive::foreign_objects`.
 
 ## A replay meets a damaged block
 

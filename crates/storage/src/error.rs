@@ -62,8 +62,8 @@ pub enum StorageError {
     #[error("page {page} of {path} is damaged until rebuilt: read from another node")]
     DamagedIndex { path: PathBuf, page: u64 },
     #[error(
-        "the log has another intact record at {0} than the index says, so it is not repaired: \
-         stop the node and delete index/"
+        "the log has another intact record at {0} than the index says, so it is not yet repaired: \
+         if this persists, stop the node and delete index/"
     )]
     StaleIndex(LogOffset),
     #[error(transparent)]

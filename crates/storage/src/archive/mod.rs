@@ -35,7 +35,7 @@ use nuvale_types::Digest;
 use object_store::{MultipartId, ObjectStore};
 use parking_lot::{Mutex, RwLock};
 
-use branch::Branch;
+pub(crate) use branch::Branch;
 use bucket::Bucket;
 use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};

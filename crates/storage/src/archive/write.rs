@@ -39,6 +39,8 @@ pub(crate) struct ArchiveWriter {
     pub(super) may_create_instance_id: bool,
     /// Whether this process has chosen the prefix, which then has no other continuation of the log.
     is_new_prefix: bool,
+    /// The last segment that this process has moved to another branch.
+    last_moved_segment: Option<u32>,
     /// Closing it cancels the request in progress.
     pub stop: Receiver<Infallible>,
 }
@@ -117,6 +119,7 @@ impl ArchiveWriter {
             is_confirmed: false,
             may_create_instance_id: true,
             is_new_prefix: false,
+            last_moved_segment: None,
             stop: crossbeam_channel::never(),
         }
     }
@@ -160,9 +163,42 @@ impl ArchiveWriter {
         Ok(())
     }
 
+    /// A branch that continues the segments before `index`, and has no object for that segment.
+    pub fn select_new_branch(&self, index: u32) -> Branch {
+        let find_branch = |index| self.manifest.files.find_branch(FileId::Segment(index));
+        let parent = index.checked_sub(1).and_then(find_branch).unwrap_or(Branch::ROOT);
+        match self.last_moved_segment.is_some_and(|last_index| last_index + 1 == index) {
+            true if find_branch(index) != Some(parent) => parent,
+            _ => parent.create_child(index),
+        }
+    }
+
+    /// Call it once the archived segment `file` is uploaded to `new_branch`.
+    pub fn record_branch_change(
+        &mut self,
+        file: FileId,
+        new_branch: Branch,
+    ) -> Result<(), StorageError> {
+        self.update_manifest(|manifest| {
+            manifest.files.remove_file(file);
+            manifest.files.insert(file, new_branch);
+            if manifest.files.get_last_branch() == new_branch {
+                manifest.branch = new_branch;
+            }
+        })?;
+        self.last_moved_segment = file.as_segment();
+        self.archive.chunk_cache.clear();
+        Ok(())
+    }
+
     /// An upload replaces an object only to restore a file that is in the manifest.
-    pub fn start_upload(&mut self, file: FileId) -> Result<Upload<'_>, ArchiveError> {
-        let recorded_branch = self.manifest.files.find_branch(file);
+    /// `new_branch` is from [`Self::select_new_branch`].
+    pub fn start_upload(
+        &mut self,
+        file: FileId,
+        new_branch: Option<Branch>,
+    ) -> Result<Upload<'_>, ArchiveError> {
+        let recorded_branch = new_branch.or(self.manifest.files.find_branch(file));
         let [name, tags_name] =
             self.archive.get_object_names(file, recorded_branch.unwrap_or(self.manifest.branch));
         let target = self.run_request(async {

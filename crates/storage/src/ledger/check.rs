@@ -14,7 +14,9 @@ use crate::{LogItem, LogOffset, LogScanner, StorageError};
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
 
 /// A segment's checksums can be checked while the blocks table is damaged, or its archive is unreachable.
-fn skip_unreadable_rows<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+pub(super) fn skip_unreadable_rows<T>(
+    result: Result<T, StorageError>,
+) -> Result<Option<T>, StorageError> {
     match result {
         Err(StorageError::DamagedIndex { .. } | StorageError::Archive(_)) => Ok(None),
         result => result.map(Some),

@@ -211,7 +211,7 @@ impl Ledger {
 
     /// Fills the bytes from `start` to `end`, which precede block row `next_row`, with padding.
     /// Without an `end` it seals the segment.
-    fn replace_records(
+    pub(super) fn replace_records(
         &self,
         mut start: LogOffset,
         end: Option<u32>,

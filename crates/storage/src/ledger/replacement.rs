@@ -2,6 +2,9 @@
 //!
 //! The index may be the wrong side. So the segment stays until a new file has every block that the index
 //! locates in it, and is then kept in `damaged/`. The next check pads and seals the new file.
+//!
+//! The index does not locate the uncommitted blocks. A segment that may have some gets its committed
+//! blocks from the new file in place.
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
@@ -14,12 +17,14 @@ use super::{Ledger, MAX_READ_BLOCKS};
 use crate::error::IoContext;
 use crate::index::{BlockRow, TableId};
 use crate::log::RecordContent;
-use crate::{LogOffset, RawRecord, RecordKind, StorageError, file};
+use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, file};
 
 pub(super) struct SegmentReplacement {
     path: PathBuf,
     file: File,
     missing_rows: BTreeSet<u64>,
+    /// Set for a replacement in place.
+    received_rows: Option<BTreeSet<u64>>,
 }
 
 impl SegmentReplacement {
@@ -68,9 +73,10 @@ impl<'ledger> RowComparison<'ledger> {
 }
 
 impl Ledger {
-    /// Whether segment `index` is local, and the index locates all of its blocks that may be needed.
+    /// The archiver makes an evicted segment local first. A read-only log may have records after its end.
     pub(super) fn is_replaceable(&self, index: u32) -> bool {
-        index < self.get_checkable_end().segment && !self.is_evicted(LogOffset::from_segment(index))
+        (index < self.get_checkable_end().segment || !self.log.is_read_only)
+            && !self.is_evicted(LogOffset::from_segment(index))
     }
 
     /// Starts or continues the replacement of segment `index`. `block` has a row number, its offset and
@@ -92,6 +98,7 @@ impl Ledger {
                 content.encode(segments.log_id, offset, offset.byte, &mut bytes);
                 replacement.write_bytes(offset.byte, &bytes)?;
                 replacement.missing_rows.remove(&row);
+                replacement.received_rows.iter_mut().for_each(|rows| _ = rows.insert(row));
             }
             None => _ = replacement.missing_rows.iter().all(|row| self.queue_block_repair(*row)),
         }
@@ -99,23 +106,75 @@ impl Ledger {
             return Ok(());
         }
         // A failed sync may have dropped pages, so the next check then starts again.
-        let SegmentReplacement { path, file, .. } = replacements.remove(&index).expect("it exists");
+        let SegmentReplacement { path, file, received_rows, .. } =
+            replacements.remove(&index).expect("it exists");
         file.sync_all().context("sync", &path)?;
-        if !self.is_replaceable(index) {
+        if !self.is_replaceable(index) || received_rows.as_ref().is_some_and(BTreeSet::is_empty) {
             return file::remove_file(&path);
         }
         segments.save_damaged_bytes(LogOffset { segment: index, byte: 0 }, None)?;
-        fs::rename(&path, segments.get_path(index)).context("rename", &path)?;
+        match received_rows {
+            None => fs::rename(&path, segments.get_path(index)).context("rename", &path)?,
+            Some(rows) => {
+                self.log.erase_bytes_after_end(index)?;
+                for row in rows {
+                    let BlockRow { extent, .. } =
+                        self.get_reader().read_row(TableId::Blocks, row)?;
+                    let mut bytes = vec![0; extent.length as usize];
+                    file.read_exact_at(&mut bytes, extent.offset.byte.into())
+                        .context("read", &path)?;
+                    self.log.overwrite(extent.offset, &bytes)?;
+                    self.pad_adjacent_bytes(row, extent)?;
+                }
+                file::remove_file(&path)?;
+            }
+        }
         tracing::info!(index, "replaced a segment that contradicted the index");
         segments.sync_names()
+    }
+
+    /// Pads the bytes between the block of `row`, which is at `extent`, and the logged blocks around it.
+    fn pad_adjacent_bytes(&self, row: u64, extent: Extent) -> Result<(), StorageError> {
+        let (segment_start, end) =
+            (LogOffset::from_segment(extent.offset.segment), extent.get_end());
+        // A block is in the catalog before it is durable, and has its row before it leaves the catalog.
+        let durable_end = self.log.get_durable_end();
+        let next_logged_offset = self.log.catalog.lock().find_offset_from(end);
+        let find_extent = |row: Option<u64>| {
+            let row = row.filter(|row| self.get_rows(TableId::Blocks).contains(row));
+            let read_row = |row| self.get_reader().read_row::<BlockRow>(TableId::Blocks, row);
+            row.map(|row| read_row(row).map(|it| it.extent)).transpose()
+        };
+        let previous_end =
+            find_extent(row.checked_sub(1))?.map_or(segment_start, |it| it.get_end());
+        self.pad_bytes(previous_end.max(segment_start)..extent.offset, row)?;
+        let next_offset = find_extent(Some(row + 1))?.map(|it| it.offset).or(next_logged_offset);
+        let next_record =
+            self.log.segments.find_intact_record(Extent { offset: end, length: 1 })?;
+        if next_record.is_none_or(|record| record.extent.offset != end) {
+            self.pad_bytes(end..next_offset.unwrap_or(durable_end).min(durable_end), row + 1)?;
+        }
+        Ok(())
+    }
+
+    fn pad_bytes(
+        &self,
+        Range { start, end }: Range<LogOffset>,
+        next_row: u64,
+    ) -> Result<(), StorageError> {
+        self.log.erase_bytes(start..end)?;
+        self.replace_records(start, (end.segment == start.segment).then_some(end.byte), next_row)
     }
 
     /// Copies the blocks that segment `index` has at their indexed offsets, and queues the others.
     fn create_replacement(&self, index: u32) -> Result<SegmentReplacement, StorageError> {
         tracing::warn!(index, "a segment has other records than the index says: replacing it");
         let path = self.tiers().get_path(format!("replacement-{index:010}.tmp"));
-        let file = File::create(&path).context("create", &path)?;
-        let mut replacement = SegmentReplacement { path, file, missing_rows: BTreeSet::new() };
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path);
+        let file = file.context("create", &path)?;
+        let received_rows = (index >= self.get_checkable_end().segment).then(BTreeSet::new);
+        let mut replacement =
+            SegmentReplacement { path, file, missing_rows: BTreeSet::new(), received_rows };
         replacement.write_bytes(0, &self.log.segments.encode_header(index))?;
         for row_index in self.find_segment_rows(index)? {
             let row: BlockRow = self.get_reader().read_row(TableId::Blocks, row_index)?;

@@ -12,7 +12,6 @@ use nuvale_types::Digest;
 use parking_lot::Mutex;
 
 use super::Ledger;
-use super::archiver::verify_archived_file;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
 use crate::file_id::FileId;
@@ -146,7 +145,7 @@ impl Ledger {
             self.check_file(file, &mut |bytes| record_read(bytes.len()))?;
         }
         if let Some(archive) = self.tiers().find_archive(file) {
-            verify_archived_file(archive, file, stop, record_read)?;
+            self.verify_object(archive, file, stop, record_read)?;
         }
         Ok(())
     }

@@ -50,6 +50,10 @@ impl Appender {
         self.buffer.len() >= TARGET_WRITE_BYTES
     }
 
+    pub fn get_durable_end(&self) -> LogOffset {
+        self.durable_end
+    }
+
     fn get_buffer_start(&self) -> LogOffset {
         LogOffset { byte: align_down(self.durable_end.byte.into()) as u32, ..self.durable_end }
     }

@@ -56,6 +56,11 @@ impl Catalog {
         self.blocks.values().all(|extent| extent.offset.segment > segment)
     }
 
+    /// Of the first block at or after `start`.
+    pub fn find_offset_from(&self, start: LogOffset) -> Option<LogOffset> {
+        self.blocks.values().map(|extent| extent.offset).filter(|offset| *offset >= start).min()
+    }
+
     pub fn get_lowest_offset(&self) -> Option<LogOffset> {
         self.blocks.values().map(|extent| extent.offset).min()
     }

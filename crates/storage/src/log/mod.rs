@@ -3,6 +3,7 @@
 mod appender;
 mod catalog;
 mod end_file;
+mod erasure;
 mod open_segments;
 mod overlap;
 mod preallocator;
@@ -51,7 +52,7 @@ pub(crate) struct Log {
     durable_end_changed: Condvar,
     /// Orders the writes of `log.end`, which share a temporary file.
     end_file_lock: Mutex<()>,
-    is_read_only: bool,
+    pub is_read_only: bool,
     _directory_lock: Arc<DirectoryLock>,
 }
 

@@ -4,6 +4,7 @@ mod backups;
 mod concurrent_readers;
 mod copies;
 mod discovery;
+mod foreign_objects;
 mod identity;
 pub mod known_issues;
 mod local_damage;

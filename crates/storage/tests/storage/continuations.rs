@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use nuvale_storage::{CopyVerifier, StorageError, StorageOptions};
+use nuvale_storage::{CopyVerifier, StorageOptions};
 use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
@@ -87,25 +87,38 @@ fn a_verification_finds_a_segment_of_another_backup_which_is_then_replaced() {
 }
 
 #[test]
-fn known_issue_a_foreign_segment_in_place_of_the_newest_is_replaced() {
-    expect_failure(|| {
-        let history = History::with_blocks(300);
+fn a_foreign_segment_in_place_of_the_newest_is_replaced() {
+    for is_found_by_reads in [true, false] {
+        let mut history = History::with_blocks(300);
         let [own, other] = write_continuations(&history);
         let index = read_records(own.path()).last().unwrap().extent.offset.segment;
-        let node = TestNode::open(own.path(), build_options());
+        let mut node = TestNode::open(own.path(), build_options());
         let [source, target] = [&other, &own].map(|it| get_segment_path(it.path(), index));
-        fs::write(target, fs::read(source).unwrap()).unwrap();
-        let ledger = &node.storage.ledger;
-        let is_readable = |height| ledger.read_blocks(Epoch(0), height, 0).is_ok();
-        let unreadable =
-            Vec::from_iter(history.iter_blocks().filter(|it| !is_readable(it.id.height)));
-        assert!(!unreadable.is_empty());
-        for block in &unreadable {
-            let result = ledger.repair_block(block);
-            assert!(matches!(result, Ok(true) | Err(StorageError::StaleIndex(_))), "{result:?}");
+        overwrite_bytes(&target, 0, &fs::read(source).unwrap());
+        let ledger = node.storage.ledger.clone();
+        if is_found_by_reads {
+            history
+                .iter_blocks()
+                .for_each(|it| drop(ledger.read_blocks(Epoch(0), it.id.height, 0)));
+        } else {
+            let verifier = CopyVerifier::new(ledger.clone());
+            wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
         }
-        unreadable.iter().all(|block| is_readable(block.id.height))
-    });
+        assert!(ledger.get_status().has_local_damage());
+        wait_until("the damage is repaired", || {
+            node.repair_from(&history);
+            !ledger.get_status().has_local_damage()
+        });
+        history.add_blocks(2);
+        node.commit(node.get_missing(&history));
+        history.assert_matches(&ledger);
+
+        let copy = copy_directory(own.path());
+        fs::remove_dir_all(copy.path().join("index")).unwrap();
+        let node = TestNode::open(copy.path(), build_options());
+        assert!(!node.storage.has_lost_records);
+        history.assert_matches(&node.storage.ledger);
+    }
 }
 
 /// The other segment 1 starts at a later block, and no damaged bytes have space for those in between.

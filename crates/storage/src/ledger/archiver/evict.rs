@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::unlinked::free_in_steps;
-use super::{MAX_FILES_PER_ROUND, RateLimit, verify_archived_file};
+use super::{MAX_FILES_PER_ROUND, RateLimit};
 use crate::archive::Archive;
 use crate::file_id::FileId;
 use crate::index::TableId;
@@ -76,7 +76,7 @@ impl Evictor {
                 break;
             }
             let is_damaged = self.archive.damaged_files.lock().contains_key(&file);
-            if !is_damaged && self.find_fault(file)?.is_none() {
+            if !is_damaged && self.find_fault(ledger, file)?.is_none() {
                 // Otherwise a start after a crash would need the archive for the headers of `archived`.
                 if evicted_count == 0 {
                     ledger.save_time_index();
@@ -91,9 +91,13 @@ impl Evictor {
 
     /// Reads `file` back, and returns the fault of that one object, if any. Fails unless the result
     /// is known to come from this log's own archive, and that is available.
-    pub fn find_fault(&mut self, file: FileId) -> Result<Option<ArchiveFault>, Interruption> {
+    pub fn find_fault(
+        &mut self,
+        ledger: &Ledger,
+        file: FileId,
+    ) -> Result<Option<ArchiveFault>, Interruption> {
         let limit_rate = |byte_count| self.pacer.limit_rate(byte_count, &self.stop);
-        let fault = verify_archived_file(&self.archive, file, &self.stop, limit_rate)?;
+        let fault = ledger.verify_object(&self.archive, file, &self.stop, limit_rate)?;
         self.archive.check_marker()?;
         Ok(fault)
     }

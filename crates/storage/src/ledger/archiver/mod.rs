@@ -4,6 +4,7 @@
 //! between any two steps only repeats one of them.
 
 mod evict;
+mod foreign_objects;
 mod part;
 mod restore;
 mod slow_objects;
@@ -22,7 +23,7 @@ pub(super) use self::part::ArchivedPart;
 pub(super) use self::verify::verify_archived_file;
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
-use crate::archive::{Archive, ArchiveWriter};
+use crate::archive::{Archive, ArchiveWriter, Branch};
 use crate::file_id::{FileId, INDEX_DIRECTORY, LOG_DIRECTORY, get_file_pages};
 use crate::index::TableId;
 use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot, SnapshotBounds};
@@ -139,20 +140,20 @@ fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallibl
             true => None,
             false => ArchiveWriter::open_for_status(&ledger.space().directory, &archive)?,
         };
-        archives.push((archive, status_writer));
+        archives.push((archive, status_writer, ledger));
     }
     Worker::spawn("archive-id", crossbeam_channel::bounded(0), move |stop| {
         archives.iter_mut().flat_map(|it| &mut it.1).for_each(|writer| writer.stop = stop.clone());
         let (stop, mut pause) = (StopSignal(stop), Duration::ZERO);
         while stop.sleep(std::mem::replace(&mut pause, ARCHIVE_ID_INTERVAL)).is_ok() {
-            for (archive, status_writer) in &mut archives {
+            for (archive, status_writer, ledger) in &mut archives {
                 if let Some(Err(error)) =
                     status_writer.as_mut().map(ArchiveWriter::update_outage_status)
                 {
                     tracing::warn!(%error, "cannot save the archive's status");
                 }
                 if let Err(Interruption::Failed(error)) =
-                    unlist_intact_files(archive, status_writer.as_mut(), &stop)
+                    unlist_intact_files(ledger, archive, status_writer.as_mut(), &stop)
                 {
                     tracing::warn!(%error, "cannot check the damaged objects again");
                 }
@@ -163,6 +164,7 @@ fn start_archive_identifier(parts: Vec<ArchivedPart>) -> Result<Worker<Infallibl
 
 /// The fault may have been an unmounted directory, or the operator has restored the object.
 fn unlist_intact_files(
+    ledger: &Ledger,
     archive: &Arc<Archive>,
     mut writer: Option<&mut ArchiveWriter>,
     stop: &StopSignal,
@@ -172,7 +174,7 @@ fn unlist_intact_files(
     for file in files {
         stop.sleep(Duration::ZERO)?;
         let limit_rate = |byte_count| pacer.limit_rate(byte_count, stop);
-        match (verify_archived_file(archive, file, stop, limit_rate)?, file, &mut writer) {
+        match (ledger.verify_object(archive, file, stop, limit_rate)?, file, &mut writer) {
             (None, ..) => {}
             // A copy is complete without a snapshot, so the manifest drops it, as in a restoration.
             (Some(fault), FileId::Snapshot(_), Some(writer)) if fault.is_damage() => {
@@ -337,7 +339,7 @@ impl Archiver {
         for files in [segments, tables] {
             for (file, _) in files.into_iter().take(MAX_FILES_PER_ROUND) {
                 // Skipping a segment would leave a gap, which an auditor could not tell from a loss.
-                if !self.upload_file(file)? {
+                if !self.upload_file(file, None)? {
                     break;
                 }
                 self.clear_failure(RoundStep::Upload);
@@ -385,9 +387,13 @@ impl Archiver {
     }
 
     /// Uploads exactly the bytes whose checksums it has verified. Returns false if the local file
-    /// has to be repaired first.
-    fn upload_file(&mut self, file: FileId) -> Result<bool, Interruption> {
-        let file_bytes = match self.transfer_file(file) {
+    /// has to be repaired first. With `new_branch`, an archived file moves there, and its object stays.
+    fn upload_file(
+        &mut self,
+        file: FileId,
+        new_branch: Option<Branch>,
+    ) -> Result<bool, Interruption> {
+        let file_bytes = match self.transfer_file(file, new_branch) {
             Ok(Some(file_bytes)) => file_bytes,
             Ok(None) => return Ok(false),
             // Locating the damage needs a table file, which is repaired first.
@@ -395,19 +401,25 @@ impl Archiver {
             Err(Interruption::Failed(error)) if error.is_archive_damage() => return Ok(false),
             Err(interruption) => return Err(interruption),
         };
-        if !self.archive.contains(file) {
+        if let Some(branch) = new_branch {
+            self.writer.record_branch_change(file, branch)?;
+        } else if !self.archive.contains(file) {
             self.record_upload(file, file_bytes)?;
         }
         Ok(true)
     }
 
-    fn transfer_file(&mut self, file: FileId) -> Result<Option<u64>, Interruption> {
+    fn transfer_file(
+        &mut self,
+        file: FileId,
+        new_branch: Option<Branch>,
+    ) -> Result<Option<u64>, Interruption> {
         if self.ledger.is_repair_pending(file)? {
             return Ok(None);
         }
         // The second iteration, if there is one, uploads to a new branch.
         for _ in 0..2 {
-            let mut upload = self.writer.start_upload(file)?;
+            let mut upload = self.writer.start_upload(file, new_branch)?;
             let is_intact = self.ledger.check_file(file, &mut |bytes| {
                 upload.write(bytes)?;
                 self.pacer.limit_rate(bytes.len(), &self.stop)
@@ -454,7 +466,7 @@ impl Archiver {
             return Ok(());
         };
         snapshot.index.add_entry_ends(snapshot.state.frontier().size());
-        let mut upload = self.writer.start_upload(file)?;
+        let mut upload = self.writer.start_upload(file, None)?;
         upload.write(&snapshot.encode(log_id))?;
         let Some(file_bytes) = upload.finish()? else { return Ok(()) };
         Ok(self.record_upload(file, file_bytes)?)

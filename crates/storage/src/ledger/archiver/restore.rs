@@ -80,8 +80,12 @@ impl Archiver {
                 self.stop.sleep(Duration::ZERO)?;
                 if !ledger.tiers().is_evicted(file)
                     || self.archive.damaged_files.lock().contains_key(&file)
-                    || ledger.recheck_damage(PendingRepair::Block(epoch, height))?
                 {
+                    break;
+                }
+                if ledger.recheck_damage(PendingRepair::Block(epoch, height))? {
+                    // The tags are valid, so the object is foreign.
+                    self.archive.damaged_files.lock().insert(file, 0);
                     break;
                 }
                 ledger.damaged_blocks.lock().remove(&(epoch, height));
@@ -127,7 +131,7 @@ impl Archiver {
     ) -> Result<bool, Interruption> {
         let is_local = self.ledger.tiers().find_local_bytes(file)?.is_some();
         // The fault may have been in one response, or the operator has restored the object.
-        let Some(fault) = evictor.find_fault(file)? else {
+        let Some(fault) = evictor.find_fault(&self.ledger, file)? else {
             let is_intact = || matches!(self.ledger.check_file(file, &mut |_| Ok(())), Ok(true));
             if is_local && (incomplete.contains_key(&file) || !is_intact()) {
                 evictor.remove_local_file(&self.ledger, file)?;
@@ -135,8 +139,15 @@ impl Archiver {
             }
             return Ok(true);
         };
+        let foreign_index = file.as_segment().filter(|_| fault == ArchiveFault::Foreign);
+        // A new branch inherits the earlier segments, so a foreign one among them moves first.
+        if let Some(previous) = foreign_index.and_then(|it| it.checked_sub(1)).map(FileId::Segment)
+            && evictor.find_fault(&self.ledger, previous)? == Some(ArchiveFault::Foreign)
+        {
+            return Ok(false);
+        }
         if !is_local {
-            if !fault.is_damage() && fault != ArchiveFault::Unavailable {
+            if !fault.is_damage() && fault != ArchiveFault::Unavailable && foreign_index.is_none() {
                 // The object is likely intact, as in a storage class that needs a restore step, so it
                 // is not replaced. J5: it stays listed until it is readable, unless it is optional.
                 self.slow_objects.record_fault(file, Some(fault));
@@ -151,14 +162,20 @@ impl Archiver {
             if incomplete.keys().filter(is_alike).count() >= MAX_CONCURRENT_RESTORES {
                 return Ok(false);
             }
-            self.download_intact_parts(file)?;
+            let is_complete = self.download_intact_parts(file)?;
             incomplete.insert(file, Vec::new());
+            if is_complete && foreign_index.is_none() {
+                // A read beyond the end of a foreign object fails too, so the next round reads all of it.
+                self.archive.damaged_files.lock().insert(file, 0);
+                return Ok(false);
+            }
         }
-        if !self.upload_file(file)? {
+        let new_branch = foreign_index.map(|index| self.writer.select_new_branch(index));
+        if !self.upload_file(file, new_branch)? {
             return Ok(false);
         }
         self.archive.damaged_files.lock().insert(file, 0);
-        let fault = evictor.find_fault(file)?;
+        let fault = evictor.find_fault(&self.ledger, file)?;
         self.slow_objects.record_fault(file, fault);
         let is_restored = fault.is_none();
         if is_restored {
@@ -178,16 +195,19 @@ impl Archiver {
         self.writer.update_manifest(|manifest| manifest.files.remove_file(file))
     }
 
-    /// Creates the local file, with holes where the object is damaged.
-    fn download_intact_parts(&mut self, file: FileId) -> Result<(), Interruption> {
+    /// Creates the local file, with holes where the object is damaged. Returns whether it has all bytes.
+    fn download_intact_parts(&mut self, file: FileId) -> Result<bool, Interruption> {
         let tiers = self.ledger.tiers();
         let (path, temporary) = (tiers.get_path(file), tiers.get_path("restore.tmp"));
         let target = File::create(&temporary).context("create", &temporary)?;
         let mut reader = SequentialReader::new(self.archive.clone(), file, PART_BYTES);
-        let (mut offset, mut skipped_count) = (0, 0);
+        let (mut offset, mut skipped_count, mut is_complete) = (0, 0, false);
         while skipped_count < MAX_SKIPPED_PARTS {
             match read_with_retries(&mut reader, offset, &self.stop) {
-                Ok(bytes) if bytes.is_empty() => break,
+                Ok(bytes) if bytes.is_empty() => {
+                    is_complete = skipped_count == 0;
+                    break;
+                }
                 Ok(bytes) => target.write_all_at(&bytes, offset).context("write", &temporary)?,
                 Err(error) if error.fault == ArchiveFault::Altered => skipped_count += 1,
                 Err(error) if error.fault == ArchiveFault::Unavailable => skipped_count += 1,
@@ -201,6 +221,7 @@ impl Archiver {
         }
         self.archive.check_marker()?;
         fs::rename(&temporary, &path).context("rename", &temporary)?;
-        Ok(file::sync_parent(&path)?)
+        file::sync_parent(&path)?;
+        Ok(is_complete)
     }
 }

@@ -21,6 +21,16 @@ pub(in crate::ledger) fn verify_archived_file(
     stop: &StopSignal,
     mut limit_rate: impl FnMut(usize) -> Result<(), Interruption>,
 ) -> Result<Option<ArchiveFault>, Interruption> {
+    visit_archived_file(archive, file, stop, |bytes| limit_rate(bytes.len()))
+}
+
+/// Like [`verify_archived_file`]. `accept` takes the verified bytes, in order.
+pub(super) fn visit_archived_file(
+    archive: &Arc<Archive>,
+    file: FileId,
+    stop: &StopSignal,
+    mut accept: impl FnMut(&[u8]) -> Result<(), Interruption>,
+) -> Result<Option<ArchiveFault>, Interruption> {
     // Known damage is read first, so that checking it again costs one request.
     let mut damaged_offset = archive.damaged_files.lock().get(&file).copied();
     let (mut reader, mut verified_bytes) = (archive.open_file(file), 0);
@@ -32,7 +42,7 @@ pub(in crate::ledger) fn verify_archived_file(
             Ok(bytes) if bytes.is_empty() => return Ok(None),
             Ok(bytes) => {
                 verified_bytes += bytes.len() as u64;
-                limit_rate(bytes.len())?;
+                accept(&bytes)?;
             }
             Err(error) if error.fault.is_damage() => return Ok(Some(error.fault)),
             Err(error) if error.fault == ArchiveFault::Throttled => {

@@ -2,13 +2,10 @@
 
 use std::io::Write;
 
-use nuvale_types::Epoch;
-
 use super::backups::commit_missing_blocks;
 use super::identity::{remove_objects, upload_history};
 use super::sharing::{count_copies, open_nodes_with_shared_archive, set_modification_time};
 use super::*;
-use crate::continuations::write_continuations;
 
 /// Prints the outcome of `test`, and passes with any. `test` returns whether the product behaved correctly.
 pub fn expect_failure(test: fn() -> bool) {
@@ -74,33 +71,6 @@ fn an_object_that_a_rebuild_finds_lost_is_restored() {
             status.scrub_pass_total > pass_total + 1 && status.damaged_file_count == 0
         });
         tiers.get_object_path(SEGMENT).exists()
-    });
-}
-
-/// The manifest is of one backup, and the index and the local segments are of another.
-#[test]
-fn a_segment_of_another_backup_that_is_only_in_the_archive_is_replaced() {
-    expect_failure(|| {
-        let (tiers, history) = (Tiers::new(), History::with_blocks(600));
-        let [other, own] = write_continuations(&history);
-        let node = TestNode::open(other.path(), tiers.build_options());
-        wait_until("segment 1 is evicted", || !other.path().join(SEGMENT).exists());
-        drop(node);
-        fs::copy(other.path().join("archive.manifest"), own.path().join("archive.manifest"))
-            .unwrap();
-        fs::remove_file(own.path().join(SEGMENT)).unwrap();
-
-        let node = TestNode::open(own.path(), tiers.build_options());
-        let ledger = &node.storage.ledger;
-        let is_readable = |height: &&_| ledger.read_blocks(Epoch(0), **height, 0).is_ok();
-        let heights = Vec::from_iter(history.iter_blocks().map(|block| block.id.height));
-        let unreadable = Vec::from_iter(heights.iter().filter(|it| !is_readable(it)));
-        assert!(!node.storage.has_lost_records && !unreadable.is_empty());
-        for height in &unreadable {
-            let result = ledger.repair_block(history.get_block(Epoch(0), **height));
-            assert!(matches!(result, Ok(true) | Err(StorageError::StaleIndex(_))), "{result:?}");
-        }
-        unreadable.iter().all(is_readable)
     });
 }
 
