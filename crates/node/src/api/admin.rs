@@ -188,15 +188,23 @@ pub async fn challenge_history(
     let nonce = decode(&request.nonce).map_err(convert_invalid)?;
     call.wait_for_size(proto::Freshness { min_size: request.size, ..Default::default() }).await?;
     // The status comes second, so that it has all the damage that a finished pass has found.
-    let progress = request.verifies_copy.then(|| copy_verifier.poll_pass(nonce)).transpose();
+    let progress = request
+        .verifies_copy
+        .then(|| copy_verifier.poll_challenge(nonce, request.size))
+        .transpose();
     let progress = progress.map_err(|error| Status::unavailable(error.to_string()))?;
     let status = call.served.ledger.get_status();
     if status.has_local_damage() || status.archive.is_some_and(|it| it.damaged_file_count > 0) {
         return Err(Status::unavailable("the node has damage that is not yet repaired"));
     }
+    // A pass reads the samples, and a client uses no digest before its end. Size 0 still checks the archive.
+    let pass_answer = copy_verifier.find_answer(nonce, request.size);
+    let is_sampled_by_pass = pass_answer.is_some() || progress.is_some_and(|it| !it.is_finished);
     call.read_ledger(0, move |reader| {
+        let answer =
+            reader.answer_challenge(nonce, if is_sampled_by_pass { 0 } else { request.size })?;
         Ok(proto::ChallengeHistoryResponse {
-            digest: encode_hashes(&[reader.answer_challenge(nonce, request.size)?]),
+            digest: encode_hashes(&[pass_answer.unwrap_or(answer)]),
             archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
             archive_instance_id: encode_hashes(
                 reader

@@ -1,14 +1,14 @@
 //! The local record of which files are in the archive. Its size does not grow with their number.
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::LedgerId;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
-use super::Branch;
+use super::{Archive, Branch};
 use crate::file_id::{FileId, LOG_DIRECTORY, get_file_pages, split_by_file};
 use crate::index::TableId;
 use crate::layout::LogPart;
@@ -236,12 +236,39 @@ impl Manifest {
         }
     }
 
-    pub fn write(&self, data_directory: &Path) -> Result<(), StorageError> {
-        let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
+    pub fn write(&self, data_directory: &Path) -> Result<ManifestFiles, StorageError> {
         let (_, part) = LogPart::split_copy_name(&self.copy_name);
-        MANIFEST_PATHS.into_iter().chain([TRAILING_MANIFEST_PATH]).try_for_each(|name| {
-            file::write_atomically(&part.get_path(data_directory, name), &bytes)
-        })
+        let names = MANIFEST_PATHS.into_iter().chain([TRAILING_MANIFEST_PATH]);
+        let paths = Vec::from_iter(names.map(|name| part.get_path(data_directory, name)));
+        let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
+        paths.iter().try_for_each(|path| file::write_atomically(path, &bytes))?;
+        Ok(ManifestFiles { paths, bytes })
+    }
+}
+
+/// The copies of a manifest in a data directory.
+pub(crate) struct ManifestFiles {
+    paths: Vec<PathBuf>,
+    bytes: Vec<u8>,
+}
+
+impl Archive {
+    pub(super) fn write_manifest(
+        &self,
+        manifest: &Manifest,
+        data_directory: &Path,
+    ) -> Result<(), StorageError> {
+        let mut files = self.manifest_files.lock();
+        *files = Some(manifest.write(data_directory)?);
+        Ok(())
+    }
+
+    /// Restores each damaged copy of the last manifest that this process has written. Returns their number.
+    pub fn restore_manifest_files(&self) -> Result<u64, StorageError> {
+        let Some(ManifestFiles { paths, bytes }) = &*self.manifest_files.lock() else {
+            return Ok(0);
+        };
+        paths.iter().map(|path| file::restore_content(path, bytes).map(u64::from)).sum()
     }
 }
 

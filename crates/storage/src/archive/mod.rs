@@ -41,6 +41,7 @@ use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
 use failing_object::ThrottledPart;
 use instance_id::InstanceIdTracker;
+use manifest::ManifestFiles;
 pub(crate) use manifest::{FileSet, Manifest};
 use read::{ChunkCache, ReadGate};
 use saved_status::SavedStatus;
@@ -186,6 +187,8 @@ pub(crate) struct Archive {
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
     throttled_files: Mutex<BTreeMap<FileId, ThrottledPart>>,
     instance_id_tracker: Mutex<InstanceIdTracker>,
+    /// Held while they are written.
+    manifest_files: Mutex<Option<ManifestFiles>>,
     stored_damage_list: Mutex<Option<StoredDamageList>>,
     /// The path and the content of `archive.status`.
     saved_status: Mutex<Option<(PathBuf, SavedStatus)>>,
@@ -209,6 +212,7 @@ impl Archive {
             damaged_files: Mutex::default(),
             throttled_files: Mutex::default(),
             instance_id_tracker: Mutex::default(),
+            manifest_files: Mutex::default(),
             stored_damage_list: Mutex::default(),
             saved_status: Mutex::default(),
             status: Mutex::default(),

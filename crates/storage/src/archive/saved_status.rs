@@ -34,7 +34,8 @@ impl ArchiveWriter {
     ) -> Result<Option<Self>, StorageError> {
         let (_, part) = LogPart::split_copy_name(&archive.copy_name);
         let Some(manifest) = Manifest::read(data_directory, part)? else { return Ok(None) };
-        let writer = Self::from_archive(data_directory, manifest, archive.clone());
+        let mut writer = Self::from_archive(data_directory, manifest, archive.clone());
+        writer.rewrite_manifest();
         writer.load_saved_status().map(|()| Some(writer))
     }
 

@@ -128,6 +128,13 @@ impl ArchiveWriter {
         &self.manifest
     }
 
+    /// Replaces any damaged copy, and enables [`Archive::restore_manifest_files`].
+    pub fn rewrite_manifest(&mut self) {
+        if let Err(error) = self.update_manifest(|_| {}) {
+            tracing::error!(%error, "cannot write the archive's manifest");
+        }
+    }
+
     /// Readers see the change only once it is durable.
     pub fn update_manifest(
         &mut self,
@@ -135,7 +142,7 @@ impl ArchiveWriter {
     ) -> Result<(), StorageError> {
         let mut manifest = self.manifest.clone();
         change(&mut manifest);
-        manifest.write(&self.data_directory)?;
+        self.archive.write_manifest(&manifest, &self.data_directory)?;
         self.archive.set_files(manifest.files.clone());
         self.archive.status.lock().archived_bytes = manifest.archived_bytes;
         self.manifest = manifest;

@@ -15,12 +15,22 @@ impl LedgerReader<'_> {
     /// Hashes `nonce` with entries below `size` that it selects. Complete copies give one result,
     /// leaf hashes alone cannot give it, and the entries' salts keep it from revealing a payload.
     pub fn answer_challenge(self, nonce: Digest, size: u64) -> Result<Digest, StorageError> {
+        self.hash_samples(nonce, size, |_| Ok(()))
+    }
+
+    /// Like [`Self::answer_challenge`]. `record_read` takes the number of hashed bytes of each sample.
+    pub(super) fn hash_samples<E: From<StorageError>>(
+        self,
+        nonce: Digest,
+        size: u64,
+        mut record_read: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<Digest, E> {
         if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
-            return Err(StorageError::MissingHistory);
+            return Err(StorageError::MissingHistory.into());
         }
         // The samples would miss a small archived share of the entries.
         let mut archives = self.ledger.iter_stores().filter_map(|it| it.tiers().archive.as_ref());
-        archives.try_for_each(|archive| archive.check_readable())?;
+        archives.try_for_each(|archive| archive.check_readable()).map_err(StorageError::from)?;
         let mut digest = nonce;
         for _ in 0..SAMPLE_COUNT.min(size) {
             let position = u64::from_le_bytes(digest.0.as_chunks().0[0]) % size;
@@ -36,6 +46,7 @@ impl LedgerReader<'_> {
                 Some(Leaf::Entry(entry)) => Some((entry.salt, entry.payload.to_vec())),
                 _ => None,
             };
+            record_read(digest.0.len() + content.as_ref().map_or(0, |(_, payload)| payload.len()))?;
             digest = Domain::Challenge.hash(&(digest, content));
         }
         Ok(digest)

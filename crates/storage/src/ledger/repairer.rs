@@ -18,6 +18,7 @@ use crate::{LogOffset, StorageError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Bounds the work of the search for missing files, whatever the size of the ledger.
 const MAX_INSPECTED_FILES_PER_ROUND: usize = 1024;
 
@@ -70,6 +71,7 @@ struct Repairer {
     segment_lengths: HashMap<FileId, u64>,
     /// Whether a replay has failed, and the rows of blocks await summaries from peers.
     is_rebuilding_rows: bool,
+    manifest_check_time: Option<Instant>,
     restore_backoff: Backoff,
     list_backoff: Backoff,
     evidence_backoff: Backoff,
@@ -81,6 +83,12 @@ impl Repairer {
     fn run_round(&mut self, ledger: &Ledger, stop: &StopSignal) {
         self.restore_backoff.run_step(|| Ok(ledger.restore_last_segment().map(|()| true)?));
         self.evidence_backoff.run_step(|| Ok(ledger.flush_evidence().map(|()| true)?));
+        if self.manifest_check_time.is_none_or(|time| time.elapsed() >= MANIFEST_CHECK_INTERVAL) {
+            self.manifest_check_time = Some(Instant::now());
+            if let Err(error) = ledger.restore_manifest_files() {
+                tracing::error!(%error, "cannot restore the archive's manifest");
+            }
+        }
         self.continue_search(ledger, stop);
         self.list_backoff.run_step(|| Ok(ledger.flush_repair_list().map(|()| true)?));
         self.check_listed_files(ledger, stop);
@@ -194,6 +202,13 @@ impl Repairer {
 }
 
 impl Ledger {
+    pub(super) fn restore_manifest_files(&self) -> Result<(), StorageError> {
+        let Some(archive) = &self.tiers().archive else { return Ok(()) };
+        let restored_count = archive.restore_manifest_files()?;
+        self.status.lock().found_damage_total += restored_count;
+        Ok(())
+    }
+
     fn flush_evidence(&self) -> Result<(), StorageError> {
         flush_evidence(&self.unwritten_evidence_files, &self.evidence_files)
     }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use nuvale_types::Digest;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 
 use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
@@ -20,6 +21,8 @@ use crate::worker::lower_thread_priority;
 /// A pass ends, and its result is dropped, if nobody has polled it for this long.
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_RUNNING_PASSES: usize = 8;
+const MAX_RETAINED_ANSWERS: usize = 256;
+/// A step is repeated while its pass is polled. Its error is reported after this many retries.
 const RETRY_COUNT: usize = 3;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,6 +38,7 @@ pub struct VerificationError(String);
 
 struct PassState {
     polled_at: Instant,
+    is_running: bool,
     outcome: Result<VerificationProgress, VerificationError>,
 }
 
@@ -47,15 +51,32 @@ struct Pass {
 pub struct CopyVerifier {
     ledger: Arc<Ledger>,
     passes: Mutex<HashMap<Digest, Pass>>,
+    /// By nonce and size. They outlast their passes, because a challenge is repeated once other nodes have answered.
+    answers: Arc<Cache<(Digest, u64), Digest>>,
 }
 
 impl CopyVerifier {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, passes: Mutex::default() }
+        Self { ledger, passes: Mutex::default(), answers: Cache::new(MAX_RETAINED_ANSWERS).into() }
     }
 
     /// The first call with `nonce` starts a pass, so no result rests on an earlier read. Does not block.
     pub fn poll_pass(&self, nonce: Digest) -> Result<VerificationProgress, VerificationError> {
+        self.poll_challenge(nonce, 0)
+    }
+
+    /// The result of [`super::LedgerReader::answer_challenge`], if a finished pass has computed it.
+    pub fn find_answer(&self, nonce: Digest, size: u64) -> Option<Digest> {
+        self.answers.get(&(nonce, size))
+    }
+
+    /// Like [`Self::poll_pass`]. The pass ends by answering the challenge for `size`, because its reads of a
+    /// slow archive can outlast a request.
+    pub fn poll_challenge(
+        &self,
+        nonce: Digest,
+        size: u64,
+    ) -> Result<VerificationProgress, VerificationError> {
         let mut passes = self.passes.lock();
         passes.retain(|_, pass| pass.state.lock().polled_at.elapsed() < POLL_TIMEOUT);
         if let Some(pass) = passes.get(&nonce) {
@@ -66,30 +87,42 @@ impl CopyVerifier {
         if self.ledger.find_history_status().is_some_and(|history| !history.is_complete) {
             return Err(VerificationError("it has not yet fetched the whole history".into()));
         }
-        let is_running =
-            |it: &&Pass| it.state.lock().outcome.as_ref().is_ok_and(|it| !it.is_finished);
-        if passes.values().filter(is_running).count() >= MAX_RUNNING_PASSES {
+        if passes.values().filter(|it| it.state.lock().is_running).count() >= MAX_RUNNING_PASSES {
             return Err(VerificationError(format!("{MAX_RUNNING_PASSES} passes are running")));
         }
-        passes.insert(nonce, self.start_pass()?);
+        passes.insert(nonce, self.start_pass(nonce, size)?);
         Ok(VerificationProgress::default())
     }
 
-    fn start_pass(&self) -> Result<Pass, VerificationError> {
+    fn start_pass(&self, nonce: Digest, size: u64) -> Result<Pass, VerificationError> {
         let outcome = Ok(VerificationProgress::default());
-        let state = Arc::new(Mutex::new(PassState { polled_at: Instant::now(), outcome }));
+        let state = Arc::new(Mutex::new(PassState {
+            polled_at: Instant::now(),
+            is_running: true,
+            outcome,
+        }));
         let (sender, stop) = crossbeam_channel::bounded(0);
-        let (ledger, thread_state) = (self.ledger.clone(), state.clone());
+        let (ledger, answers) = (self.ledger.clone(), self.answers.clone());
+        let mut runner = PassRunner {
+            state: state.clone(),
+            stop: StopSignal(stop),
+            pacer: Pacer::new(MAX_DEFAULT_BYTES_PER_SECOND, Instant::now()),
+            verified_bytes: 0,
+        };
         let run = move || {
             lower_thread_priority();
-            let result = run_pass(&ledger, &thread_state, &StopSignal(stop));
-            thread_state.lock().outcome = match result {
-                Ok(verified_bytes) => {
-                    Ok(VerificationProgress { verified_bytes, is_finished: true })
+            let outcome = match runner.run_pass(&ledger, nonce, size) {
+                Ok(answer) => {
+                    answers.insert((nonce, size), answer);
+                    Ok(VerificationProgress {
+                        verified_bytes: runner.verified_bytes,
+                        is_finished: true,
+                    })
                 }
-                Err(Interruption::Stopped) => Err(VerificationError("it was cancelled".into())),
-                Err(Interruption::Failed(error)) => Err(VerificationError(error.to_string())),
+                Err(_) => Err(VerificationError("it was cancelled".into())),
             };
+            let mut state = runner.state.lock();
+            (state.is_running, state.outcome) = (false, outcome);
         };
         (std::thread::Builder::new().name("verify-copy".into()).spawn(run))
             .map_err(|error| VerificationError(format!("cannot start a thread: {error}")))?;
@@ -97,40 +130,76 @@ impl CopyVerifier {
     }
 }
 
-/// Returns the number of bytes read. It skips the local tables, which a failed read rebuilds from the
-/// segments. An archived one that is denied or hangs is never rebuilt.
-fn run_pass(
-    ledger: &Ledger,
-    state: &Mutex<PassState>,
-    stop: &StopSignal,
-) -> Result<u64, Interruption> {
-    let mut pacer = Pacer::new(MAX_DEFAULT_BYTES_PER_SECOND, Instant::now());
-    let mut record_read = |byte_count| {
-        pacer.limit_rate(byte_count, stop)?;
-        let mut state = state.lock();
-        state.outcome =
-            Ok(VerificationProgress { verified_bytes: pacer.total_bytes, is_finished: false });
-        (state.polled_at.elapsed() < POLL_TIMEOUT).then_some(()).ok_or(Interruption::Stopped)
-    };
-    // A commit is readable before it is written, and a full disk may never write it.
-    let committed_end = ledger.index.read().committed_end;
-    let wait_for_log = || ledger.log.wait_until_durable(committed_end);
-    (0..RETRY_COUNT).fold(wait_for_log(), |result, _| result.or_else(|_| wait_for_log()))?;
-    for store in ledger.iter_stores() {
-        let archived_files = store.tiers().get_archived_files();
-        let tables = archived_files.iter_files().filter(|it| matches!(it, FileId::Table { .. }));
-        for file in (0..=store.get_checkable_end().segment).map(FileId::Segment).chain(tables) {
-            let mut result = store.verify_file(file, stop, &mut record_read);
-            for _ in 0..RETRY_COUNT {
-                if let Err(Interruption::Failed(_)) = result {
-                    stop.sleep(RETRY_INTERVAL)?;
-                    result = store.verify_file(file, stop, &mut record_read);
-                }
+type RecordRead<'call> = &'call mut dyn FnMut(usize) -> Result<(), Interruption>;
+
+struct PassRunner {
+    state: Arc<Mutex<PassState>>,
+    stop: StopSignal,
+    pacer: Pacer,
+    verified_bytes: u64,
+}
+
+impl PassRunner {
+    /// Returns the answer to the challenge, and fails only with [`Interruption::Stopped`]. It skips the local
+    /// tables, which a failed read rebuilds from the segments. An archived one that is denied or hangs is never rebuilt.
+    fn run_pass(
+        &mut self,
+        ledger: &Ledger,
+        nonce: Digest,
+        size: u64,
+    ) -> Result<Digest, Interruption> {
+        // A commit is readable before it is written, and a full disk may never write it.
+        let (committed_end, stop) = (ledger.index.read().committed_end, self.stop.clone());
+        self.run_step(|_| Ok(ledger.log.wait_until_durable(committed_end)?))?;
+        for store in ledger.iter_stores() {
+            let archived_files = store.tiers().get_archived_files();
+            let tables =
+                archived_files.iter_files().filter(|it| matches!(it, FileId::Table { .. }));
+            for file in (0..=store.get_checkable_end().segment).map(FileId::Segment).chain(tables) {
+                self.run_step(|record_read| store.verify_file(file, &stop, record_read))?;
             }
-            result?;
+            self.run_step(|_| Ok(store.restore_manifest_files()?))?;
+        }
+        self.run_step(|record_read| match size {
+            0 => Ok(nonce),
+            _ => ledger.get_reader().hash_samples(nonce, size, record_read),
+        })
+    }
+
+    /// Repeats `step` until it succeeds. Bytes that it reads again are no progress, so a client still times out.
+    fn run_step<T>(
+        &mut self,
+        step: impl Fn(RecordRead) -> Result<T, Interruption>,
+    ) -> Result<T, Interruption> {
+        let Self { state, stop, pacer, verified_bytes } = self;
+        let check_polled = || {
+            (state.lock().polled_at.elapsed() < POLL_TIMEOUT)
+                .then_some(())
+                .ok_or(Interruption::Stopped)
+        };
+        let (initial_bytes, mut failure_count) = (*verified_bytes, 0);
+        loop {
+            let mut total_bytes = initial_bytes;
+            let result = step(&mut |byte_count| {
+                pacer.limit_rate(byte_count, stop)?;
+                total_bytes += byte_count as u64;
+                if total_bytes > *verified_bytes {
+                    *verified_bytes = total_bytes;
+                    state.lock().outcome = Ok(VerificationProgress {
+                        verified_bytes: total_bytes,
+                        is_finished: false,
+                    });
+                }
+                check_polled()
+            });
+            let Err(Interruption::Failed(error)) = result else { return result };
+            failure_count += 1;
+            if failure_count > RETRY_COUNT {
+                state.lock().outcome = Err(VerificationError(error.to_string()));
+            }
+            check_polled().and_then(|()| stop.sleep(RETRY_INTERVAL))?;
         }
     }
-    Ok(pacer.total_bytes)
 }
 
 impl Ledger {
@@ -139,7 +208,7 @@ impl Ledger {
         &self,
         file: FileId,
         stop: &StopSignal,
-        record_read: &mut impl FnMut(usize) -> Result<(), Interruption>,
+        record_read: RecordRead,
     ) -> Result<(), Interruption> {
         if file.as_segment().is_some() && !self.tiers().is_evicted(file) {
             self.check_file(file, &mut |bytes| record_read(bytes.len()))?;

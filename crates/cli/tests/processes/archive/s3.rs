@@ -1,10 +1,11 @@
 //! An archive on a real S3 server.
 
 use std::fs;
+use std::time::Duration;
 
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::s3_server::{BUCKET, S3Server, SECRET_KEY};
 use super::*;
@@ -113,4 +114,51 @@ async fn a_restored_node_with_wrong_credentials_votes_and_later_completes_its_hi
     })
     .await;
     cluster.assert_ledger_equals(&receipts).await;
+}
+
+/// Forwards connections to `server_address`, and delays each request by `delay`.
+async fn delay_requests(listener: TcpListener, server_address: String, delay: Duration) {
+    while let Ok((client, _)) = listener.accept().await {
+        let (mut requests, mut client) = client.into_split();
+        let (mut responses, mut server) =
+            TcpStream::connect(&server_address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut responses, &mut client).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 1 << 20];
+            while let Ok(length @ 1..) = requests.read(&mut buffer).await {
+                tokio::time::sleep(delay).await;
+                server.write_all(&buffer[..length]).await.ok();
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_timeout() {
+    let mut cluster = TestCluster::create(5).await;
+    let Some(server) = S3Server::start().await else { return };
+    cluster.node_variables = server.list_variables();
+    write_settings(&cluster, &format!("s3://{BUCKET}/prefix"), "scrub_bytes_per_second = 0");
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, &format!("{}\n", "x".repeat(60_000)).repeat(64)).await;
+    // A restart replays no block of an ended epoch, so those are archived.
+    cluster.change_configuration("--max-streams-per-member 9").await;
+    cluster.append_lines(0, &format!("{}\n", "y".repeat(60_000)).repeat(2)).await;
+    for node_id in cluster.list_nodes() {
+        wait_for_metric(&cluster, node_id, "stored_bytes", 3e6).await;
+        wait_until("the entries are evicted", async || {
+            cluster.read_metric(node_id, "nuvale_archive_local_bytes").await < 1e6
+        })
+        .await;
+    }
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    cluster.node_variables.push(("AWS_ENDPOINT_URL".into(), Some(endpoint)));
+    tokio::spawn(delay_requests(listener, server.get_address(), Duration::from_millis(500)));
+    let node_ids = cluster.list_nodes();
+    restart_nodes(&mut cluster, &node_ids).await;
+    cluster.prepare_change("--remove 4").await;
+    let submit = "configuration submit change.json --min-history-copies 1 --timeout 8s";
+    cluster.run_as_operator(submit).await;
 }

@@ -214,10 +214,7 @@ impl Archiver {
             failed_step: None,
             pause: None,
         };
-        // This replaces a damaged copy of the manifest.
-        if let Err(error) = archiver.writer.update_manifest(|_| {}) {
-            tracing::error!(%error, "cannot write the archive's manifest");
-        }
+        archiver.writer.rewrite_manifest();
         (archiver, evictor)
     }
 

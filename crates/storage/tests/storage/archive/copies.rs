@@ -263,3 +263,42 @@ fn an_object_that_hangs_does_not_delay_each_round_of_the_archiver() {
     wait_until("rounds outnumber the hung reads", || rounds.len() > 2 * hung_reads.len() + 10);
     assert!(get_status(&node).damaged_file_count > 0);
 }
+
+#[test]
+fn damaged_copies_of_the_manifest_are_written_again() {
+    let tiers = Tiers::with_history();
+    let paths = ["archive.manifest", "log/archive.manifest"].map(|it| tiers.get_data_path(it));
+    // Without archiving, no upload writes the manifest.
+    let node = tiers.open(build_options());
+    let expected_bytes = fs::read(&paths[0]).unwrap();
+    let is_intact = || paths.iter().all(|it| fs::read(it).is_ok_and(|it| it == expected_bytes));
+    paths.iter().for_each(|path| flip_bit(path, 20));
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
+    assert!(is_intact());
+    fs::remove_file(&paths[1]).unwrap();
+    wait_until("the copy is restored without a verification", is_intact);
+}
+
+#[test]
+fn a_verification_reports_no_progress_during_an_outage_and_continues_after_it() {
+    let tiers = Tiers::new();
+    super::identity::upload_history(&tiers, &History::with_blocks(400));
+    let (sender, failed_reads) = crossbeam_channel::unbounded();
+    tiers.store.set_hook(move |_, path| {
+        path.ends_with(".segment").then(|| sender.send(()));
+        Response::Error("503 Service Unavailable")
+    });
+    let node = tiers.open(tiers.change_options(|it| it.retry_interval = Duration::from_secs(3600)));
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    let poll_pass = || verifier.poll_pass(Digest::ZERO);
+    wait_until("the pass reports the outage", || poll_pass().is_err());
+    // Each attempt reads the local segment again.
+    let initial_count = failed_reads.len();
+    wait_until("the pass tries again", || {
+        poll_pass().unwrap_err();
+        failed_reads.len() > initial_count + 6
+    });
+    tiers.store.set_hook(|_, _| Response::Normal);
+    wait_until("the pass ends", || poll_pass().is_ok_and(|it| it.is_finished));
+}
