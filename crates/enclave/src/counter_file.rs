@@ -151,7 +151,7 @@ pub(crate) struct CounterFile {
 impl CounterFile {
     /// Locks the file, creating it if needed.
     pub(crate) fn open(directory: &Path) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        nuvale_files::create_directories(directory)?;
         let path = directory.join(FILE_NAME);
         let lock = OpenOptions::new()
             .read(true)

@@ -192,12 +192,20 @@ pub fn resolve_symbolic_links(path: &Path) -> io::Result<PathBuf> {
     Err(io::Error::other(format!("more than {MAX_SYMBOLIC_LINKS} levels of symbolic links")))
 }
 
+/// Creates the directory and its missing ancestors, durably.
+pub fn create_directories(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|it| File::open(it)?.sync_all())
+}
+
 /// Creates the file and its parent directories, durably. Fails if the file exists.
 ///
 /// The file appears atomically, unless its file system has neither exclusive renames nor hard links.
 pub fn create_file(path: &Path, mode: u32, content: &[u8]) -> io::Result<()> {
     let directory = get_parent_directory(path)?;
-    fs::create_dir_all(&directory)?;
+    create_directories(&directory)?;
     // A full or read-only file system would report another error for the temporary file.
     if path.symlink_metadata().is_ok() {
         return Err(io::Error::from_raw_os_error(libc::EEXIST));

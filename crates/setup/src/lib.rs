@@ -1,13 +1,13 @@
 //! Generates the keys, counters and genesis configuration of a new cluster.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::net::Ipv6Addr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use nuvale_files::{ClusterDirectory, generate_key, write_cluster_file, write_key_file};
+use nuvale_files::{
+    ClusterDirectory, create_file, generate_key, write_cluster_file, write_key_file,
+};
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::{
     AuditorId, ClientIdentity, CommitRule, Configuration, FORMAT_VERSION, Limits, MemberId, NodeId,
@@ -204,9 +204,7 @@ impl GeneratedCluster {
         state_directory: Option<&Path>,
     ) -> std::io::Result<()> {
         let settings_file = self.directory.get_settings_file(node.id);
-        let mut file =
-            File::options().write(true).create_new(true).mode(0o600).open(settings_file)?;
-        file.write_all(SETTINGS_TEMPLATE.as_bytes())?;
+        create_file(&settings_file, 0o600, SETTINGS_TEMPLATE.as_bytes())?;
         nuvale_enclave::create_counter(
             &self
                 .directory

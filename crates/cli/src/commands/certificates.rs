@@ -1,11 +1,10 @@
 //! `nuvale certificates`.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use nuvale_api::files::replace_file_with_mode;
+use nuvale_api::files::{create_directories, replace_file_with_mode};
 use nuvale_api::tls::{PemIdentity, format_trusted_certificates};
 
 use crate::exit::ClassifyError;
@@ -43,7 +42,7 @@ pub async fn run(Arguments { output_directory, client }: &Arguments) -> anyhow::
     let epochs = client.cluster().get_epochs();
     let write_file = |name: &str, mode, content: String| {
         let path = output_directory.join(name);
-        fs::create_dir_all(output_directory)
+        create_directories(output_directory)
             .and_then(|()| replace_file_with_mode(&path, mode, content.as_bytes()))
             .with_context(|| format!("cannot write {path:?}"))
             .or_usage_error()
