@@ -1,25 +1,25 @@
 # An export without the counter accepted logs that lacked votes
 
-**Found by** a model reviewer, who compared the manual with its promise that `--ignore-counter` refuses a node that has not stopped cleanly.
+**Found by** the developers, from the expected failures of `--ignore-counter`.
 
-**Symptom.** On four real nodes, node 0 crashed, lost its last write and its counter, and counted as a survivor. The plan dropped an acknowledged entry. The export also accepted a wiped log and a declared restore
-once their node had started, and an earlier copy although the counter was readable and contradicted it.
+**Symptom.** On four real nodes, the export accepted a wiped log and a declared restore once their node had started. It also accepted an earlier copy, or a crashed log without its last write,
+although the counter was readable and contradicted it. Such a report lets the plan drop an acknowledged entry.
 
-**Cause.** Release 0.4.0 stopped writing `log.dirty`, because no block was only in the counter any more. That also removed the only record of a crash.
+**Cause.** The option skipped the counter altogether, and a start recorded a wipe or a restore only there.
 
-**Fix.** A clean stop creates `log.clean` if the log is known to have the last vote: an intact counter agreed with it at the start, the node has voted since, or the previous run left the marker.
-A start removes it durably before any vote, and a declared restore does not inherit it. `--ignore-counter` requires it, and still compares the log with a counter that it can read.
+**Fix.** The export compares the log with any counter of its key that it can read, because an outdated one still proves its votes. A start creates `log.incomplete` if a restore is declared, if the counter has a vote that the log lacks,
+or if the log is empty and the counter is lost. The export refuses that file, and a new vote removes it, like `log.dirty`.
 
-| Rejected | Why |
-|---|---|
-| Write `log.dirty` at each start | A wipe, a backup of `log/` and a crash of 0.4.0 or 0.5.0 would lack it and pass. The audit also reads it as "blocks are in the counter" |
-| Update `log.end` before each vote | A third durable write per vote, to the device that has just lost its writes |
+**A first fix was undone.** Commit 0158388d required the marker of a clean stop, and so refused every crashed log. That closed the case of the lost last second. It also refused the intact logs
+of nodes whose counters a power loss had destroyed, which is the option's main use. Their operator had to create the marker, and then had the same risk.
 
-**Cost.** After a crash that also destroys the counter, an intact log is refused until the operator creates the marker. So is a log that an earlier release stopped cleanly. Each start and stop syncs the directory once more.
+**Cost.** A declared restore of an intact log cannot be exported until its node has voted.
 
-**What no fix reaches.** Take two runs. In the first, node 0 stops cleanly and stays down, and nothing commits afterward. In the second it stops at the same point, its whole data directory is copied, it starts and
-votes for an entry while the other survivors are down, and the copy is put back without `restored`. In both, the counter and the other voters are then lost. Every byte on the surviving disks is equal in the two runs, so a rule
-that refuses the second refuses the first, which is the only use of `--ignore-counter`. Only a member's receipt differs, and `plan --receipts` refuses with it. An operator who creates the marker after a crash is in the same position.
+**What no fix reaches.** Take two runs. In the first, node 0 crashes just before it writes a block, and nothing commits afterward. In the second it writes the block and votes, and the entry is acknowledged while the other
+survivors are down. It crashes before the next update of `log.end`, and its device drops the write. In both, its counter and the other voters are lost before any start. Every surviving byte is equal in the two runs, so a rule that
+refuses the second refuses the first, whose logs are intact. An earlier copy of the whole directory that is put back without `restored` gives the same pair. A further durable write per vote only moves the case to the loss of that write too.
+A member's receipt does differ, and `plan --receipts` refuses with it.
 
-**Tests.** In `outdated_logs.rs`, `a_crashed_log_without_its_last_writes_is_refused_without_its_counter`, `a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_without_the_counter` and
-`an_ignored_counter_that_is_readable_still_shows_an_earlier_copy`. `an_earlier_copy_of_a_data_directory_is_refused_without_its_counter` is the second run, and is expected to fail.
+**Tests.** In `outdated_logs.rs`, `a_lost_write_that_a_counter_has_shown_is_refused_without_that_counter`, `a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_without_the_counter` and
+`an_ignored_counter_that_is_readable_still_shows_an_earlier_copy`. The second runs are the expected failures `a_crashed_log_without_its_last_writes_is_refused_without_its_counter` and
+`an_earlier_copy_of_a_data_directory_is_refused_without_its_counter`.

@@ -12,7 +12,7 @@ A model reviewer saw that S3 also covers the voted block itself, which is higher
 may have discarded the block. With spare survivors `plan` was silent, and overstated the reports that may be false. It now names the nodes and subtracts them.
 
 **What remains.** If no report or receipt has such a certificate, the inputs equal those of a run in which the node stopped when the copy was taken, so no rule can refuse only this case.
-The same holds for a lost last second before a crash, so the export now [refuses every crashed log](bug-export-accepted-a-crashed-log-without-its-counter.md).
+The same holds for [a lost last second before a crash](bug-export-accepted-a-crashed-log-without-its-counter.md).
 A copy from between a join and its first certificate is not checked either: C6 counts it if another report has its snapshot's block, and that rule's test builds such a log from a node that has voted.
 
 **Tests.** `a_log_is_outdated_without_a_voted_block_unless_it_has_a_later_view`, `a_plan_does_not_count_a_log_that_lacks_a_certified_vote_of_its_node`, and the expected failure `an_earlier_copy_of_a_data_directory_is_refused_without_its_counter`.

@@ -1,19 +1,45 @@
-//! S3: tracks whether the log has every block that the node has voted for. If so, it removes the marker of
-//! release 0.3.0, and creates the marker of a clean stop.
+//! S3: marks a log that may lack a block that the node has voted for. Removes that marker, and that of
+//! release 0.3.0, once the log has every such block.
 
 use std::path::{Path, PathBuf};
 
+use nuvale_api::files::replace_file;
 use nuvale_consensus::{Input, Output, lacks_last_vote};
 use nuvale_enclave::{Counter, Request};
 use nuvale_execution::{LogRecord, Recovered};
-use nuvale_storage::{create_clean_marker, get_dirty_marker_file};
+use nuvale_storage::get_dirty_marker_file;
+use nuvale_types::{Epoch, Height};
+
+/// C6: exists from a start after a wipe or a restore until the log is complete again.
+pub fn get_incomplete_marker_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("log.incomplete")
+}
+
+fn lacks_signed_block(recovered: &Recovered, counter: &Counter) -> bool {
+    counter.epoch > recovered.state.committee().epoch() || lacks_last_vote(recovered, counter)
+}
+
+/// Keeps the signs of a wipe or a restore, which the run erases. A lost counter alone is none. A failure is
+/// only logged, so that a node with a full disk still starts.
+pub fn mark_incomplete_log(
+    data_directory: &Path,
+    recovered: &Recovered,
+    counter: &Counter,
+    is_restored: bool,
+) {
+    let is_empty = recovered.state.get_epoch_and_height() == (Epoch(0), Height(0))
+        && recovered.uncommitted_blocks.is_empty();
+    let path = get_incomplete_marker_file(data_directory);
+    if (is_restored || counter.has_lost_state && is_empty || lacks_signed_block(recovered, counter))
+        && let Err(error) = replace_file(&path, &[])
+    {
+        tracing::warn!(%error, "cannot create {path:?}");
+    }
+}
 
 pub struct DirtyMarker {
-    data_directory: PathBuf,
-    /// Whether the previous run has created the marker of a clean stop, and the counter agrees with it.
-    was_clean: bool,
-    /// `None` once the log is clean.
-    path: Option<PathBuf>,
+    /// Empty once the log is clean.
+    paths: Vec<PathBuf>,
     /// Whether the counter may have lost attachments. Only a new vote then shows that the log is complete.
     needs_vote: bool,
     /// The attached blocks that the replica has yet to append. They precede every other block.
@@ -24,20 +50,12 @@ pub struct DirtyMarker {
 }
 
 impl DirtyMarker {
-    pub fn new(
-        data_directory: &Path,
-        recovered: &Recovered,
-        counter: &Counter,
-        had_clean_marker: bool,
-    ) -> Self {
-        let path = get_dirty_marker_file(data_directory);
-        let lacks_vote = counter.epoch > recovered.state.committee().epoch()
-            || lacks_last_vote(recovered, counter);
+    pub fn new(data_directory: &Path, recovered: &Recovered, counter: &Counter) -> Self {
+        let paths =
+            [get_dirty_marker_file(data_directory), get_incomplete_marker_file(data_directory)];
         let mut marker = Self {
-            data_directory: data_directory.into(),
-            was_clean: had_clean_marker && !lacks_vote,
-            path: path.exists().then_some(path),
-            needs_vote: counter.has_lost_state || lacks_vote,
+            paths: paths.into_iter().filter(|path| path.exists()).collect(),
+            needs_vote: counter.has_lost_state || lacks_signed_block(recovered, counter),
             unlogged_block_count: recovered.unlogged_blocks.len(),
             appended_record_count: 0,
             durable_record_count: 0,
@@ -67,28 +85,15 @@ impl DirtyMarker {
         }
     }
 
-    /// Call it after the log is closed. Without the marker, the tools are only stricter.
-    pub fn record_clean_stop(self) {
-        if (self.was_clean || self.is_clean())
-            && let Err(error) = create_clean_marker(&self.data_directory)
-        {
-            tracing::warn!(%error, "cannot record the clean stop");
-        }
-    }
-
-    fn is_clean(&self) -> bool {
-        !self.needs_vote
-            && self.unlogged_block_count == 0
-            && self.durable_record_count >= self.appended_record_count
-    }
-
     /// A marker that stays, or that returns after a power loss, only makes the tools stricter.
     fn remove_if_clean(&mut self) {
-        let is_clean = self.is_clean();
-        if let Some(path) = self.path.take_if(|_| is_clean)
-            && let Err(error) = std::fs::remove_file(&path)
-        {
-            tracing::warn!(%error, "cannot remove {}", path.display());
+        let is_clean = !self.needs_vote
+            && self.unlogged_block_count == 0
+            && self.durable_record_count >= self.appended_record_count;
+        for path in self.paths.extract_if(.., |_| is_clean) {
+            if let Err(error) = std::fs::remove_file(&path) {
+                tracing::warn!(%error, "cannot remove {}", path.display());
+            }
         }
     }
 }

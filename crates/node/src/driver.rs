@@ -89,8 +89,6 @@ impl Driver {
             self.host.status.publish_status(status);
             self.host.timings.record_step(clock.read_time());
         }
-        drop(self.host.log);
-        self.host.dirty_marker.record_clean_stop();
         Ok(())
     }
 

@@ -51,6 +51,7 @@ mod stored_blocks;
 mod threads;
 mod timings;
 
+pub use self::dirty_marker::get_incomplete_marker_file;
 pub use self::enclave::EnclaveSource;
 pub use self::identity::MismatchError;
 pub use self::resources::{

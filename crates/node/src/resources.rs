@@ -16,6 +16,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKe
 use tokio::net::TcpListener;
 
 use crate::descriptors::SocketLimits;
+use crate::dirty_marker::mark_incomplete_log;
 use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
@@ -85,10 +86,6 @@ impl Resources {
         let restore_marker = get_restore_marker_file(&options.data_directory);
         let has_restore_marker = check_exists(&restore_marker)?;
         let is_restored = options.is_restored || has_restore_marker;
-        if is_restored {
-            // The marker may be of a stop that precedes the node's last vote.
-            nuvale_storage::remove_clean_marker(&options.data_directory)?;
-        }
         // J3: the last part of any other node's log may hold the only copy of its last vote.
         let deferrable_parts =
             match options.settings.join.enabled && (is_restored || has_lost_state) {
@@ -108,11 +105,12 @@ impl Resources {
         // The counter is read under the data directory's lock, so no other node moves it afterward.
         let OpenedSession { session, identity, counter, attachments } =
             options.open_session(&epochs, is_restored)?;
+        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
+        mark_incomplete_log(&options.data_directory, &storage.recovered, &counter, is_restored);
         // R2: the enclave has recorded the loss durably, so later starts need no declaration.
         if is_restored && counter.has_lost_state {
             record_restore(&options.data_directory, has_restore_marker);
         }
-        storage.recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         if identity.is_counter_unowned && !counter.has_lost_state && !storage.has_lost_records {
             let check = options.build_check(&epochs);
             check.check_unowned_counter(&counter, &storage.recovered, &options.data_directory)?;

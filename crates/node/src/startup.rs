@@ -21,7 +21,7 @@ use nuvale_flow::peer::Channel;
 use nuvale_stages::{AppendStage, ConsensusStage};
 use nuvale_storage::{
     CopyVerifier, DeferredReplay, EvidenceStore, HistoryWriter, Ledger, LedgerWriter, LogWriter,
-    StatementFile, Storage, remove_clean_marker,
+    StatementFile, Storage,
 };
 use nuvale_types::{Committee, Digest, EpochChain};
 use parking_lot::Mutex;
@@ -129,14 +129,7 @@ pub async fn run_node(
     let recorder = SnapshotRecorder::new(&recovered, SnapshotRecorder::HEIGHT_INTERVAL);
     let joiner = build_joiner(&options, &epochs, &recovered, &counter, clock.read_time())?;
     let joiner = joiner.filter(|_| !ledger.has_log_gaps());
-    let remove_marker = || remove_clean_marker(&options.data_directory).map_err(Into::into);
-    let had_clean_marker = tokio::select! {
-        biased;
-        removed = retry_while_disk_is_full(&health, remove_marker) => removed?,
-        () = &mut shutdown => return Ok(NodeExit::Stop),
-    };
-    let dirty_marker =
-        DirtyMarker::new(&options.data_directory, &recovered, &counter, had_clean_marker);
+    let dirty_marker = DirtyMarker::new(&options.data_directory, &recovered, &counter);
     let mut replica = build_replica(&options, recovered, counter, &evidence, &enclave, clock)?;
     let min_snapshot_size = deferred_replays.last().and_then(|replay| replay.min_snapshot_size);
     if min_snapshot_size.is_some() || ledger.has_gap_in_last_part() {

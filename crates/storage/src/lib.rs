@@ -5,7 +5,6 @@
 
 mod archive;
 mod attachments;
-mod clean_marker;
 mod disk;
 mod error;
 mod evidence;
@@ -39,7 +38,6 @@ use nuvale_types::Committee;
 
 pub use archive::{ArchiveError, ArchiveFault, ArchiveOptions, ArchiveStatus};
 pub use attachments::{get_dirty_marker_file, read_unlogged_blocks};
-pub use clean_marker::{create_clean_marker, get_clean_marker_file, remove_clean_marker};
 pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
-use nuvale_node::get_restore_marker_file;
+use nuvale_node::{get_incomplete_marker_file, get_restore_marker_file};
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
     DeferrableParts, HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions,
-    get_clean_marker_file, get_dirty_marker_file,
+    get_dirty_marker_file,
 };
 use nuvale_types::{Committee, Epoch, Height, NodeId};
 
@@ -36,7 +36,7 @@ pub struct ExportArguments {
     /// Get the counter from the enclave that listens on this socket, instead of from its file
     #[arg(long, value_name = "PATH")]
     enclave_socket: Option<PathBuf>,
-    /// Accept a lost or restored counter after a clean stop. The plan must retire the node's keys
+    /// Accept a lost or restored counter. The plan must retire the node's keys
     #[arg(long)]
     ignore_counter: bool,
     /// Do not read the segments that only the archive has. The report then lists their positions as missing
@@ -59,6 +59,7 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         load_counter(location, enclave_socket.as_deref(), recovered.state.epochs());
     if *ignore_counter {
         check_clean_stop(location).with_context(describe_refusal)?;
+        check_incomplete_marker(location).with_context(describe_refusal)?;
         // An outdated counter still proves the votes that it has.
         if let Ok((mut counter, _)) = loaded_counter {
             counter.has_lost_state = false;
@@ -111,7 +112,6 @@ fn check_not_restored(location: &NodeLocation) -> anyhow::Result<()> {
 }
 
 /// S3: after any other stop of release 0.3.0, the node's last blocks may be only in its counter file.
-/// With any release, a log that has lost its last writes equals that of an earlier crash.
 fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
     let marker_file = get_dirty_marker_file(&location.get_data_directory()?);
     ensure!(
@@ -120,12 +120,15 @@ fn check_clean_stop(location: &NodeLocation) -> anyhow::Result<()> {
          --ignore-counter if its counter is intact, and otherwise leave it out. Deleting \
          {marker_file:?} admits it as a faulty survivor, which can lose acknowledged entries"
     );
-    let marker_file = get_clean_marker_file(&location.get_data_directory()?);
+    Ok(())
+}
+
+/// Fails if a start has found a wipe or a restore, and the node has not voted since.
+fn check_incomplete_marker(location: &NodeLocation) -> anyhow::Result<()> {
+    let marker_file = get_incomplete_marker_file(&location.get_data_directory()?);
     ensure!(
-        marker_file.try_exists()?,
-        "it has recorded no clean stop after its last vote, so its log may lack the last blocks; omit \
-         --ignore-counter if its counter is intact, and otherwise leave it out. Creating \
-         {marker_file:?} admits it as a possibly faulty survivor, which can lose acknowledged entries"
+        !marker_file.try_exists()?,
+        "{marker_file:?} shows that its log was wiped or restored, and it has not voted since; leave it out"
     );
     Ok(())
 }

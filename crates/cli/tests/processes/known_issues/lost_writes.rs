@@ -2,10 +2,35 @@
 
 use std::time::Duration;
 
+use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::expect_failure;
+use crate::reconfiguration::disaster::format_export;
 use crate::reconfiguration::lost_history::restore_later_lost_blocks;
+use crate::reconfiguration::outdated_logs::{invoke_export_without_counter, lose_last_write};
+
+/// The other survivor was down, so no report has the lost vote.
+#[tokio::test]
+async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() {
+    expect_failure(async {
+        let mut cluster = lose_last_write().await;
+        cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
+        let outcome = invoke_export_without_counter(&cluster).run().await;
+        if outcome.exit_code == Some(1) {
+            return true;
+        }
+        outcome.expect_exit_code(0);
+        cluster.run_as_operator(&format_export(NodeId(1))).await;
+        let edits =
+            cluster.generate_nodes(&[4, 5, 6]).await + " --replace 0=4 --replace 2=5 --replace 3=6";
+        let plan = format!("recovery plan --output plan.json {edits} 0.report 1.report");
+        let outcome = cluster.invoke_as_operator(&plan).run().await;
+        assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
+        outcome.exit_code == Some(1)
+    })
+    .await;
+}
 
 /// No later block confirms the snapshot that those blocks continue.
 #[tokio::test]

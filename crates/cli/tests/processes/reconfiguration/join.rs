@@ -182,7 +182,6 @@ async fn a_node_that_stops_right_after_its_adoption_counts_only_if_another_repor
     cluster.invoke_as_operator(&export).expect_error(1, "its log was wiped or restored").await;
     // Without its votes, node 0 is like a new node.
     cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
-    fs::write(data_directory.join("log.clean"), "").unwrap();
     cluster.run_as_operator(&format!("{export} --ignore-counter")).await;
     // Node 2 stands for a survivor that has missed every block.
     let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();

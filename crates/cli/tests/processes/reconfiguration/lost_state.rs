@@ -26,8 +26,6 @@ async fn intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters()
         cluster.wait_for_log(node_id, "has_lost_state=true").await;
         cluster.kill_all_nodes();
         invoke_export(&cluster, node_id, "").expect_error(1, "was lost or restored").await;
-        invoke_export(&cluster, node_id, "--ignore-counter").expect_error(1, "no clean stop").await;
-        fs::write(cluster.get_state_path(node_id, StatePart::Data).join("log.clean"), "").unwrap();
         invoke_export(&cluster, node_id, "--ignore-counter").run().await.expect_exit_code(0);
     }
     let reports: Vec<_> = node_ids.iter().map(|node_id| format!("{node_id}.report")).collect();
@@ -69,8 +67,6 @@ async fn a_dirty_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter(
     cluster.stop_nodes(&[node_id]).await.unwrap();
     let export = || invoke_export(&cluster, node_id, "--ignore-counter");
     export().expect_error(1, "may lack the last blocks").await;
-    fs::write(marker_file.with_extension("clean"), "").unwrap();
-    export().expect_error(1, "under release 0.3.0").await;
     fs::remove_file(&marker_file).unwrap();
     export().run().await.expect_exit_code(0);
 
@@ -122,7 +118,6 @@ async fn a_plan_does_not_depend_on_a_standby_node_that_has_lost_its_counter() {
     cluster.start_standby_nodes(&[4, 5]).await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let mut receipts = cluster.append_lines(0, "before the disaster").await;
-    cluster.stop_nodes(&[NodeId(5)]).await.unwrap();
     cluster.kill_all_nodes();
     cluster.wipe_state(NodeId(5), &[StatePart::Counter]).unwrap();
     invoke_export(&cluster, NodeId(5), "").expect_error(1, "has no counter").await;

@@ -6,7 +6,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::format_export;
-use crate::support::{Invocation, TestCluster};
+use crate::support::{Invocation, TestCluster, wait_until};
 
 /// An entry commits while `absent_id` is down. Node 0 then gets a copy from an earlier clean stop.
 async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
@@ -23,7 +23,7 @@ async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
     cluster.roll_back_state(&copy).unwrap();
 }
 
-fn invoke_export_without_counter(cluster: &TestCluster) -> Invocation {
+pub fn invoke_export_without_counter(cluster: &TestCluster) -> Invocation {
     cluster.invoke_as_operator(&(format_export(NodeId(0)) + " --ignore-counter"))
 }
 
@@ -60,16 +60,8 @@ async fn an_ignored_counter_that_is_readable_still_shows_an_earlier_copy() {
     invoke_export_without_counter(&cluster).expect_error(1, "its log was wiped or restored").await;
 }
 
-/// Node 0 has no counter and no peer, so it stops cleanly before it has voted.
-async fn start_and_stop_node(cluster: &mut TestCluster) {
-    cluster.start_node(NodeId(0)).unwrap();
-    cluster.wait_for_log(NodeId(0), "has_lost_state=true").await;
-    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
-}
-
-/// The crash precedes the update of `log.end`. The other survivor was down, so no report has the lost vote.
-#[tokio::test]
-async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() {
+/// Node 0 crashes before the update of `log.end`, and loses its last write. Node 1 was down.
+pub async fn lose_last_write() -> TestCluster {
     const LOST_PAYLOAD: &str = "acknowledged with the vote of node 0";
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, "on both survivors").await;
@@ -88,10 +80,18 @@ async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() 
 
     let export = cluster.invoke_as_operator(&format_export(NodeId(0)));
     export.expect_error(1, "its log was wiped or restored").await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_lost_write_that_a_counter_has_shown_is_refused_without_that_counter() {
+    let mut cluster = lose_last_write().await;
+    cluster.start_node(NodeId(0)).unwrap();
+    let marker_file = cluster.get_state_path(NodeId(0), StatePart::Data).join("log.incomplete");
+    wait_until("the start has compared the log", async || marker_file.exists()).await;
+    cluster.kill_all_nodes();
     cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
-    invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
-    start_and_stop_node(&mut cluster).await;
-    invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
+    invoke_export_without_counter(&cluster).expect_error(1, "has not voted since").await;
 }
 
 #[tokio::test]
@@ -105,17 +105,13 @@ async fn a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_witho
             false => fs::write(data_directory.join("restored"), "").unwrap(),
         }
         cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
-        start_and_stop_node(&mut cluster).await;
-        invoke_export_without_counter(&cluster).expect_error(1, "no clean stop").await;
-    }
-}
+        cluster.start_node(NodeId(0)).unwrap();
+        cluster.wait_for_log(NodeId(0), "has_lost_state=true").await;
+        cluster.kill_all_nodes();
+        invoke_export_without_counter(&cluster).expect_error(1, "has not voted since").await;
 
-#[tokio::test]
-async fn a_clean_stop_still_counts_after_a_start_without_the_counter() {
-    let mut cluster = TestCluster::start(4).await;
-    cluster.append_lines(0, "before the stop").await;
-    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
-    cluster.wipe_state(NodeId(0), &[StatePart::Counter]).unwrap();
-    start_and_stop_node(&mut cluster).await;
-    invoke_export_without_counter(&cluster).run().await.expect_exit_code(0);
+        cluster.start_and_wait().await;
+        cluster.kill_all_nodes();
+        invoke_export_without_counter(&cluster).run().await.expect_exit_code(0);
+    }
 }

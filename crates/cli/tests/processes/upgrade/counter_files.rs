@@ -66,7 +66,6 @@ async fn blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_lo
     wait_until("the log is clean", async || !data_directory.join("log.dirty").exists()).await;
     cluster.kill_all_nodes();
     fs::rename(&counter_directory, &moved_directory).unwrap();
-    fs::write(data_directory.join("log.clean"), "").unwrap();
     check_copy(&cluster, "--ignore-counter").await;
 
     (1..4).for_each(|node_id| cluster.start_node(NodeId(node_id)).unwrap());
