@@ -107,10 +107,18 @@ impl ReceiptReader {
     async fn find_sequences(&self, selection: Selection) -> Result<VecDeque<Range<u64>>, Error> {
         let positions = match selection {
             Selection::Times(times) if !times.is_bounded() => {
-                let start = self.sequences[0].start;
-                let end = self.client.find_stream_length(self.stream).await?.max(start);
-                let start = self.find_sequence(start..end, 0).await?;
-                return Ok(VecDeque::from_iter(Some(start..end)));
+                match self.client.find_stream_length(self.stream).await {
+                    // C7: the stream's last entry may be the former member's.
+                    Err(Error::Refused { .. }) if self.client.get_visible_start().0 > 0 => {
+                        self.client.find_positions(times).await?
+                    }
+                    length => {
+                        let start = self.sequences[0].start;
+                        let end = length?.max(start);
+                        let start = self.find_sequence(start..end, 0).await?;
+                        return Ok(VecDeque::from_iter(Some(start..end)));
+                    }
+                }
             }
             Selection::Times(times) => self.client.find_positions(times).await?,
             Selection::Positions(positions) => positions,

@@ -101,6 +101,10 @@ async fn a_member_with_a_reused_id_reads_no_payload_of_the_former_member() {
     let mut lines = invoke("read --timeout 60s").read_json().await;
     lines.retain(|line| line.get("payload_base64").is_some());
     assert_eq!(get_numbers(&lines, "position"), [4]);
+    for options in ["", "--node 0"] {
+        let list = invoke(&format!("list --timeout 60s --stream 0 {options}"));
+        assert_eq!(list.read_json().await.len(), 0);
+    }
     let append = invoke("append --timeout 60s --stream 0 --lines -").with_input("own");
     let outcome = append.run().await;
     assert!(
