@@ -10,9 +10,13 @@ has grown, `read --node` and `list --node` exit 3 and accuse an honest node of h
 **Fix:** Every command removes the entries beyond the checkpoint that it has loaded, before it can save a higher one. Before, only pinned commands
 looked at them, and ignored them until the checkpoint had grown.
 
-**What remains:** Version 0.4.0 removes none, and a checkpoint file that is copied from another client can cover them at once. A marker in the checkpoint file
-would not survive a write by 0.4.0. A leaf hash in the file's name would cover both, and is untried.
+Version 0.4.0 removes none, and a checkpoint file that is copied from another client can cover them at once. So before it blames its node for a saved entry, a client now asks `max_faulty + 1` nodes for
+the stream's length on both sides of that position. If they deny the entry, its file is removed. A lost entry also no longer supersedes the file of a later one with a lower sequence number.
 
-**Cost:** Each command lists the directory.
+**Rejected:** A marker in the checkpoint file would not survive a write by 0.4.0 or 0.5.0, so a shared file would lose its protection. A leaf hash in the name helps no existing file, and 0.5.0 would ignore such names.
 
-**Tests:** `test_a_restored_checkpoint_file_forgets_later_entries`. `test_a_copied_checkpoint_file_forgets_lost_entries` is expected to fail.
+**What remains:** A client that reaches only its pinned node cannot tell a lost entry from a hidden one. Only a leaf hash would allow that.
+
+**Cost:** Each command lists the directory. If the other nodes are unreachable, a node that hides a saved entry is reported half a timeout later.
+
+**Tests:** `test_a_restored_checkpoint_file_forgets_later_entries`, `append_saves_its_newest_entry_for_pinned_reads` and `test_a_copied_checkpoint_file_forgets_lost_entries`, which is expected to fail while the other nodes are down.

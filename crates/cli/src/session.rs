@@ -125,6 +125,7 @@ impl Session {
     /// so that any command that starts after the output includes it (P3).
     pub async fn save_checkpoint(&mut self) -> anyhow::Result<()> {
         let (client, cluster) = (self.client.clone(), self.client.cluster().clone());
+        self.checkpoint_file.remove_own_entries(&client.list_lost_entries());
         if (client.get_highest_checkpoint(), cluster.get_committee().epoch()) == self.saved_state
             && client.list_unlinked_checkpoints() == self.unlinked_checkpoints
         {

@@ -3,7 +3,7 @@
 //! A stream's sequence numbers have no gap, and its positions ascend. One known entry therefore shows how
 //! many precede it, and the node must prove that each of those is visible in a page or lies outside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -29,20 +29,80 @@ pub struct EntryLocation {
 /// What a pinned client knows of one of its member's streams.
 #[derive(Default)]
 pub(crate) struct KnownEntries {
+    /// Of those that this client has verified.
     newest: Option<EntryLocation>,
+    /// From the caller. No hash ties them to the checkpoint, so they may be from before a rollback of all nodes.
+    supplied: BTreeSet<EntryLocation>,
+    /// The supplied entries that the ledger does not have.
+    lost: BTreeSet<EntryLocation>,
     /// The two around the end of the last page, which spare the next page a search.
     cursor: Vec<EntryLocation>,
+}
+
+impl KnownEntries {
+    fn get_newest_entry(&self) -> Option<EntryLocation> {
+        self.newest.max(self.supplied.last().copied())
+    }
 }
 
 impl Client {
     /// Adds an entry that another process has appended, and that the highest checkpoint includes. A pinned
     /// node can then hide neither it nor an earlier entry of `stream`. Other clients do not need this.
     pub fn record_own_entry(&self, stream: StreamKey, location: EntryLocation) {
-        if self.find_pinned_member() == Some(stream.member_id) {
-            let mut streams = self.0.known_entries.lock();
-            let newest = &mut streams.entry(stream.stream_id).or_default().newest;
-            *newest = Some(location).max(*newest);
-        }
+        self.access_known_entries(stream, |known| known.supplied.insert(location));
+    }
+
+    pub(crate) fn record_verified_entry(&self, stream: StreamKey, location: EntryLocation) {
+        self.access_known_entries(stream, |known| {
+            known.supplied.remove(&location);
+            known.newest = Some(location).max(known.newest);
+        });
+    }
+
+    /// Returns `None` unless the client is pinned and `stream` is its member's.
+    fn access_known_entries<T>(
+        &self,
+        stream: StreamKey,
+        access: impl FnOnce(&mut KnownEntries) -> T,
+    ) -> Option<T> {
+        (self.find_pinned_member() == Some(stream.member_id))
+            .then(|| access(self.0.known_entries.lock().entry(stream.stream_id).or_default()))
+    }
+
+    /// The arguments of [`Client::record_own_entry`] that are not in the ledger, according to
+    /// `max_faulty + 1` nodes. The client asks those when its node contradicts such an entry.
+    pub fn list_lost_entries(&self) -> Vec<(StreamKey, EntryLocation)> {
+        let Some(member_id) = self.find_pinned_member() else { return Vec::new() };
+        let streams = self.0.known_entries.lock();
+        let entries = streams.iter().flat_map(|(&stream_id, known)| {
+            known.lost.iter().map(move |location| (StreamKey { member_id, stream_id }, *location))
+        });
+        entries.collect()
+    }
+
+    /// Call it before blaming the pinned node. A supplied entry stays unless `max_faulty + 1` nodes deny it.
+    pub(crate) async fn discard_lost_entries(&self, stream: StreamKey) {
+        let supplied = self.access_known_entries(stream, |known| known.supplied.clone());
+        let count_entries = |size| self.get_unpinned_client().count_stream_entries(stream, size);
+        let check_entries = async {
+            for location @ EntryLocation { sequence, position } in supplied.unwrap_or_default() {
+                let counts =
+                    tokio::try_join!(count_entries(position.0), count_entries(position.next().0))?;
+                if counts == (sequence, sequence.saturating_add(1)) {
+                    self.record_verified_entry(stream, location);
+                } else {
+                    self.access_known_entries(stream, |known| {
+                        known.lost.extend(known.supplied.take(&location));
+                    });
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        tokio::time::timeout(self.0.options.timeout / 2, Box::pin(check_entries)).await.ok();
+    }
+
+    fn is_entry_lost(&self, stream: StreamKey, location: EntryLocation) -> bool {
+        self.access_known_entries(stream, |known| known.lost.contains(&location)) == Some(true)
     }
 
     /// The newest known entry of each stream, for [`Client::record_own_entry`] after a restart. The highest
@@ -51,7 +111,7 @@ impl Client {
         let Some(member_id) = self.find_pinned_member() else { return Vec::new() };
         let streams = self.0.known_entries.lock();
         let entries = streams.iter().filter_map(|(&stream_id, known)| {
-            Some((StreamKey { member_id, stream_id }, known.newest?))
+            Some((StreamKey { member_id, stream_id }, known.get_newest_entry()?))
         });
         entries.collect()
     }
@@ -62,7 +122,7 @@ impl Client {
             return 0;
         }
         let streams = self.0.known_entries.lock();
-        let newest = streams.get(&stream.stream_id).and_then(|known| known.newest);
+        let newest = streams.get(&stream.stream_id).and_then(KnownEntries::get_newest_entry);
         newest.map_or(0, |newest| newest.sequence.saturating_add(1))
     }
 
@@ -110,7 +170,10 @@ impl Client {
                 return Err(self.report_hidden_entry(origin, *position));
             }
             let location = EntryLocation { sequence: entry.sequence, position: *position };
-            self.record_own_entry(StreamKey { member_id, stream_id: entry.stream_id }, location);
+            self.record_verified_entry(
+                StreamKey { member_id, stream_id: entry.stream_id },
+                location,
+            );
         }
         Ok(confirmed_page)
     }
@@ -138,11 +201,11 @@ impl Client {
             }
         }
         for (stream_id, known) in self.0.known_entries.lock().iter() {
-            if known.newest.is_some_and(|newest| newest.position >= first.position) {
+            if known.newest.iter().chain(&known.supplied).any(|it| it.position >= first.position) {
                 streams.entry(*stream_id).or_default();
             }
             if let Some(locations) = streams.get_mut(stream_id) {
-                locations.extend(known.newest.iter().chain(&known.cursor));
+                locations.extend(known.newest.iter().chain(&known.supplied).chain(&known.cursor));
             }
         }
         // C7: earlier entries with this ID are another party's.
@@ -171,7 +234,12 @@ impl Client {
         let (mut index, mut max_distance) = (0, 1u64);
         while let Some(&upper) = locations.get(index) {
             if page.has_hash_in(upper.position..upper.position.next()) {
-                return Err(self.report_hidden_entry(page.origin, upper.position));
+                self.discard_lost_entries(stream).await;
+                if !self.is_entry_lost(stream, upper) {
+                    return Err(self.report_hidden_entry(page.origin, upper.position));
+                }
+                locations.remove(index);
+                continue;
             }
             let lower = locations[..index].last();
             let gap = lower.map_or(0, |lower| lower.sequence.saturating_add(1))..upper.sequence;
@@ -186,30 +254,46 @@ impl Client {
                 _ => gap.start.midpoint(gap.end).max(gap.end.saturating_sub(max_distance)),
             };
             max_distance = max_distance.saturating_mul(2);
-            locations.insert(index, self.locate_own_entry(stream, sequence).await?);
+            match self.locate_own_entry(stream, sequence, upper).await? {
+                Some(location) => locations.insert(index, location),
+                None => _ = locations.remove(index),
+            }
         }
-        let end_index = locations.partition_point(|it| it.position < page.positions.end);
-        let cursor = locations.iter().skip(end_index.saturating_sub(1)).take(2).copied().collect();
         let mut streams = self.0.known_entries.lock();
         let known = streams.entry(stream.stream_id).or_default();
-        *known = KnownEntries { newest: locations.last().copied().max(known.newest), cursor };
+        locations.retain(|it| !known.supplied.contains(it) && !known.lost.contains(it));
+        let end_index = locations.partition_point(|it| it.position < page.positions.end);
+        known.cursor =
+            locations.iter().skip(end_index.saturating_sub(1)).take(2).copied().collect();
+        known.newest = locations.last().copied().max(known.newest);
         Ok(())
     }
 
     /// C7: if `sequence` is of a former member with the same ID, returns that member's last entry, at
     /// position 0. Other nodes must confirm it, or the pinned node could hide an entry by a refusal.
+    /// Returns `None` if the stream lacks `sequence`, and its entry `successor` is lost.
     async fn locate_own_entry(
         &self,
         stream: StreamKey,
         sequence: u64,
-    ) -> Result<EntryLocation, Error> {
-        let result = self.retry(|node| node.locate_entry(stream, sequence)).await;
+        successor: EntryLocation,
+    ) -> Result<Option<EntryLocation>, Error> {
+        let locate_entry = |node: Node| async move {
+            match node.locate_entry(stream, sequence).await {
+                Err(NodeError::Invalid(_)) if self.is_entry_lost(stream, successor) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let result = self.retry(locate_entry).await;
         let visible_start = self.get_visible_start().0;
         if matches!(result, Err(Error::Refused { .. })) && visible_start > 0 {
             let client = self.get_unpinned_client();
             let former_count = Box::pin(client.count_stream_entries(stream, visible_start)).await?;
             if sequence < former_count {
-                return Ok(EntryLocation { sequence: former_count - 1, position: Position(0) });
+                return Ok(Some(EntryLocation {
+                    sequence: former_count - 1,
+                    position: Position(0),
+                }));
             }
         }
         result

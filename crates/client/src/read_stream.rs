@@ -138,9 +138,12 @@ impl Node {
         let request = proto::ListStreamsRequest { freshness, member_id: member_id.0 };
         let stream_ids = self.send_list_streams(request).await?.stream_ids;
         let stream_ids = BTreeSet::from_iter(stream_ids.into_iter().map(StreamId));
-        for (StreamKey { member_id: owner_id, stream_id }, _) in own_entries {
+        for (stream @ StreamKey { member_id: owner_id, stream_id }, _) in own_entries {
             if owner_id == member_id && !stream_ids.contains(&stream_id) {
-                return Err(NodeError::from_violation(format!("it omits stream {stream_id}")));
+                self.client.discard_lost_entries(stream).await;
+                if self.client.get_known_length(stream) > 0 {
+                    return Err(NodeError::from_violation(format!("it omits stream {stream_id}")));
+                }
             }
         }
         Ok(stream_ids)
@@ -154,6 +157,26 @@ impl Node {
         choice: CertificateChoice,
     ) -> Result<Vec<CommittedEntry>, NodeError> {
         Ok(self.read_stream_page(stream, query, choice, 0).await?.0)
+    }
+
+    /// `known_length` is from before the request whose response has ended `stream` at `length`.
+    async fn check_length(
+        &self,
+        stream: StreamKey,
+        length: u64,
+        mut known_length: u64,
+    ) -> Result<(), NodeError> {
+        if length < known_length {
+            self.client.discard_lost_entries(stream).await;
+            known_length = known_length.min(self.client.get_known_length(stream));
+        }
+        match length < known_length {
+            true => Err(NodeError::from_violation(format!(
+                "it ends stream {} at length {length}, expected at least {known_length}",
+                stream.stream_id
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// With the head that the node claims, if the last entry is not on its disk.
@@ -171,13 +194,6 @@ impl Node {
         // In this order, the node must have every known entry.
         let known_length = self.client.get_known_length(stream);
         let known = self.client.get_trusted_checkpoint();
-        let check_length = |length: u64| match length < known_length {
-            true => Err(NodeError::from_violation(format!(
-                "it ends stream {} at length {length}, expected at least {known_length}",
-                stream.stream_id
-            ))),
-            false => Ok(()),
-        };
         let request = proto::ReadStreamRequest {
             freshness: Some(self.build_freshness(&known, min_size)),
             member_id: stream.member_id.0,
@@ -192,7 +208,7 @@ impl Node {
         };
         let response = self.send_read_stream(request).await?;
         if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
-            check_length(head.next_sequence)?;
+            self.check_length(stream, head.next_sequence, known_length).await?;
             let last_leaf_hash = decode(&head.last_leaf_hash)?;
             return Ok((
                 vec![],
@@ -225,12 +241,17 @@ impl Node {
             return Err(NodeError::from_violation(format!("the entries do not match {query:?}")));
         }
         match (from_sequence, entries.last()) {
-            (None, last) => check_length(last.map_or(0, |it| it.get_next_head().next_sequence))?,
-            (Some(from_sequence), None) if max_count > 0 => check_length(from_sequence)?,
+            (None, last) => {
+                let length = last.map_or(0, |it| it.get_next_head().next_sequence);
+                self.check_length(stream, length, known_length).await?
+            }
+            (Some(from_sequence), None) if max_count > 0 => {
+                self.check_length(stream, from_sequence, known_length).await?
+            }
             _ => {}
         }
         if let Some(last) = entries.last() {
-            self.client.record_own_entry(stream, last.get_location());
+            self.client.record_verified_entry(stream, last.get_location());
         }
         Ok((entries, None))
     }

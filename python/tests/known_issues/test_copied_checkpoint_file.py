@@ -21,11 +21,23 @@ def restart_with_copy(cluster: LocalCluster, source: Path, destination: Path) ->
     cluster.start_all_nodes()
 
 
-@pytest.mark.xfail(
-    raises=FalseAccusationError, reason="no hash ties a saved entry to the checkpoint"
+@pytest.mark.parametrize(
+    ("arguments", "are_other_nodes_down"),
+    [
+        ("read", False),
+        ("list", False),
+        ("append --lines=-", False),
+        pytest.param(
+            "read",
+            True,
+            marks=pytest.mark.xfail(
+                raises=FalseAccusationError, reason="no hash ties a saved entry to the checkpoint"
+            ),
+        ),
+    ],
 )
 def test_a_copied_checkpoint_file_forgets_lost_entries(
-    stopped_cluster: LocalCluster, tmp_path: Path
+    stopped_cluster: LocalCluster, tmp_path: Path, arguments: str, are_other_nodes_down: bool
 ) -> None:
     cluster, checkpoint_file = stopped_cluster, tmp_path / "checkpoint"
     options = [f"--cluster={cluster.cluster_file}", f"--key={cluster.get_key_file()}"]
@@ -42,8 +54,16 @@ def test_a_copied_checkpoint_file_forgets_lost_entries(
     shutil.copy(f"{other_key_file}.checkpoint", checkpoint_file)
     assert run_command(BINARY, "read", *options).count("payload_base64") == 1
 
-    command = [str(BINARY), "read", *options, "--node=0"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    if are_other_nodes_down:
+        run_command(BINARY, "read", *other_options, "--node=0")
+        for node_id in cluster.node_ids[1:]:
+            cluster.stop_process(node_id)
+    command = [str(BINARY), *arguments.split(), *options, "--node=0"]
+    result = subprocess.run(
+        command, input="new\n", capture_output=True, text=True, timeout=TIMEOUT_S
+    )
     if "hides this member's entry" in result.stderr:
         raise FalseAccusationError(result.stderr)
     assert result.returncode == 0, result.stderr
+    assert result.stdout.count("payload_base64") == 1
+    assert not list(tmp_path.glob("*.streams/entry-0-0-5-5"))

@@ -45,14 +45,16 @@ impl CheckpointFile {
     ) -> Vec<(StreamKey, EntryLocation)> {
         let (included, stale): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|(_, location)| location.position.0 < size);
-        // A command that saves no checkpoint needs no writable directory.
-        for &(stream, location) in &stale {
-            fs::remove_file(self.get_entry_file(stream, location)).ok();
-        }
-        if !stale.is_empty() {
+        self.remove_own_entries(&stale);
+        included
+    }
+
+    /// Ignores failures, because a command that saves no checkpoint needs no writable directory.
+    pub fn remove_own_entries(&self, entries: &[(StreamKey, EntryLocation)]) {
+        let paths = entries.iter().map(|&(stream, location)| self.get_entry_file(stream, location));
+        if paths.flat_map(fs::remove_file).count() > 0 {
             self.sync_own_entries().ok();
         }
-        included
     }
 
     /// A saved checkpoint must include the entry.
@@ -100,8 +102,13 @@ impl CheckpointFile {
         let mut entries = self.list_own_entries()?;
         entries.retain(|(other_stream, _)| *other_stream == stream);
         entries.sort_unstable_by_key(|(_, location)| *location);
-        for (_, superseded) in entries.into_iter().rev().skip(1) {
-            fs::remove_file(self.get_entry_file(stream, superseded)).ok();
+        // An entry with a higher sequence number and no higher position is from before a rollback.
+        let mut max_position = None;
+        for (_, location) in entries.into_iter().rev() {
+            if Some(location.position) < max_position {
+                fs::remove_file(self.get_entry_file(stream, location)).ok();
+            }
+            max_position = max_position.max(Some(location.position));
         }
         Ok(())
     }

@@ -73,7 +73,9 @@ impl SaveCheckpoint for CheckpointSaver {
         self.file.lock().save_certificate(&certificate, &self.client.cluster().get_epochs())?;
         let mut written_entries = self.written_entries.lock();
         for (stream, location) in own_entries {
-            let previous = written_entries.get(&stream).copied();
+            let previous = written_entries.get(&stream).copied().filter(|it| {
+                *it <= location || !self.client.list_lost_entries().contains(&(stream, *it))
+            });
             if previous < Some(location) {
                 self.checkpoint_file.write_own_entry(stream, location, previous)?;
                 written_entries.insert(stream, location);
