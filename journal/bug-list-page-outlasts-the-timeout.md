@@ -6,6 +6,11 @@
 
 **Cause, from reading:** Only `MemberReader` shortens its pages after a timeout.
 
-**Fix:** None, and none was tried. The readers by stream and by position could use the same fallback.
+**Fix:** After a timeout during which data was arriving, the readers by stream and by position continue with one entry. Each page then has at most four times as many entries as the last, and
+as many bytes as arrived in a quarter of the timeout.
 
-**Test:** `a_list_shortens_a_page_that_the_link_cannot_carry_within_the_timeout` is expected to fail, on a simulated link.
+A short page can be proved against the client's old checkpoint, and a page's certificate ends a reader's range. So the reader first raises its checkpoint for the whole range, also if it is pinned.
+
+**Cost:** On such a link, each reader discards one timeout of transfers, and a follower two. While the client receives other responses, an outage can be reported one timeout later.
+
+**Tests:** `a_list_shortens_a_page_that_the_link_cannot_carry_within_the_timeout` and `a_read_with_shortened_pages_reaches_the_end_of_the_ledger`, on a simulated link.

@@ -6,9 +6,13 @@
 
 **Cause, from reading:** A query asks for at least `MIN_QUERY_ENTRIES`, which is 1 MB here. Hedges fetch that page from further nodes, and none completes within the timeout.
 
-**Fix:** None, and none was tried. The minimum could shrink with the length of the queued entries.
+**Fix:** A query is limited in bytes, by the lengths of the queued entries. The limit starts at 80 KiB with the default timeout, and then follows what arrived in a quarter of the timeout.
 
-**Test:** `a_repeat_of_long_entries_requests_only_what_the_link_carries_within_the_timeout`, expected to fail.
+**Rejected:** Postponing hedges while a page arrives would let one slow node use up the entries' timeout.
+
+**Cost:** A long repeat needs three more pages to reach 2 MiB. Hedges still share a slow link.
+
+**Test:** `a_repeat_of_long_entries_requests_only_what_the_link_carries_within_the_timeout`.
 
 A later tester saw a gateway fail likewise at 1 to 1.5 Mbit/s, when it continued a bulk request behind one submission of 2,520 short entries that had committed late.
 That did not happen with `--node`, so hedged pages probably share the link. The test does not cover that case.

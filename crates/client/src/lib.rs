@@ -40,6 +40,7 @@ mod line_reader;
 mod lost_entries;
 mod member_reader;
 mod own_entries;
+mod page_limit;
 mod parallel;
 mod proof_documents;
 mod proofs;

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nuvale_api::{decode_hashes, proto};
+use nuvale_flow::get_queue_cost;
 use nuvale_flow::limits::{CATCH_UP_WAIT, LONG_POLL_WAIT};
 use nuvale_types::encoding::decode;
 use nuvale_types::merkle::{Frontier, RangeProof};
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Node;
 use crate::clock::read_time;
+use crate::page_limit::PageCountLimit;
 use crate::short_pages::is_short_page;
 use crate::{Client, Error, NodeError, TimeRange, TrustedCheckpoint};
 
@@ -98,6 +100,7 @@ impl Client {
             later_ranges: VecDeque::new(),
             first_certificate: None,
             prefetch: JoinSet::new(),
+            page_limit: PageCountLimit::default(),
         }
     }
 
@@ -151,8 +154,9 @@ pub struct Reader {
     /// Read after `end`.
     later_ranges: VecDeque<Range<u64>>,
     first_certificate: Option<VerifiedCertificate>,
-    /// The request for the page at `position`, if it has started.
-    prefetch: JoinSet<Result<Page, Error>>,
+    /// The request for the page at `position`, if it has started. It also returns its duration.
+    prefetch: JoinSet<(Result<Page, Error>, Duration)>,
+    page_limit: PageCountLimit,
 }
 
 /// What remains to be found of a reader's time range.
@@ -226,9 +230,20 @@ impl Reader {
         while let Some(search) = self.search.filter(|_| self.count_remaining_leaves() == 0) {
             Box::pin(self.continue_search(search)).await?;
         }
-        self.start_request();
-        let Some(result) = self.prefetch.join_next().await else { return Ok(None) };
-        let page = result.map_err(|_| Error::Shutdown)??;
+        let (page, duration) = loop {
+            self.start_request();
+            let Some(result) = self.prefetch.join_next().await else { return Ok(None) };
+            match result.map_err(|_| Error::Shutdown)? {
+                (Err(error), _)
+                    if self.position < self.end
+                        && self.page_limit.handle_error(&self.client, &error) => {}
+                (result, duration) => break (result?, duration),
+            }
+        };
+        let get_cost = |leaf: &Leaf| {
+            leaf.entry.as_ref().map_or(size_of::<Digest>(), |it| get_queue_cost(&it.payload))
+        };
+        self.page_limit.record_page(page.leaves.iter().map(get_cost), duration);
         self.position.0 += page.leaves.len() as u64;
         if !self.is_following {
             self.end = self.end.min(Position(page.certificate.checkpoint().size));
@@ -252,17 +267,31 @@ impl Reader {
             return;
         }
         let (client, from, min_size) = (self.client.clone(), self.position, self.min_size);
-        if self.is_following && count > 0 {
-            self.prefetch.spawn(async move { client.wait_for_page(from, count, min_size).await });
-        } else if !self.is_following && count == 0 {
-            // The result is only the size of the ledger.
-            self.prefetch.spawn(async move {
-                client.raise_checkpoint(u64::MAX, min_size).await?;
-                client.read_page(from, 0, min_size).await
-            });
-        } else {
-            self.prefetch.spawn(async move { client.read(from, count, min_size).await });
-        }
+        let (count, is_following) = (count.min(self.page_limit.max_count), self.is_following);
+        let end = self.end.0;
+        self.prefetch.spawn(async move {
+            let start_time = Instant::now();
+            let read_page = async {
+                if is_following && count > 0 {
+                    return client.wait_for_page(from, count, min_size).await;
+                }
+                // The page's certificate ends the range. Without leaves, it is the only result.
+                if !is_following {
+                    client
+                        .raise_checkpoint(if count > 0 { end } else { u64::MAX }, min_size)
+                        .await?;
+                }
+                // A shortened page may be proved against the highest checkpoint, which no quorum has raised.
+                if client.is_pinned()
+                    && from.0 + count < end
+                    && client.get_highest_checkpoint().size < end
+                {
+                    client.read_page(from, 0, min_size).await?;
+                }
+                client.read_page(from, count, min_size).await
+            };
+            (read_page.await, start_time.elapsed())
+        });
     }
 }
 

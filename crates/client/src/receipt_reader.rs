@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use nuvale_flow::get_queue_cost;
 use nuvale_types::{MemberId, Receipt, StreamKey};
 
+use crate::page_limit::PageCountLimit;
 use crate::read_stream::CertificateChoice;
 use crate::{Client, CommittedEntry, Error, TimeRange};
 
@@ -27,6 +29,7 @@ impl Client {
             sequences: VecDeque::from_iter(Some(from_sequence..u64::MAX)),
             unresolved: Some(Selection::Times(times)),
             has_time_bound: times.is_bounded(),
+            page_limit: PageCountLimit::default(),
         }
     }
 
@@ -59,14 +62,27 @@ pub struct ReceiptReader {
     sequences: VecDeque<Range<u64>>,
     unresolved: Option<Selection>,
     has_time_bound: bool,
+    page_limit: PageCountLimit,
 }
 
 impl ReceiptReader {
     /// Returns up to `max_count` receipts, and none after the last. After an error or a cancellation,
     /// the next call continues at the same entry.
     pub async fn next_page(&mut self, max_count: u64) -> Result<Vec<Receipt>, Error> {
-        let entries = self.read_entries(max_count, CertificateChoice::Earliest).await?;
-        Ok(entries.iter().map(CommittedEntry::build_receipt).collect())
+        loop {
+            let (count, start_time) = (max_count.min(self.page_limit.max_count), Instant::now());
+            match self.read_entries(count, CertificateChoice::Earliest).await {
+                Ok(entries) => {
+                    let costs = entries.iter().map(|entry| get_queue_cost(&entry.payload));
+                    self.page_limit.record_page(costs, start_time.elapsed());
+                    return Ok(entries.iter().map(CommittedEntry::build_receipt).collect());
+                }
+                Err(error)
+                    if self.unresolved.is_none()
+                        && self.page_limit.handle_error(&self.client, &error) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     pub(crate) async fn read_entries(

@@ -26,7 +26,8 @@ const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum CallEvent {
     Opened,
     Response(Response<Arc<StreamProof>>),
-    Page(StreamQuery, Vec<ProvedEntry<Arc<StreamProof>>>),
+    /// With the time until the page had arrived.
+    Page(StreamQuery, Vec<ProvedEntry<Arc<StreamProof>>>, Duration),
 }
 
 #[derive(Default)]
@@ -166,13 +167,15 @@ impl Calls {
         self.first_query_time.get_or_insert_with(Instant::now);
         self.get_state(call_id).query_start_time = Some(Instant::now());
         self.get_state(call_id).query = Some(Operation::start(&self.writer, async move {
+            let start_time = Instant::now();
             let mut entries = node.clone().read_stream(stream, query, choice).await?;
+            let duration = start_time.elapsed();
             if choice == CertificateChoice::Earliest {
                 node.client
                     .confirm_receipt_times(node.id, &mut entries, get_requested_count(query))
                     .await;
             }
-            Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect()))
+            Ok(CallEvent::Page(query, entries.into_iter().map(Into::into).collect(), duration))
         }));
     }
 

@@ -21,6 +21,7 @@ use super::sealer::Signer;
 use crate::client::Node;
 use crate::clock::{convert_to_instant, read_time};
 use crate::committed::StreamProof;
+use crate::page_limit::PageByteLimit;
 use crate::read_stream::{CertificateChoice, get_requested_count};
 use crate::short_pages::is_short_page;
 use crate::{AppendError, Client, Completion, Error, NodeError, Rejection, StreamOptions};
@@ -44,6 +45,7 @@ pub(super) struct Driver {
     duplicate_call: Option<DuplicateCall>,
     refresh_time: Timestamp,
     short_page_count: u32,
+    page_limit: PageByteLimit,
     /// The most informative failure since the last commit, for the error of a timeout.
     last_failure: Option<(NodeId, NodeError)>,
     background: JoinSet<()>,
@@ -121,6 +123,7 @@ impl Driver {
         Self {
             writer: Writer::new(client.0.router.clone(), stream, head, writer_options, read_time()),
             signer: Signer::new(&client, stream),
+            page_limit: PageByteLimit::new(&client),
             client,
             stream,
             options,
@@ -164,6 +167,7 @@ impl Driver {
         }
         let max_entry_bytes = self.client.cluster().get_max_entry_bytes();
         self.writer.set_entry_limit(max_entry_bytes, self.inbox.get_committed_length());
+        self.writer.set_max_query_bytes(self.page_limit.max_bytes);
         self.writer.advance(now);
         self.deliver_outcomes();
         while let Some(action) = self.writer.poll_action(now, &mut self.signer) {
@@ -216,7 +220,9 @@ impl Driver {
     fn handle_event(&mut self, call_id: CallId, node_id: NodeId, event: CallEvent) {
         match event {
             CallEvent::Opened => self.writer.handle_opened(call_id, read_time()),
-            CallEvent::Page(query, page) => {
+            CallEvent::Page(query, page, duration) => {
+                let page_bytes = page.iter().map(|entry| get_queue_cost(&entry.payload)).sum();
+                self.page_limit.record_page(page_bytes, duration);
                 let payload_bytes = page.iter().map(|entry| entry.payload.len()).sum();
                 let is_short = (page.len() as u64) < get_requested_count(query)
                     && is_short_page(page.len(), payload_bytes);

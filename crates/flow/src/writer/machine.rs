@@ -58,6 +58,8 @@ pub(super) struct Machine<Recipient, Proof> {
     /// No longer entry is signed, unless its sequence number is below `committed_length`.
     pub max_entry_bytes: usize,
     pub committed_length: u64,
+    /// Limits a query, if the committed entries are as long as the queued ones.
+    pub max_query_bytes: usize,
     /// Of the last oversized entry that was looked up, because it may be a repeat.
     oversized_sequence: Option<u64>,
     /// A chain that holds the first `entries` and starts at or before `head`. All have been sent.
@@ -97,6 +99,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             chain_error: EntryError::NotSent,
             max_entry_bytes: usize::MAX,
             committed_length: 0,
+            max_query_bytes: usize::MAX,
             oversized_sequence: None,
             in_flight: VecDeque::new(),
             sent_count: 0,
@@ -248,6 +251,12 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     pub fn get_range_query(&self) -> StreamQuery {
         let max_count = (self.entries.len() as u64).clamp(MIN_QUERY_ENTRIES, MAX_QUERY_ENTRIES);
+        let mut total_bytes = 0;
+        let excess_index = self.entries.iter().cycle().take(max_count as usize).position(|entry| {
+            total_bytes += get_queue_cost(&entry.payload);
+            total_bytes > self.max_query_bytes
+        });
+        let max_count = excess_index.map_or(max_count, |index| index.max(1) as u64);
         StreamQuery::Range { from_sequence: self.head.next_sequence, max_count }
     }
 
