@@ -7,7 +7,11 @@
 
 **Cause:** A repeat reads every committed entry before it sends a new one, and the whole request has one timeout. No progress carries over to the next request.
 
-**Not fixed, and not attempted.** [Restarting the timeout](bug-slow-repeat-never-ends.md) would break the limit of 22 s per response, on which the documented load balancers rely.
-Carrying progress over needs a cache of receipts per stream, with a memory limit. The manual now says to continue at `first_sequence + committed_count`.
+**Fix:** The gateway keeps the proofs of a failed request's committed entries, without their payloads. A repeat checks its payloads against those leaf hashes, and opens the stream after the last that matches.
 
-**Test:** `test_a_bulk_request_succeeds_if_it_is_repeated_unchanged` is expected to fail. A short timeout simulates the slow link.
+**Rejected:** [Restarting the timeout](bug-slow-repeat-never-ends.md) would break the limit of 22 s per response, on which the documented load balancers rely.
+Evicting the oldest proofs at the limit would let three large requests evict each other forever, so the shortest go first.
+
+**Cost:** Memory for up to 100,000 proofs. A restart loses them.
+
+**Test:** `test_a_bulk_request_succeeds_if_it_is_repeated_unchanged`. A proxy simulates the slow link.

@@ -42,7 +42,8 @@ impl CommittedEntry {
         &self.proof.certificate
     }
 
-    pub(crate) fn build_entry(&self) -> Entry {
+    /// The fields that `leaf_hash` commits.
+    pub fn build_entry(&self) -> Entry {
         let stream = self.stream();
         Entry {
             member_id: stream.member_id,

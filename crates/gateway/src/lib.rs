@@ -3,6 +3,7 @@
 mod appends;
 mod body;
 mod budget;
+mod committed_prefixes;
 mod connection;
 mod entry_limit;
 mod error;

@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::committed_prefixes::CommittedPrefixes;
 use crate::entry_limit::EntryLimit;
 use crate::error::{ApiError, ErrorCode};
 
@@ -32,6 +33,7 @@ pub struct Writers {
     timeout: Duration,
     pub entry_limit: EntryLimit,
     streams: parking_lot::Mutex<HashMap<StreamId, Arc<Stream>>>,
+    committed_prefixes: CommittedPrefixes,
     /// Counts each `POLL_INTERVAL`, which is the only delay that the gateway adds.
     pub predecessor_waits: Counter,
 }
@@ -64,6 +66,7 @@ impl Writers {
             client,
             timeout,
             streams: Default::default(),
+            committed_prefixes: CommittedPrefixes::default(),
             predecessor_waits: Counter::default(),
         }
     }
@@ -76,22 +79,48 @@ impl Writers {
         payloads: &[Bytes],
         started_at: Instant,
     ) -> Result<Vec<CommittedEntry>, ApiError> {
+        let key = (stream_id, first_sequence);
+        // The last entry always goes through a writer, which also reports a fork.
+        let mut committed =
+            self.committed_prefixes.find_entries(key, &payloads[..payloads.len() - 1]);
+        let (sequence, remaining) =
+            (first_sequence + committed.len() as u64, &payloads[committed.len()..]);
+        match self.commit_entries(stream_id, sequence, remaining, started_at, &mut committed).await
+        {
+            Ok(()) => {
+                self.committed_prefixes.remove_entries(key);
+                Ok(committed)
+            }
+            Err(error) => {
+                self.committed_prefixes.save_entries(key, &committed);
+                Err(error.with_append_outcome(committed.len()))
+            }
+        }
+    }
+
+    /// Adds each entry to `committed`, up to the first that fails.
+    async fn commit_entries(
+        &self,
+        stream_id: StreamId,
+        first_sequence: u64,
+        payloads: &[Bytes],
+        started_at: Instant,
+        committed: &mut Vec<CommittedEntry>,
+    ) -> Result<(), ApiError> {
         let stream = self.get_stream(stream_id);
         let queueing = self.queue_in_order(&stream, stream_id, first_sequence, payloads);
         let queued = match timeout_at(started_at + self.timeout + REORDER_TIMEOUT, queueing).await {
             Ok(result) => result.map_err(ApiError::from),
             Err(_) => Err(ErrorCode::Unavailable
                 .with_message(format_args!("the stream was not open within {:?}", self.timeout))),
-        };
-        let queued = queued.map_err(|error| error.with_append_outcome(0))?;
-        let mut committed = Vec::with_capacity(payloads.len());
+        }?;
+        committed.reserve(payloads.len());
         for entry in queued.entries {
-            committed.push(entry.await.map_err(|error| {
-                queued.has_failed.store(true, Ordering::Relaxed);
-                ApiError::from(error).with_append_outcome(committed.len())
-            })?);
+            committed.push(
+                entry.await.inspect_err(|_| queued.has_failed.store(true, Ordering::Relaxed))?,
+            );
         }
-        Ok(committed)
+        Ok(())
     }
 
     fn get_stream(&self, stream_id: StreamId) -> Arc<Stream> {

@@ -1,58 +1,19 @@
 """A simulated firewall silences a pinned gateway's gRPC connection, and passes its follower's."""
 
 import re
-import select
 import shutil
-import socket
-import socketserver
 import threading
 from collections import deque
 from contextlib import closing, suppress
 from http.client import HTTPException
-from urllib.parse import urlsplit
 
 import pytest
 
 from gateway_support import Gateway
-from support import TIMEOUT_S, reserve_ports
+from support import TIMEOUT_S
 
 GATEWAY_TIMEOUT_S = 10
 QUERY_PATH = "/streams/7/entries?since=2020-01-01"
-# The ALPN list of a ClientHello that offers only HTTP/2.
-GRPC_PROTOCOL_LIST = b"\x00\x03\x02h2"
-
-
-class Firewall(socketserver.ThreadingTCPServer):
-    daemon_threads = allow_reuse_address = True
-
-    def __init__(self, port, node_port):
-        super().__init__(("127.0.0.1", port), None)
-        self.node_port, self.grpc_connections, self.silent_connections = node_port, [], []
-
-    def finish_request(self, request, _):
-        with suppress(OSError), socket.create_connection(("127.0.0.1", self.node_port)) as node:
-            if GRPC_PROTOCOL_LIST in request.recv(1 << 16, socket.MSG_PEEK):
-                self.grpc_connections.append(request)
-            while True:
-                for source in select.select([request, node], [], [])[0]:
-                    if not (data := source.recv(1 << 16)):
-                        return
-                    if request not in self.silent_connections:
-                        (node if source is request else request).sendall(data)
-
-
-@pytest.fixture
-def firewall(stopped_cluster):
-    node_port = reserve_ports(1, stopped_cluster)
-    monitor_address = urlsplit(stopped_cluster.get_monitor_url(0)).netloc
-    (stopped_cluster.directory / "nodes/0/node.toml").write_text(
-        f'client_listen_address="127.0.0.1:{node_port}"\nmonitor_listen_address="{monitor_address}"'
-    )
-    with Firewall(stopped_cluster.base_port + 1, node_port) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        stopped_cluster.start_all_nodes()
-        yield server
-        server.shutdown()
 
 
 @pytest.fixture
