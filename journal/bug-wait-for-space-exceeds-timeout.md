@@ -14,5 +14,8 @@ length, so each commit during their wait restarts it, and in an outage all waiti
 
 **Test:** `waiting_calls_do_not_take_one_timeout_each_during_an_outage`.
 
-**Still open:** A Rust call that waits while others commit outlasts its timeout. Not restarting the timeout was considered and not tried: by reading the code, it rejects the end of any pipelined input that takes
-longer than one timeout on a healthy ledger, and an entry that waits for a long predecessor on a slow link. `known_issue_a_waiting_call_ends_within_its_timeout` is expected to fail.
+**A second fix:** Rust's `append_when_ready`, and an `append` behind it, still outlasted the timeout while other entries committed. Commits no longer restart their timeouts, so on a healthy ledger too, a call behind
+a backlog of more than one timeout is rejected. `commits_do_not_extend_the_timeout_of_a_waiting_call` shows it.
+
+**Still open:** A chain keeps the restart. Without it, [long repeats never succeed](bug-slow-repeat-never-ends.md), and the second of two concurrent inputs fails if the first takes a timeout.
+A writer ends entries in order, so an entry behind a chain's inherits its deadline. `known_issue_a_waiting_chain_ends_within_its_timeout` is expected to fail.

@@ -36,8 +36,9 @@ async fn main() -> anyhow::Result<()> {
 
     let (sender, mut receiver) = mpsc::channel::<PendingAppend>(MAX_PENDING_LINES);
     let append_lines = async move {
+        let mut chain = writer.start_chain();
         for line in LineReader::new(File::open(file)?, MAX_ENTRY_BYTES) {
-            sender.send(writer.append_when_ready(line?.content).await).await?;
+            sender.send(chain.append_when_ready(line?.content).await).await?;
         }
         anyhow::Ok(())
     };

@@ -19,6 +19,15 @@ use crate::{AppendError, CommittedEntry, Error};
 /// A waiting call checks this often per timeout whether its caller has kept polling it.
 const CHECKS_PER_TIMEOUT: u32 = 4;
 
+/// What restarts the timeout of a waiting call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TimeoutRestart {
+    Never,
+    /// A pause of the caller, during which the caller's earlier calls could not proceed either.
+    OnPause,
+    OnPauseOrCommit,
+}
+
 /// Appends one input without a gap: after an entry has timed out, the later ones commit only if it does.
 /// The writer's later calls wait until the chain is dropped.
 pub struct AppendChain {
@@ -54,7 +63,8 @@ impl AppendChain {
         }
     }
 
-    /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain.
+    /// Like [`super::StreamWriter::append_when_ready`], for the next entry of the chain. Each commit during
+    /// the wait restarts the timeout, so an input of any length succeeds.
     ///
     /// If the call is cancelled, the chain's next entry replaces `payload`.
     pub fn append_when_ready(&mut self, payload: Bytes) -> impl Future<Output = PendingAppend> {
@@ -64,7 +74,8 @@ impl AppendChain {
     }
 
     async fn append_next_entry(&mut self, payload: Bytes) -> PendingAppend {
-        let deadline = self.wait_for_admission(Some(payload.len()), true).await;
+        let deadline =
+            self.wait_for_admission(Some(payload.len()), TimeoutRestart::OnPauseOrCommit).await;
         self.queue_entry(payload, deadline, self.chain_id)
     }
 
@@ -80,7 +91,7 @@ impl AppendChain {
 
     async fn append_last_entry(mut self, payload: Bytes) -> Result<CommittedEntry, AppendError> {
         let inbox = self.inbox.clone();
-        let deadline = self.wait_for_admission(Some(payload.len()), false).await;
+        let deadline = self.wait_for_admission(Some(payload.len()), TimeoutRestart::Never).await;
         let pending = self.queue_entry(payload, deadline, None);
         // The writer ends entries in order, and an earlier one may have a later deadline.
         let is_postponed = inbox.get_last_deadline() > deadline;
@@ -94,21 +105,24 @@ impl AppendChain {
 
     pub(super) async fn append_single_entry(mut self, payload: Bytes) -> PendingAppend {
         self.has_waiting_entry = true;
-        let deadline = self.wait_for_admission(Some(payload.len()), true).await;
+        let deadline = self.wait_for_admission(Some(payload.len()), TimeoutRestart::OnPause).await;
         self.queue_entry(payload, deadline, None)
     }
 
     /// For entries that were given space when the call with `call_index` started.
     pub(super) async fn wait_for_turn(&mut self, call_index: u64) -> Admission<'_> {
         self.call_index = call_index;
-        let deadline = self.wait_for_admission(None, true).await;
+        let deadline = self.wait_for_admission(None, TimeoutRestart::OnPause).await;
         self.get_admission(deadline, None)
     }
 
     /// Waits for the turn, and for space for an entry of `length`. Returns the deadline, and sets `failure`
-    /// if that passes. If the timeout `is_renewable`, each commit restarts it, and so does a pause of the
-    /// caller, during which the caller's earlier calls could not proceed either.
-    async fn wait_for_admission(&mut self, length: Option<usize>, is_renewable: bool) -> Timestamp {
+    /// if that passes.
+    async fn wait_for_admission(
+        &mut self,
+        length: Option<usize>,
+        restart: TimeoutRestart,
+    ) -> Timestamp {
         let (inbox, interval) = (self.inbox.clone(), self.inbox.timeout / CHECKS_PER_TIMEOUT);
         let mut deadline = read_time() + inbox.timeout;
         if self.failure.is_some() {
@@ -120,10 +134,10 @@ impl AppendChain {
                 let check_time = deadline.min(read_time() + interval);
                 let result = timeout_at(convert_to_instant(check_time), &mut admission).await;
                 let now = read_time();
-                if is_renewable {
-                    let has_paused = now > check_time + interval;
-                    let restart_time = if has_paused { now } else { inbox.get_last_commit_time() };
-                    deadline = deadline.max(restart_time + inbox.timeout);
+                if restart != TimeoutRestart::Never && now > check_time + interval {
+                    deadline = now + inbox.timeout;
+                } else if restart == TimeoutRestart::OnPauseOrCommit {
+                    deadline = deadline.max(inbox.get_last_commit_time() + inbox.timeout);
                 }
                 match result {
                     Ok(result) => break result.err(),

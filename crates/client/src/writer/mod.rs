@@ -187,7 +187,7 @@ impl StreamWriter {
     }
 
     /// Waits for space in the queue instead of rejecting the entry. Waiting calls queue their entries in
-    /// the order of their first polls. Each commit during the wait restarts the timeout.
+    /// the order of their first polls. The timeout includes the wait.
     pub async fn append_when_ready(&self, payload: Bytes) -> PendingAppend {
         self.start_chain().append_single_entry(payload).await
     }

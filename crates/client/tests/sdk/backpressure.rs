@@ -141,9 +141,20 @@ async fn a_repeat_that_times_out_is_not_rejected() {
     }
 }
 
-/// Expected to fail: each commit restarts the timeout of a call that waits for space.
 #[tokio::test]
-async fn known_issue_a_waiting_call_ends_within_its_timeout() {
+async fn commits_do_not_extend_the_timeout_of_a_waiting_call() {
+    let mock = MockCluster::start().await;
+    let writer = open_writer(&mock, None, SHORT_TIMEOUT).await;
+    // At most 20 entries commit per timeout.
+    mock.set_all_behaviors(&Behavior::DelayReceipts(SHORT_TIMEOUT / 20));
+    let append = async |payload| writer.append_when_ready(payload).await.await;
+    let last = join_all(build_payloads("entry", 200).into_iter().map(append)).await.pop().unwrap();
+    assert!(matches!(last, Err(AppendError::Rejected(Rejection::NotSent(_)))), "{last:?}");
+}
+
+/// Expected to fail: each commit restarts the timeout of a chain that waits for space.
+#[tokio::test]
+async fn known_issue_a_waiting_chain_ends_within_its_timeout() {
     let mock = MockCluster::start().await;
     mock.set_all_behaviors(&Behavior::DelayReceipts(SHORT_TIMEOUT / 20));
     let client =
@@ -151,11 +162,11 @@ async fn known_issue_a_waiting_call_ends_within_its_timeout() {
     let options = StreamOptions { max_queued_bytes: 1, ..Default::default() };
     let mut outcome = "SETUP FAILED";
     if let Ok(writer) = client.open_stream(STREAM.stream_id, options).await {
-        let append = async |payload| writer.append_when_ready(payload).await.await;
+        let append = async |payload| writer.start_chain().append_when_ready(payload).await.await;
         let calls = join_all(build_payloads("entry", 200).into_iter().map(append));
         outcome = timeout(SHORT_TIMEOUT * 2, calls).await.map_or("XFAIL", |_| "XPASS");
     }
-    let line = format!("{outcome} known_issue_a_waiting_call_ends_within_its_timeout\n");
+    let line = format!("{outcome} known_issue_a_waiting_chain_ends_within_its_timeout\n");
     // The test harness would capture the output of `eprintln!`.
     std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
 }
