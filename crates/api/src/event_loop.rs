@@ -50,6 +50,7 @@ pub struct Readiness {
     pub is_readable: bool,
     pub is_writable: bool,
     pub is_closed: bool,
+    pub has_urgent_data: bool,
     /// The connection has ended in both directions, for example by a reset.
     pub has_failed: bool,
 }
@@ -121,6 +122,7 @@ impl<Message> EventLoop<Message> {
                     is_readable: event.is_readable(),
                     is_writable: event.is_writable(),
                     is_closed: event.is_read_closed() || event.is_error(),
+                    has_urgent_data: event.is_priority(),
                     has_failed: event.is_error(),
                 })
             },

@@ -42,12 +42,19 @@ impl From<NoSignalStream> for TcpStream {
 }
 
 impl AsyncRead for NoSignalStream {
+    /// Tokio's own method takes a short read for an empty socket, but a read also ends at TCP urgent data.
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         task: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(task, buffer)
+        loop {
+            ready!(self.0.poll_read_ready(task))?;
+            match self.0.try_read_buf(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(drop)),
+            }
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use anyhow::Context as _;
 use futures::{FutureExt, Stream};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use nuvale_api::no_signal::NoSignalStream;
 use nuvale_api::sockets::accept_socket;
 use nuvale_api::tls::get_peer_key;
 use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG};
@@ -32,16 +33,16 @@ pub struct AcceptedSocket {
 }
 
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
-pub type BufferedSocket = BufReader<TcpStream>;
+pub type BufferedSocket = BufReader<NoSignalStream>;
 
 pub fn buffer_socket(socket: TcpStream, buffer_bytes: usize) -> std::io::Result<BufferedSocket> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(buffer_bytes, socket))
+    Ok(BufReader::with_capacity(buffer_bytes, NoSignalStream(socket)))
 }
 
 /// Makes the calling runtime, not the accepting one, wait for the socket's events.
 pub fn move_to_current_runtime(socket: &mut BufferedSocket) -> io::Result<()> {
-    let socket = socket.get_mut();
+    let socket = &mut socket.get_mut().0;
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }

@@ -39,7 +39,10 @@ impl TlsSocket {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        #[cfg(target_os = "linux")]
+        let interest = interest | Interest::PRIORITY;
+        registry.register(&mut self.stream, token, interest)
     }
 
     /// Encrypts `parts` for the next flush. The caller bounds what is queued. Fails once a read, by any
@@ -86,8 +89,10 @@ impl TlsSocket {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 result => result.inspect(|length| frames.is_ended |= *length == 0)?,
             };
-            // After a short read, new data is reported again. An end that came with the data is not.
-            frames.is_readable = length == ciphertext.len() || length > 0 && frames.is_end_reported;
+            // After a short read, new data is reported again. An end that came with the data is not,
+            // nor are the bytes after urgent data.
+            frames.is_readable = length == ciphertext.len()
+                || length > 0 && (frames.is_end_reported || frames.has_urgent_data);
             frames.last_read_bytes = length;
             // The last byte yields plaintext exactly if it ends a TLS record.
             let (first_bytes, last_byte) = ciphertext[..length].split_at(length.saturating_sub(1));
@@ -129,6 +134,7 @@ pub struct FrameBuffer {
     decode_length: fn([u8; PREFIX_BYTES]) -> u32,
     is_readable: bool,
     is_end_reported: bool,
+    has_urgent_data: bool,
     is_ended: bool,
     /// Of ciphertext.
     last_read_bytes: usize,
@@ -149,6 +155,7 @@ impl FrameBuffer {
             decode_length,
             is_readable: true,
             is_end_reported: false,
+            has_urgent_data: false,
             is_ended: false,
             last_read_bytes: 0,
             has_partial_record: false,
@@ -157,6 +164,7 @@ impl FrameBuffer {
 
     pub fn handle_readiness(&mut self, readiness: Readiness) {
         self.is_end_reported |= readiness.is_closed;
+        self.has_urgent_data |= readiness.has_urgent_data;
         self.is_readable |= (readiness.is_readable || readiness.is_closed) && !self.is_ended;
     }
 

@@ -107,9 +107,9 @@ impl ConnectionTable {
         ];
         let (socket, tls) = stream.get_mut();
         tls.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
-        enable_keepalive(socket.get_ref()).ok()?;
+        enable_keepalive(&socket.get_ref().0).ok()?;
         // The kernel closes a connection whose client accepts no data for this long.
-        set_tcp_user_timeout(socket.get_ref(), TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
+        set_tcp_user_timeout(&socket.get_ref().0, TRANSFER_TIMEOUT.as_millis() as u32).ok()?;
         let (caller, is_write_blocked) = (caller.clone(), Arc::default());
         Some(ClientConnection { stream, caller, is_write_blocked, charges })
     }
