@@ -6,7 +6,9 @@
 
 **Cause:** The node refuses an unlisted key in the TLS handshake, so it sends no status. The library supplies `UNAVAILABLE`.
 
-**Not changed.** A status would need the node to accept connections of revoked keys, which may be stolen, and docs/reconfiguration.md promises that
-it refuses them. docs/integration.md now describes both results.
+**Fix:** If a client offers no framed protocol, the client key of any earlier epoch passes the handshake. The node answers its calls with `PERMISSION_DENIED` and closes the connection.
+A revoked key may be stolen, so that connection reaches no method and no client budget. It counts as a handshake, which ends after 5 s and which a new connection can replace.
 
-**Test:** `test_a_revoked_key_fails_its_calls_and_its_next_handshake`.
+**Cost:** The holder of a revoked key can send data to the HTTP/2 parser. An unlisted key costs one lookup per epoch.
+
+**Test:** `test_a_revoked_key_gets_permission_denied_on_open_and_new_connections`.

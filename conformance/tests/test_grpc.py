@@ -176,25 +176,7 @@ def read_payload_lengths(channel: grpc.Channel) -> list[int]:
     return [len(entry.payload) for run in page.runs for entry in run.entries]
 
 
-class HandshakeStatusError(AssertionError):
-    """The only expected failure, so that a failed setup does not count as one."""
-
-
-@pytest.mark.parametrize(
-    "expected_code",
-    [
-        grpc.StatusCode.UNAVAILABLE,
-        pytest.param(
-            grpc.StatusCode.PERMISSION_DENIED,
-            marks=pytest.mark.xfail(
-                raises=HandshakeStatusError, reason="a refused handshake carries no status"
-            ),
-        ),
-    ],
-)
-def test_a_revoked_key_fails_its_calls_and_its_next_handshake(
-    tmp_path: Path, expected_code: grpc.StatusCode
-) -> None:
+def test_a_revoked_key_gets_permission_denied_on_open_and_new_connections(tmp_path: Path) -> None:
     def get_failure_code(channel: grpc.Channel) -> grpc.StatusCode:
         with pytest.raises(grpc.RpcError) as failure:
             services.LedgerStub(channel).Read(messages.ReadRequest(), timeout=TIMEOUT_S)
@@ -207,9 +189,8 @@ def test_a_revoked_key_fails_its_calls_and_its_next_handshake(
             change_configuration(cli, "--revoke", "member:0")
             assert get_failure_code(channel) == grpc.StatusCode.PERMISSION_DENIED
         with connect_with_saved_certificates(tmp_path, address) as channel:
-            code = get_failure_code(channel)
-        if code != expected_code:
-            raise HandshakeStatusError(f"the status is {code}, not {expected_code}")
+            for _ in range(3):
+                assert get_failure_code(channel) == grpc.StatusCode.PERMISSION_DENIED
 
 
 def test_a_strict_verifier_trusts_exactly_one_node_per_file(tmp_path: Path) -> None:

@@ -16,6 +16,7 @@ use nuvale_api::tls::get_peer_key;
 use nuvale_flow::limits::{HANDSHAKE_TIMEOUT, LISTEN_BACKLOG};
 use nuvale_types::PublicKey;
 use rustls::ServerConfig;
+use rustls::server::ClientHello;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
@@ -29,7 +30,7 @@ use crate::threads::DedicatedRuntime;
 /// A connection that has proved no key yet.
 pub struct AcceptedSocket {
     pub stream: TcpStream,
-    progress: Arc<HandshakeProgress>,
+    pub progress: Arc<HandshakeProgress>,
 }
 
 /// Rustls reads 4 KiB at a time. The buffer turns that into fewer system calls.
@@ -122,11 +123,21 @@ pub fn accept_connections<T: Send + 'static, F: Future<Output = Option<T>> + Sen
 /// Returns the key that the other side has proved, and the connection.
 pub async fn accept_tls(
     tls: Arc<ServerConfig>,
+    socket: AcceptedSocket,
+    buffer_bytes: usize,
+) -> io::Result<(PublicKey, server::TlsStream<BufferedSocket>)> {
+    accept_selected_tls(|_| tls, socket, buffer_bytes).await
+}
+
+/// Like [`accept_tls`], with a configuration that depends on the `ClientHello`.
+pub async fn accept_selected_tls(
+    select_config: impl FnOnce(ClientHello<'_>) -> Arc<ServerConfig>,
     AcceptedSocket { stream, progress }: AcceptedSocket,
     buffer_bytes: usize,
 ) -> io::Result<(PublicKey, server::TlsStream<BufferedSocket>)> {
     let hello = LazyConfigAcceptor::new(Default::default(), buffer_socket(stream, buffer_bytes)?);
     let hello = progress.await_hello(hello).await?;
+    let tls = select_config(hello.client_hello());
     let stream = progress.await_finish(hello.into_stream(tls)).await?;
     Ok((get_peer_key(stream.get_ref().1).expect("the handshake requires a key"), stream))
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod append;
+mod authentication;
 mod call;
 mod connection;
 mod framed;
@@ -19,18 +20,18 @@ mod times;
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
 use nuvale_api::event_loop::Mailbox;
-use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL};
+use nuvale_api::framing::{FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL};
 use nuvale_api::proto::ledger_server::{Ledger, LedgerServer};
 use nuvale_api::proto::*;
-use nuvale_api::tls::build_server_config;
-use nuvale_types::{PublicKey, SigningKey};
+use nuvale_types::SigningKey;
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::admin::Admin;
+use self::authentication::Authenticator;
 use self::call::Call;
 pub use self::call::ServedLedger;
 pub use self::connection::ConnectionTable;
@@ -44,7 +45,7 @@ pub use self::read_pool::ReadPool;
 pub use self::starting::serve_start_status;
 pub use self::times::BlockRequester;
 use crate::ingress::Ingress;
-use crate::listener::{accept_connections, accept_tls};
+use crate::listener::accept_connections;
 use crate::threads::DedicatedRuntime;
 
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
@@ -63,13 +64,9 @@ pub async fn serve_clients(service: Service, port: ClientPort) -> anyhow::Result
     let ClientPort { listener, host_key, max_handshakes, handshake_runtime, intake, mut table } =
         port;
     let (served, ingress) = (service.served.clone(), service.ingress.clone());
-    let membership = served.membership.clone();
-    let is_allowed = Arc::new(move |key: &PublicKey| membership.get_committee().is_key_listed(key));
-    let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
-    let tls = build_server_config(&host_key, is_allowed, &protocols);
+    let authenticator = Arc::new(Authenticator::new(served.clone(), &host_key));
     let read_threads = start_read_threads()?;
-    let handshake =
-        move |socket| accept_tls(tls.clone(), socket, SOCKET_BUFFER_BYTES).map(Result::ok);
+    let handshake = move |socket| authenticator.clone().authenticate_client(socket);
     let mut connections =
         pin!(accept_connections(listener, max_handshakes, handshake_runtime, handshake));
     let unary = LedgerServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
