@@ -85,6 +85,14 @@ async fn a_chain_appends_nothing_after_an_entry_that_timed_out() {
         mock.set_all_behaviors(&behavior);
         let mut chain = writer.start_chain();
         chain.append_when_ready("first".into()).await.await.unwrap_err();
+        // Its outcome is unknown, so a copy that is still in transit must be refused too.
+        let count_submissions = || (0..4).map(|index| mock.get_submission_count(index)).sum();
+        let mut submission_count = 0;
+        while std::mem::replace::<usize>(&mut submission_count, count_submissions())
+            < submission_count
+        {
+            tokio::time::sleep(SHORT_TIMEOUT / 4).await;
+        }
         mock.set_all_behaviors(&Behavior::Honest);
         let result = chain.append_when_ready("second".into()).await.await;
         assert!(matches!(result, Err(AppendError::Rejected(Rejection::NotSent(_)))), "{result:?}");
