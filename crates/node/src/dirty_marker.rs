@@ -15,6 +15,12 @@ pub fn get_incomplete_marker_file(data_directory: &Path) -> PathBuf {
     data_directory.join("log.incomplete")
 }
 
+/// R2: has the time of the last restore, which also applies to an older key that is activated later. A vote
+/// removes it, because the node has then rejoined an epoch that precedes that key.
+pub fn get_last_restore_file(data_directory: &Path) -> PathBuf {
+    data_directory.join("restored.last")
+}
+
 fn lacks_signed_block(recovered: &Recovered, counter: &Counter) -> bool {
     counter.epoch > recovered.state.committee().epoch() || lacks_last_vote(recovered, counter)
 }
@@ -51,8 +57,8 @@ pub struct DirtyMarker {
 
 impl DirtyMarker {
     pub fn new(data_directory: &Path, recovered: &Recovered, counter: &Counter) -> Self {
-        let paths =
-            [get_dirty_marker_file(data_directory), get_incomplete_marker_file(data_directory)];
+        let paths = [get_dirty_marker_file, get_incomplete_marker_file, get_last_restore_file]
+            .map(|get_path| get_path(data_directory));
         let mut marker = Self {
             paths: paths.into_iter().filter(|path| path.exists()).collect(),
             needs_vote: counter.has_lost_state || lacks_signed_block(recovered, counter),

@@ -16,7 +16,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKe
 use tokio::net::TcpListener;
 
 use crate::descriptors::SocketLimits;
-use crate::dirty_marker::mark_incomplete_log;
+use crate::dirty_marker::{get_last_restore_file, mark_incomplete_log};
 use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
@@ -137,11 +137,6 @@ impl Resources {
 /// R2: an operator creates this file to declare a restore for the next start alone.
 pub fn get_restore_marker_file(data_directory: &Path) -> PathBuf {
     data_directory.join("restored")
-}
-
-/// R2: has the time of the last restore, which also applies to an older key that is activated later.
-pub fn get_last_restore_file(data_directory: &Path) -> PathBuf {
-    data_directory.join("restored.last")
 }
 
 /// A failure is only logged, so that a node with a full disk still starts.

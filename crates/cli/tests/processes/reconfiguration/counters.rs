@@ -164,3 +164,18 @@ async fn a_start_with_the_old_keys_does_not_hide_a_restore_from_the_activation()
         cluster.start_and_wait().await;
     }
 }
+
+#[tokio::test]
+async fn a_vote_with_the_old_keys_after_a_restore_shows_that_the_next_keys_are_unused() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.run_as_operator("keygen rotate --cluster-dir . --node 0").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.start_restored_node(node_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.rotate_keys(node_id).await;
+    cluster.stop_nodes(&[node_id, NodeId(1)]).await.unwrap();
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+    assert!(!cluster.get_state_path(node_id, StatePart::Data).join("restored").exists());
+    cluster.start_node(node_id).unwrap();
+    cluster.append_lines(0, "needs the vote of node 0").await;
+}
