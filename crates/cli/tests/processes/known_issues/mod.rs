@@ -1,5 +1,6 @@
 //! Tests of the README's known issues, each of which is expected to fail.
 
+mod epoch_changes;
 mod log_gaps;
 mod lost_writes;
 mod operations;

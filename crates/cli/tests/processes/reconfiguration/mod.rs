@@ -13,7 +13,7 @@ mod lost_state;
 mod nodes;
 mod operators;
 pub mod outdated_logs;
-mod plans;
+pub mod plans;
 mod proposals;
 mod replacement;
 pub mod retirement;

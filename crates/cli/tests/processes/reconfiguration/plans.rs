@@ -71,6 +71,19 @@ async fn prepare_pending_removal() -> PendingRemoval {
     PendingRemoval { cluster, plan_command, receipts, lost_ids, removed_ids }
 }
 
+/// Returns the cluster and a `plan` command, whose reports precede the commit of the change and of an entry.
+/// They simulate those of survivors that were cut off. The operators have no proof of the change.
+pub async fn commit_entry_after_pending_removal() -> (TestCluster, String) {
+    let PendingRemoval { mut cluster, plan_command, .. } = prepare_pending_removal().await;
+    cluster.start_all_nodes().unwrap();
+    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
+    cluster.run_as_operator(submit).await;
+    cluster.append_lines(0, "in the new epoch").await;
+    cluster.kill_all_nodes();
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    (cluster, plan_command)
+}
+
 #[tokio::test]
 async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     let PendingRemoval { mut cluster, plan_command: plan, .. } = prepare_pending_removal().await;
