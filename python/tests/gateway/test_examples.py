@@ -117,6 +117,11 @@ def test_the_commands_of_the_manual_append_each_message_as_one_entry(
     payloads = [gateway.read_payloads(stream_id) for stream_id in (7, 8, 9)]
     assert payloads == [messages[:1], messages[1:], [b"a", b"b"]]
 
+    (tmp_path / "payment.xml").write_bytes(b"a conflicting payload")
+    receipts = (tmp_path / "receipts.jsonl").read_bytes()
+    run_command("env", "no_proxy=*", "bash", "-ec", script, cwd=tmp_path, expected_code=22)
+    assert (tmp_path / "receipts.jsonl").read_bytes() == receipts
+
 
 @needs_java
 def test_the_java_example_repeats_a_request_whose_response_stalls(
