@@ -16,6 +16,7 @@ mod pickling;
 mod reader;
 mod receipt;
 mod receipt_file;
+mod warnings;
 mod writer;
 
 #[pyo3::pymodule(name = "_native")]
@@ -41,4 +42,10 @@ mod native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    #[pymodule_init]
+    fn initialize_module(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::warnings::enable_epoch_file_warnings();
+        Ok(())
+    }
 }

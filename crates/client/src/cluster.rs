@@ -6,7 +6,7 @@ use std::io::ErrorKind::{
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -50,6 +50,7 @@ struct EpochFile {
     loaded_version: Mutex<Option<(u64, u64, i64, i64)>>,
     /// Their save has failed with a transient error. The next reload repeats it.
     unsaved_epochs: Mutex<Option<EpochChain>>,
+    has_last_save_failed: AtomicBool,
 }
 
 impl Cluster {
@@ -90,6 +91,7 @@ impl Cluster {
                 next_poll_time: Mutex::new(Instant::now()),
                 loaded_version: Mutex::default(),
                 unsaved_epochs: Mutex::default(),
+                has_last_save_failed: AtomicBool::default(),
             }),
             quorum_rounds: QuorumRounds::default(),
             verification_error_count: AtomicU64::new(0),
@@ -246,12 +248,14 @@ impl Cluster {
 
     /// Any node supplies the proofs again, so a read-only directory must not stop appends.
     fn save_epochs(&self, epochs: &EpochChain) {
-        if let Some(EpochFile { path, unsaved_epochs, .. }) = &self.0.epoch_file
-            && let Err(error) = extend_epoch_file(path, epochs)
-        {
-            if is_transient(&error) {
-                *unsaved_epochs.lock() = Some(epochs.clone());
-            }
+        let Some(file) = &self.0.epoch_file else { return };
+        let result = extend_epoch_file(&file.path, epochs);
+        let has_warned = file.has_last_save_failed.swap(result.is_err(), Ordering::Relaxed);
+        let Err(error) = result else { return };
+        if is_transient(&error) {
+            *file.unsaved_epochs.lock() = Some(epochs.clone());
+        }
+        if !has_warned {
             tracing::warn!(
                 %error,
                 "cannot save the epoch proofs; offline verification needs the output of `nuvale epochs`"

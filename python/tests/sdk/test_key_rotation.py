@@ -58,3 +58,15 @@ def test_epochs_are_saved_after_chdir(cluster: LocalCluster, tmp_path, monkeypat
     cluster.change_configuration("--revoke", "member:3")
     client.open_stream().append(b"entry")
     assert (tmp_path / "cluster.epochs.json").exists()
+
+
+def test_a_failed_save_of_the_epochs_warns_once(cluster: LocalCluster, tmp_path, capfd) -> None:
+    (tmp_path / "bank").mkdir()
+    ledger = nuvale.Cluster(shutil.copy(cluster.cluster_file, tmp_path / "bank"))
+    shutil.rmtree(tmp_path / "bank")
+    writer = nuvale.Client(ledger, cluster.get_key_file(), timeout=TIMEOUT_S).open_stream()
+    for member_id in 2, 3:
+        cluster.change_configuration("--revoke", f"member:{member_id}")
+        (cluster.directory / "change.json").unlink()
+        writer.append(b"entry")
+    assert capfd.readouterr().err.count("cannot save the epoch proofs") == 1

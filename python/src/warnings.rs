@@ -1,0 +1,18 @@
+//! Prints the Rust SDK's warnings about the epoch file, which no call returns as an error.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+
+pub fn enable_epoch_file_warnings() {
+    let builder = tracing_subscriber::fmt().with_env_filter("nuvale_client::cluster=warn");
+    builder.with_ansi(false).log_internal_errors(false).with_writer(open_stderr).try_init().ok();
+}
+
+/// Avoids the lock of [`io::Stderr`], which a thread that a fork has lost may hold.
+fn open_stderr() -> Box<dyn Write> {
+    match io::stderr().as_fd().try_clone_to_owned() {
+        Ok(descriptor) => Box::new(File::from(descriptor)),
+        Err(_) => Box::new(io::sink()),
+    }
+}
