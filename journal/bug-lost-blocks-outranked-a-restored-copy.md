@@ -37,6 +37,9 @@ that crashes during the transfer could be removed.
 A node that is down with a restored backup looks like one that is down without. So after an accepted loss, replacing a dead node takes a second `submit` with `--min-history-copies 0`. The refusal comes after the challenge,
 so the first has verified the remaining copies.
 
+An independent model tester then removed a crashed holder with the `submit` of 0.5.0, which had relied on the nodes' rule. Health also no longer warned of it. A node now remembers, until its restart, which peers
+have sent it lost blocks, and needs their refusal. After a restart, only the new `submit` protects that holder, so the upgrade starts with the operators' tools.
+
 Searching without the probe was rejected: it would transfer the blocks between two gaps again at each search, and then fail to confirm their snapshot.
 
 **What remains.** Those blocks are not copied. No later snapshot confirms the stream heads before them, so one faulty peer could make a node miscount a stream's entries.

@@ -72,6 +72,10 @@ impl AcceptedLosses {
         self.losses.lock().clone()
     }
 
+    pub fn contains_block(&self, block: (Epoch, Height)) -> bool {
+        self.losses.lock().values().flat_map(|it| &it.blocks).any(|range| range.contains(&block))
+    }
+
     /// The last of the consecutive lost blocks that follow `last_block`, or else `last_block`.
     pub fn skip_lost_blocks(&self, last_block: (Epoch, Height)) -> (Epoch, Height) {
         let (losses, mut next) = (self.losses.lock(), (last_block.0, last_block.1.next()));

@@ -1,6 +1,6 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply, PageContent};
 use nuvale_storage::{HistoryWriter, Ledger};
-use nuvale_types::{Epoch, NodeId};
+use nuvale_types::{Epoch, Height, NodeId};
 use prometheus_client::metrics::counter::Counter;
 
 use super::AcceptedLosses;
@@ -46,6 +46,8 @@ struct PartFetch<'writer> {
     refusing_ids: BTreeSet<NodeId>,
     /// When a peer last sent data of the next block.
     served_at: Option<Instant>,
+    /// The last block of which each peer has sent data, unless it has refused one since.
+    served_blocks: BTreeMap<NodeId, (Epoch, Height)>,
     end_probe: GapEndProbe,
 }
 
@@ -128,9 +130,16 @@ impl Backfill {
         let voter_count = configuration.nodes.iter().filter(|voter| lacks_block(voter.id)).count();
         // A peer at its limit of reads refuses too.
         let is_served = fetch.served_at.is_some_and(|time| time.elapsed() < STALL_TIMEOUT);
+        // A source of lost blocks that is down may have the next one too.
+        let has_source = configuration.iter_all_nodes().any(|node| {
+            fetch
+                .served_blocks
+                .get(&node.id)
+                .is_some_and(|block| self.losses.contains_block(*block))
+        });
         let refusals = if !fetch.is_stalled() || is_served || voter_count < quorum {
             Refusals::Few
-        } else if !self.client.peers.list_connected().into_iter().all(lacks_block) {
+        } else if has_source || !self.client.peers.list_connected().into_iter().all(lacks_block) {
             Refusals::Quorum
         } else {
             Refusals::Connected
@@ -194,8 +203,13 @@ impl Backfill {
         fetch.end_probe.handle_page(sender, epoch, &page);
         if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
             match page.page.content {
-                PageContent::Unavailable => _ = fetch.refusing_ids.insert(sender),
+                PageContent::Unavailable => {
+                    fetch.refusing_ids.insert(sender);
+                    fetch.served_blocks.remove(&sender);
+                }
                 _ => {
+                    let height = Height(page.page.request.first_index);
+                    fetch.served_blocks.insert(sender, (epoch, height));
                     fetch.refusing_ids.remove(&sender);
                     fetch.record_served_block();
                 }
@@ -285,6 +299,7 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         progressed_at: Instant::now(),
         refusing_ids: BTreeSet::new(),
         served_at: None,
+        served_blocks: BTreeMap::new(),
         end_probe: GapEndProbe::default(),
     }))
 }

@@ -163,6 +163,13 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
     .await;
     assert_selection_by_time(&cluster).await;
     cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
+
+    cluster.kill_nodes(&[NodeId(4)]).unwrap();
+    // Twice the time after which a transfer counts as stalled.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    for node_id in [0, 1].map(NodeId) {
+        assert_eq!(cluster.read_metric(node_id, "nuvale_history_complete").await, 0.0);
+    }
 }
 
 /// Appends 300 entries. Node 2 then joins with an empty disk, and fetches no history.
