@@ -14,6 +14,6 @@ node fetches the entries after it.
 
 **Cost.** Each start waits 5 s for those refusals. If the only node with such blocks is down, readiness no longer protects them.
 
-**Open.** An audit exits 3 at the gap. It would have to find the next stored block, and continue if that block's parent has the verified checkpoint. That was not attempted.
+**Open.** An audit of running nodes exits 3 at the gap. That of [a data directory](bug-audit-verified-nothing-after-a-gap.md) passes it.
 
 **Tests.** `a_backup_that_lacks_only_empty_blocks_completes_the_history`. `an_audit_continues_after_lost_blocks_without_entries` is expected to fail.

@@ -74,13 +74,14 @@ impl Audit {
             let throttle = Throttle::new(self.max_bytes_per_second, source.build_length_probe()?);
             let (throttle, replay) = (Arc::new(throttle.into()), Replay::new(start.state.clone()));
             let pipeline = Pipeline::start(items, replay, pool.clone(), source_count, throttle)?;
-            Ok(LedgerCopy::new(source, pipeline, start.state.clone()))
+            LedgerCopy::new(source, pipeline, start.state.clone())
         };
         let copies = self.sources.iter().zip(all_items).map(start_copy);
         let mut comparison = Comparison {
             copies: copies.collect::<Result<_, AuditError>>()?,
             expectations: self.expectations,
             totals: start.totals,
+            totals_before_gap: None,
             earlier_offsets: start.block_offsets.clone(),
             last_timestamp_ms: 0,
             backward_time_positions: Vec::new(),
@@ -107,6 +108,8 @@ impl Audit {
                 if let Some(copy) = compared.max_by_key(|copy| copy.get_size())
                     && copy.state().tip().checkpoint == comparison.totals.checkpoint
                     && copy.get_size() > earlier_size
+                    && comparison.copies.iter().all(|copy| copy.gaps.is_empty())
+                    && copy.state().certificate().is_some()
                 {
                     save_progress(comparison.build_checkpoint(copy, &self.sources));
                 }
@@ -114,7 +117,7 @@ impl Audit {
             }
         };
         Ok(Report {
-            verified: comparison.totals,
+            verified: comparison.totals_before_gap.unwrap_or(comparison.totals),
             skipped: start.totals,
             copies: comparison.copies.iter().map(LedgerCopy::summarize).collect(),
             node_defects: comparison
@@ -208,6 +211,8 @@ struct Comparison {
     expectations: Expectations,
     /// Of the blocks that all checks have passed.
     totals: Totals,
+    /// Set once the audit has passed entries that no copy has.
+    totals_before_gap: Option<Totals>,
     earlier_offsets: BTreeMap<u64, LogOffset>,
     last_timestamp_ms: u64,
     backward_time_positions: Vec<u64>,
@@ -229,6 +234,7 @@ impl Comparison {
         let highest = self.expectations.find_highest();
         self.expectations.start_at(self.copies[0].state().tip().checkpoint);
         while let Some(CommittedBlock { block, payload_bytes }) = self.take_agreed_block()? {
+            self.skip_gap_before(get_slot(&block));
             if let Err(contradiction) =
                 self.expectations.check_block(&block, self.totals.checkpoint.size)
             {
@@ -238,6 +244,11 @@ impl Comparison {
             self.check_time(&block.full_block.block.header);
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
+        }
+        if let Some(copy) = self.copies.iter().find(|copy| !copy.gaps.is_empty()) {
+            let positions = Vec::from_iter(copy.gaps.iter().map(|(_, it)| format!("{it:?}")));
+            let (name, positions) = (copy.name.clone(), positions.join(", "));
+            return Err(AuditError::MissingEntries { name, positions }.into());
         }
         // An archive lacks the newest segments, and its node may be long gone, so a longer copy
         // shows no defect of it.
@@ -260,6 +271,16 @@ impl Comparison {
                 Err(Finding::new(FindingKind::Truncated, size, description).into())
             }
             _ => Ok(()),
+        }
+    }
+
+    fn skip_gap_before(&mut self, slot: Slot) {
+        let gaps = self.copies.iter().flat_map(|copy| &copy.gaps).filter(|gap| gap.0 < slot);
+        let end = gaps.map(|(_, positions)| positions.end).max().unwrap_or(0);
+        if end > self.totals.checkpoint.size {
+            self.totals_before_gap.get_or_insert(self.totals);
+            self.totals.checkpoint.size = end;
+            self.expectations.discard_prefix(end);
         }
     }
 

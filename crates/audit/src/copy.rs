@@ -2,23 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, ExecutedBlock, FullBlock, LogRecord, Replay};
 use nuvale_storage::{
-    DamagedBlock, LogOffset, StoredBlock, get_dirty_marker_file, read_unlogged_blocks,
+    DamagedBlock, LogOffset, StorageError, StoredBlock, get_dirty_marker_file, read_unlogged_blocks,
 };
 use nuvale_types::limits::PIPELINE_WINDOW;
 use nuvale_types::{Batch, Header, VerifiedVotes};
 
+use crate::audit::Slot;
 use crate::chunk::{Chunk, CommittedBlock, ReplayedPart};
 use crate::failover::Failover;
 use crate::pipeline::{Pipeline, get_item_bytes};
 use crate::source::{Content, Item};
 use crate::uncommitted_bytes::{MAX_UNCOMMITTED_BYTES, UncommittedBytes};
 use crate::verify::{CheckedItem, extract_intact_prefix, hash_item, verify_signatures};
-use crate::{AuditError, CopySummary, Expectations, Finding, FindingKind, NodeDefect, Source};
+use crate::{
+    AuditError, CopySummary, DirectorySource, Expectations, Finding, FindingKind, NodeDefect,
+    Source,
+};
 
 /// How many records are kept, without their batches, as material for evidence.
 const RECENT_RECORD_COUNT: usize = 16 * PIPELINE_WINDOW as usize;
@@ -39,6 +44,10 @@ pub(crate) struct LedgerCopy {
     pub lacks_attachments: bool,
     /// Absent if the source is an archive or a running node's API.
     data_directory: Option<PathBuf>,
+    /// The last block and the positions of each passed gap that has entries.
+    pub gaps: Vec<(Slot, Range<u64>)>,
+    /// See [`DirectorySource::list_gap_ends`].
+    pending_gap_ends: std::vec::IntoIter<(CommittedState, DirectorySource)>,
     pipeline: Pipeline,
     failover: Option<Failover>,
     replay: Replay,
@@ -58,8 +67,18 @@ pub(crate) struct LedgerCopy {
 }
 
 impl LedgerCopy {
-    pub fn new(source: &Source, pipeline: Pipeline, state: CommittedState) -> Self {
-        Self {
+    pub fn new(
+        source: &Source,
+        pipeline: Pipeline,
+        state: CommittedState,
+    ) -> Result<Self, AuditError> {
+        let gap_ends = match source {
+            Source::Directory(source) => source.list_gap_ends(state.epochs())?,
+            Source::Node(_) => Vec::new(),
+        };
+        Ok(Self {
+            gaps: Vec::new(),
+            pending_gap_ends: gap_ends.into_iter(),
             name: source.get_name(),
             failover: source.build_failover(),
             fraction: 0.0,
@@ -81,7 +100,7 @@ impl LedgerCopy {
             has_read_source: false,
             has_ended: false,
             has_checked_tail: false,
-        }
+        })
     }
 
     pub fn state(&self) -> &CommittedState {
@@ -119,7 +138,17 @@ impl LedgerCopy {
         match self.pipeline.read_chunk() {
             Ok(Some(Chunk { items, replayed: Some(part) })) => self.apply_part(part, items),
             Ok(Some(Chunk { items, replayed: None })) => self.pending_items = items.into_iter(),
-            Ok(None) => self.queue_unlogged_blocks(),
+            Ok(None) => match self.pending_gap_ends.next() {
+                Some((state, source)) => self.continue_after_gap(state, &source)?,
+                // No certificate confirms the snapshot after the last gap.
+                None if self.state().certificate().is_none()
+                    && self.state().tip().height.0 > 0
+                    && self.gaps.is_empty() =>
+                {
+                    Err(AuditError::from(StorageError::MissingHistory))?
+                }
+                None => self.queue_unlogged_blocks(),
+            },
             Err(AuditError::Storage(error)) if error.is_archive_damage() => {
                 let description = format!("{}: {error}", self.name);
                 Err(Finding::new(FindingKind::Damaged, self.locate_defect(None), description))?
@@ -127,6 +156,32 @@ impl LedgerCopy {
             Err(error) => Err(error)?,
         }
         Ok(true)
+    }
+
+    /// `next` is untrusted, so a gap counts as empty only if it changes nothing that is verified.
+    fn continue_after_gap(
+        &mut self,
+        next: CommittedState,
+        source: &DirectorySource,
+    ) -> Result<(), Interruption> {
+        self.check_uncertified_blocks()?;
+        let (state, checkpoint) = (self.state(), next.tip().checkpoint);
+        let is_empty = checkpoint == state.tip().checkpoint
+            && next.get_epoch_and_height() >= state.get_epoch_and_height()
+            && next.committee().epoch() == state.committee().epoch()
+            && next.committee().configuration() == state.committee().configuration()
+            && next.streams() == state.streams();
+        if checkpoint.size > self.get_size() {
+            self.gaps.push((next.get_epoch_and_height(), self.get_size()..checkpoint.size));
+        } else if !is_empty {
+            return Err(AuditError::from(StorageError::MissingHistory).into());
+        }
+        self.pipeline.restart(source.read_from(LogOffset::START)?, Replay::new(next.clone()))?;
+        (self.replay, self.uncommitted_bytes) = (Replay::new(next), Default::default());
+        self.recent_records.clear();
+        // Its first record resets this.
+        self.lacks_later_segments = true;
+        Ok(())
     }
 
     /// S3: continues a crashed node's log with the blocks that only its enclave has.

@@ -23,6 +23,11 @@ pub enum AuditError {
          every file of the node's log/ again"
     )]
     MissingSegments { name: String },
+    #[error(
+        "{name} lacks positions {positions}, and has no defect elsewhere: its node has not yet fetched this part \
+         of the history, or a recovery has lost it"
+    )]
+    MissingEntries { name: String, positions: String },
     #[error("the audit checkpoint is invalid: {0}")]
     InvalidCheckpoint(VerifyError),
     #[error("the receipts have more than {limit} {what}: supply the newest receipt of each bank")]

@@ -127,6 +127,13 @@ impl Expectations {
         self.pending_epoch_ends.retain(|(size, _), _| *size > start.size);
     }
 
+    /// Discards what only the first `size` leaves could confirm.
+    pub(crate) fn discard_prefix(&mut self, size: u64) {
+        self.pending_leaves = self.pending_leaves.split_off(&(Position(size), Digest::ZERO));
+        self.pending_checkpoints.retain(|key, _| key.0 > size);
+        self.pending_epoch_ends.retain(|key, _| key.0 > size);
+    }
+
     /// Compares the expectations with the next committed block, which starts at `first_position`.
     pub(crate) fn check_block(
         &mut self,

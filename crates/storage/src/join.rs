@@ -18,6 +18,7 @@ use crossbeam_channel::Receiver;
 use nuvale_execution::{Commit, CommittedState, JoinSnapshot, Recovered, SnapshotId};
 use nuvale_types::{Committee, Epoch, Height};
 
+pub use copies::OpenedLogPart;
 pub use deferred_replay::{DeferrableParts, DeferredReplay};
 use deferred_replay::{remove_placeholders, replay_or_defer};
 pub use snapshot_file::install_join_snapshot;

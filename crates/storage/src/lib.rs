@@ -42,7 +42,9 @@ pub use disk::PageIo;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, read_stored_evidence};
 pub use file::create_directory;
-pub use join::{DeferrableParts, DeferredReplay, HistoryWriter, install_join_snapshot};
+pub use join::{
+    DeferrableParts, DeferredReplay, HistoryWriter, OpenedLogPart, install_join_snapshot,
+};
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
     LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, StorageStatus, VerificationError,

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use nuvale_execution::{CommittedState, JoinSnapshot};
 use nuvale_storage::{LogItem, LogOffset, LogReader, RawRecord, RecordKind, StorageError};
 use nuvale_types::encoding::decode;
-use nuvale_types::{Certificate, Digest, LedgerId};
+use nuvale_types::{Certificate, Committee, Digest, Epoch, EpochChain, LedgerId};
 
 use super::committed_chain::{
     LoggedCommit, compare_commit, find_first_slot, find_hidden_gap, find_last_commit,
@@ -24,6 +25,8 @@ pub struct DirectorySource {
     joined: Option<Box<Self>>,
     /// The records of `log` from this slot on are left out.
     end_slot: Option<Slot>,
+    /// The consecutive parts after each gap, with the encoded snapshot that they continue.
+    parts_after_gaps: Vec<(Vec<u8>, Self)>,
 }
 
 impl DirectorySource {
@@ -37,8 +40,40 @@ impl DirectorySource {
         ledger_id: LedgerId,
         archive_urls: &[String],
     ) -> Result<Self, StorageError> {
-        let logs = LogReader::open_all_with_archive_urls(data_directory, archive_urls)?;
-        Self::from_logs(data_directory.to_owned(), &logs, ledger_id)
+        let mut ranges: Vec<(Vec<u8>, Vec<LogReader>)> = Vec::new();
+        for part in LogReader::open_all_with_snapshots(data_directory, archive_urls)? {
+            let Some((_, logs)) = ranges.last_mut() else {
+                ranges.push((Vec::new(), vec![part.log]));
+                continue;
+            };
+            let earlier = &logs[logs.len() - 1];
+            if earlier.is_continued_by(&part.log)? && !has_hidden_gap(earlier, &part.log)? {
+                logs.push(part.log);
+            } else {
+                let snapshot = part.encoded_snapshot.ok_or(StorageError::MissingHistory)?;
+                ranges.push((snapshot, vec![part.log]));
+            }
+        }
+        let mut sources = ranges.into_iter().map(|(snapshot, logs)| {
+            Self::from_logs(data_directory.to_owned(), &logs, ledger_id).map(|it| (snapshot, it))
+        });
+        let (_, first) = sources.next().expect("a copy has a log")?;
+        Ok(Self { parts_after_gaps: sources.collect::<Result<_, _>>()?, ..first })
+    }
+
+    /// For each gap, the state after it and the parts that continue that state.
+    pub(crate) fn list_gap_ends(
+        &self,
+        epochs: &EpochChain,
+    ) -> Result<Vec<(CommittedState, Self)>, StorageError> {
+        let genesis = epochs.get_committee(Epoch(0)).expect("a chain starts at genesis");
+        let mut gap_ends = Vec::new();
+        for (bytes, source) in &self.parts_after_gaps {
+            let snapshot = JoinSnapshot::decode(Committee::clone(genesis), bytes);
+            let state = snapshot.map_err(|_| StorageError::MissingHistory)?.state().clone();
+            gap_ends.push((state, source.clone()));
+        }
+        Ok(gap_ends)
     }
 
     /// One source for each node's log in the archive at `url`.
@@ -72,16 +107,21 @@ impl DirectorySource {
     ) -> Result<Self, StorageError> {
         let (log, later) = logs.split_first().expect("a copy has a log");
         if let Some(next) = later.first()
-            && ignore_archive_damage(find_hidden_gap(log, next))? == Some(true)
+            && has_hidden_gap(log, next)?
         {
             return Err(StorageError::MissingHistory);
         }
         let joined = (!later.is_empty()).then(|| Self::from_logs(path.clone(), later, ledger_id));
         let (log, joined) = (log.clone(), joined.transpose()?.map(Box::new));
         match log.ledger_id() {
-            actual if actual == ledger_id => {
-                Ok(Self { path, log, is_archive: false, joined, end_slot: None })
-            }
+            actual if actual == ledger_id => Ok(Self {
+                path,
+                log,
+                is_archive: false,
+                joined,
+                end_slot: None,
+                parts_after_gaps: Vec::new(),
+            }),
             actual => Err(StorageError::WrongLedger { path, actual, expected: ledger_id }),
         }
     }
@@ -114,6 +154,10 @@ impl DirectorySource {
         let Some(certificate) = start.state.certificate() else {
             return self.read_from(LogOffset::START).map(Some);
         };
+        // Only a replay shows whether a gap has entries.
+        if !self.parts_after_gaps.is_empty() {
+            return Ok(None);
+        }
         let digest = certificate.committed_block().digest;
         let hint = start.block_offsets.get(&self.log.log_id()).map_or(LogOffset::START, |it| *it);
         let parts: Vec<_> = self.iter_parts().collect();
@@ -170,7 +214,7 @@ impl DirectorySource {
         Ok(None)
     }
 
-    fn read_from(&self, start: LogOffset) -> Result<Items, AuditError> {
+    pub(crate) fn read_from(&self, start: LogOffset) -> Result<Items, AuditError> {
         let log = self.log.clone();
         let segment_end = log.get_segment_range()?.end;
         let absent_segments = [log.list_missing_segments()?, vec![segment_end]].concat();
@@ -226,6 +270,10 @@ impl DirectorySource {
         let later = self.joined.as_ref().map(|joined| joined.read_from(LogOffset::START));
         Ok(Box::new(items.chain(later.transpose()?.into_iter().flatten())))
     }
+}
+
+fn has_hidden_gap(earlier: &LogReader, joined: &LogReader) -> Result<bool, StorageError> {
+    Ok(ignore_archive_damage(find_hidden_gap(earlier, joined))? == Some(true))
 }
 
 /// Whether two consecutive parts commit the same blocks where they overlap, if that is known.

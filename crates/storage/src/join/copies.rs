@@ -4,9 +4,15 @@ use std::path::Path;
 
 use nuvale_types::{Header, Height};
 
-use super::snapshot_file::list_snapshot_paths;
+use super::snapshot_file::{list_snapshot_paths, read_encoded_snapshot};
 use crate::layout::{LogPart, get_nested_directory};
 use crate::{LogOffset, LogReader, StorageError, file};
+
+pub struct OpenedLogPart {
+    pub log: LogReader,
+    /// Of the snapshot that a joined part continues, if a copy is intact. It is not verified.
+    pub encoded_snapshot: Option<Vec<u8>>,
+}
 
 impl LogReader {
     /// Opens the parts of a data directory's log in the order of their blocks. Each may repeat the last
@@ -20,7 +26,21 @@ impl LogReader {
         data_directory: &Path,
         archive_urls: &[String],
     ) -> Result<Vec<Self>, StorageError> {
-        let mut logs = vec![Self::open_part(data_directory, LogPart::First, archive_urls)?];
+        let parts = Self::open_all_with_snapshots(data_directory, archive_urls)?;
+        let logs = Vec::from_iter(parts.into_iter().map(|part| part.log));
+        for pair in logs.windows(2) {
+            pair[0].is_continued_by(&pair[1])?.then_some(()).ok_or(StorageError::MissingHistory)?;
+        }
+        Ok(logs)
+    }
+
+    /// Like [`LogReader::open_all_with_archive_urls`], and accepts gaps.
+    pub fn open_all_with_snapshots(
+        data_directory: &Path,
+        archive_urls: &[String],
+    ) -> Result<Vec<OpenedLogPart>, StorageError> {
+        let log = Self::open_part(data_directory, LogPart::First, archive_urls)?;
+        let mut logs = vec![OpenedLogPart { log, encoded_snapshot: None }];
         let mut parts = LogPart::list_joined(data_directory)?;
         parts.insert(LogPart::Joined(1));
         for part in parts {
@@ -39,11 +59,11 @@ impl LogReader {
                     return Err(StorageError::MissingJoinedLog(data_directory.into()));
                 }
                 Err(StorageError::NoLog(_)) => {}
-                log => logs.push(log?),
+                log => logs.push(OpenedLogPart {
+                    log: log?,
+                    encoded_snapshot: read_encoded_snapshot(data_directory, part)?,
+                }),
             }
-        }
-        for pair in logs.windows(2) {
-            pair[0].is_continued_by(&pair[1])?.then_some(()).ok_or(StorageError::MissingHistory)?;
         }
         Ok(logs)
     }
@@ -52,7 +72,7 @@ impl LogReader {
         Ok(self.scan(LogOffset::START).into_headers().next().transpose()?.unzip().1)
     }
 
-    fn is_continued_by(&self, joined: &Self) -> Result<bool, StorageError> {
+    pub fn is_continued_by(&self, joined: &Self) -> Result<bool, StorageError> {
         Ok(self.find_continuation(joined)?.is_some())
     }
 

@@ -75,6 +75,20 @@ pub(super) fn load_join_snapshots(
     Ok(snapshots)
 }
 
+/// The first copy that matches its checksum, for [`JoinSnapshot::decode`].
+pub(super) fn read_encoded_snapshot(
+    data_directory: &Path,
+    part: LogPart,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let paths = list_snapshot_paths(data_directory, part);
+    paths.iter().find_map(|path| read_snapshot_file(path).transpose()).transpose()
+}
+
+fn read_snapshot_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
+    let Some(bytes) = file::find_envelope_file(path)? else { return Ok(None) };
+    file::decode_envelope(SNAPSHOT_MAGIC, &bytes, path)
+}
+
 /// Returns `None` if no copy is intact.
 fn read_join_snapshot(
     data_directory: &Path,
@@ -82,8 +96,7 @@ fn read_join_snapshot(
     genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
     for path in &list_snapshot_paths(data_directory, part) {
-        let Some(bytes) = file::find_envelope_file(path)? else { continue };
-        if let Some(encoded) = file::decode_envelope::<Vec<u8>>(SNAPSHOT_MAGIC, &bytes, path)?
+        if let Some(encoded) = read_snapshot_file(path)?
             && let Ok(snapshot) = JoinSnapshot::decode(genesis.clone(), &encoded)
         {
             return Ok(Some(snapshot));

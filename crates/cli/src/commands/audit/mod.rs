@@ -216,6 +216,7 @@ fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
         AuditError::MissingBlock { .. }
         | AuditError::MissingAttachments { .. }
         | AuditError::MissingSegments { .. }
+        | AuditError::MissingEntries { .. }
         | AuditError::Thread(_)
         | AuditError::Storage(
             StorageError::MissingHistory

@@ -102,6 +102,30 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
 }
 
 #[tokio::test]
+async fn the_audit_of_a_data_directory_verifies_the_entries_after_lost_ones() {
+    let mut cluster = recover_with_lost_history().await;
+    let receipts = cluster.append_lines(0, "after the recovery").await;
+    fs::write(cluster.resolve_path("receipt.jsonl"), receipts[0].to_string()).unwrap();
+    cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
+    let (audit, gap) = ("audit --data-dir nodes/0/data", "lacks positions 0..1500");
+    // Lost node 2 has the whole gap.
+    for options in ["--resume audit.checkpoint --receipts receipt.jsonl", "--data-dir nodes/2/data"]
+    {
+        cluster.invoke_as_operator(&format!("{audit} {options}")).expect_error(3, gap).await;
+    }
+    assert!(!cluster.resolve_path("audit.checkpoint").exists());
+
+    let segment_file = cluster.resolve_path("nodes/0/data/log/joined-0000000000.segment");
+    let mut bytes = fs::read(&segment_file).unwrap();
+    let offset = memchr::memmem::find(&bytes, KEPT_PAYLOAD.as_bytes()).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(segment_file, bytes).unwrap();
+    let audit = cluster.invoke_as_operator(&format!("{audit} --json"));
+    let report = audit.expect_error(1, "position is 1500 (damaged)").await.parse_lines();
+    assert_eq!(report[0]["entry_count"], 0);
+}
+
+#[tokio::test]
 async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
     let mut cluster = recover_without_signed_loss().await;
     let receipts = cluster.append_lines(1, "between the recoveries").await;
@@ -408,6 +432,10 @@ async fn a_backup_that_lacks_only_empty_blocks_completes_the_history() {
         get_numbers(&read.run().await.expect_exit_code(0).parse_lines(), "position"),
         Vec::from_iter(0..1203)
     );
+    for node_id in [0, 1].map(NodeId) {
+        let report = cluster.invoke_offline_audit(node_id).read_json().await;
+        assert!(report[0]["entry_count"].as_u64() > Some(1200), "{report:?}");
+    }
 }
 
 /// Node 0 has a snapshot after a gap, and node 1 has every block.
