@@ -10,6 +10,8 @@
 Any other counter, or a deleted directory, ends the enclave, because another one may have run. Exiting in every case would stop the ledger when one cleanup hits three nodes.
 A lookup by path would take a lazy unmount for a deletion, and leave the real counter outdated. A directory that is moved away, and a file that is overwritten in place, still show only at the next start.
 
+**What failed:** Another tester broke the first version twice. The counter from `init` has no secret, so it counted as another's and ended the enclave. A renamed file counted as deleted, and was outdated when it was moved back. It now gets a second link.
+
 **Cost:** Two `stat` calls per vote. They are not measured separately.
 
-**Test:** The three tests named `a_running_enclave_...`. That of a moved directory also passes without the fix.
+**Test:** The five tests named `a_running_enclave_...`. That of a moved directory also passes without the fix.

@@ -4,14 +4,15 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use nuvale_types::{Digest, LedgerId, PublicKey, generate_random_bytes};
 use rustix::fs::{
-    Advice, AtFlags, FallocateFlags, OFlags, Stat, fadvise, fallocate, fcntl_getfl, fstat, stat,
-    statat,
+    Advice, AtFlags, CWD, FallocateFlags, OFlags, Stat, fadvise, fallocate, fcntl_getfl, fstat,
+    linkat, stat, statat,
 };
 use rustix::io::Errno;
 
@@ -217,6 +218,12 @@ impl CounterFile {
         if self.has_failed || is_same_file(&self.locks[0], lookup).unwrap_or(true) {
             return Ok(());
         }
+        // A renamed file must stay current, because it may be moved back.
+        if lookup.is_err() && fstat(&self.locks[0])?.st_nlink > 0 {
+            let source = format!("/proc/self/fd/{}", self.locks[0].as_raw_fd());
+            linkat(CWD, source, &self.directory, FILE_NAME, AtFlags::SYMLINK_FOLLOW).ok();
+            return Ok(());
+        }
         self.has_failed = true;
         let path = self.directory_path.join(FILE_NAME);
         if !is_same_file(&self.directory, stat(&self.directory_path))? {
@@ -224,7 +231,10 @@ impl CounterFile {
         }
         let replacement = Self::open(&self.directory_path)?;
         let (secret, write_count, stored) = (self.secret, self.write_count, self.stored);
-        if replacement.stored.is_some()
+        let is_initial = |(counter, owner): (Counter, Owner)| {
+            counter == Counter::default() && stored.is_some_and(|(_, own)| own.key == owner.key)
+        };
+        if !replacement.stored.is_none_or(is_initial)
             && (replacement.secret != secret || replacement.write_count > write_count)
         {
             return Err(io::Error::other(format!("{path:?} was replaced by another counter")));

@@ -260,3 +260,23 @@ fn a_repeated_reset_keeps_the_counter_of_its_key() {
     nuvale_enclave::reset_counter(directory.path(), key, || Ok(())).unwrap();
     assert_eq!(read_counter(directory.path()).view, View(3));
 }
+
+#[test]
+fn a_running_enclave_rewrites_the_initial_counter_of_its_key() {
+    let (directory, initial_directory) = (build_counter(1), build_counter(0));
+    let enclave = open_enclave(directory.path()).unwrap();
+    fs::rename(initial_directory.path().join("counter"), directory.path().join("counter")).unwrap();
+    report_view(&enclave, 2).unwrap();
+    drop(enclave);
+    assert_eq!(read_counter(directory.path()).view, View(2));
+}
+
+#[test]
+fn a_running_enclave_keeps_a_renamed_counter_current_under_both_names() {
+    let directory = build_counter(1);
+    let paths = ["counter", "renamed"].map(|name| directory.path().join(name));
+    let enclave = open_enclave(directory.path()).unwrap();
+    fs::rename(&paths[0], &paths[1]).unwrap();
+    report_view(&enclave, 2).unwrap();
+    assert_eq!(paths.map(|path| decode_file(&fs::read(path).unwrap())), [(2, false); 2]);
+}
