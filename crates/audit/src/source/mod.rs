@@ -2,12 +2,14 @@
 
 mod committed_chain;
 mod directory;
+mod forked_nodes;
 mod node;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub use directory::DirectorySource;
+pub use forked_nodes::find_forked_nodes;
 pub use node::NodeSource;
 use nuvale_storage::{Damage, DamagedBlock, LogOffset, StoredBlock};
 use nuvale_types::{Certificate, NodeId, VerifyError};

@@ -9,13 +9,14 @@ use std::io::{ErrorKind, Write};
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
+    find_forked_nodes,
 };
 use nuvale_client::{ClientOptions, format_evidence_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
@@ -156,22 +157,41 @@ impl Arguments {
             sources.extend(copies.map_err(classify_error)?.into_iter().map(Source::Directory));
         }
         let connect = |pinned_node| self.connect_node(pinned_node, min_size);
-        sources.extend(try_join_all(self.list_pinned_nodes().into_iter().map(connect)).await?);
+        let connected = try_join_all(self.list_pinned_nodes().into_iter().map(connect)).await?;
+        sources.extend(connected.into_iter().flatten().map(|node| Source::Node(node.into())));
         Ok(sources)
     }
 
+    /// Without `pinned_node`, a forked cluster gives one node of each of two sides.
     async fn connect_node(
         &self,
         pinned_node: Option<NodeId>,
         min_size: u64,
-    ) -> anyhow::Result<Source> {
+    ) -> anyhow::Result<Vec<NodeSource>> {
         let path = self.key.as_ref().context("--key is missing").or_usage_error()?;
         let key = read_key_file(path).context("cannot load the key").or_usage_error()?;
         let options =
             ClientOptions { pinned_node, timeout: self.timeout.duration, ..Default::default() };
-        Ok(Source::Node(
-            NodeSource::connect(self.cluster.load_epochs()?, &key, options, min_size).await?.into(),
-        ))
+        let epochs = self.cluster.load_epochs()?;
+        let connect = |pinned_node, min_size| {
+            let options = ClientOptions { pinned_node, ..options.clone() };
+            NodeSource::connect(epochs.clone(), &key, options, min_size)
+        };
+        let search_options = ClientOptions { timeout: options.timeout / 4, ..options.clone() };
+        let search_after = async |delay| {
+            tokio::time::sleep(delay).await;
+            find_forked_nodes(&epochs, &key, search_options.clone()).await
+        };
+        let node_ids = tokio::select! {
+            source = connect(pinned_node, min_size) => match source {
+                Err(error @ nuvale_client::Error::Fork(_)) if pinned_node.is_none() => {
+                    search_after(Duration::ZERO).await.ok_or(error)?
+                }
+                source => return Ok(vec![source?]),
+            },
+            Some(node_ids) = search_after(options.timeout / 2), if pinned_node.is_none() => node_ids,
+        };
+        Ok(try_join_all(node_ids.map(|node_id| connect(Some(node_id), 0))).await?)
     }
 }
 

@@ -103,6 +103,7 @@ async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
     let of_right =
         audit(&format!("--node {left} --receipts -")).with_input(receipts[1].to_string());
     of_right.expect_error(1, "(fork)").await;
+    audit("--timeout 40s").expect_error(1, "position is 1 (fork)").await;
 }
 
 #[tokio::test]
