@@ -9,7 +9,7 @@ use nuvale_client::{Client, Cluster, Error, TrustedCheckpoint};
 use nuvale_types::{Checkpoint, Epoch, EpochChain, Position};
 
 use crate::checkpoint_file::CheckpointFile;
-use crate::exit::ClassifyError;
+use crate::exit::{ClassifyError, UnavailableError};
 use crate::options::ClientOptions;
 
 /// How long output may wait for consistency proofs between checkpoints that are each certified.
@@ -47,7 +47,8 @@ impl Session {
         })?;
         let highest = self.client.get_trusted_checkpoint();
         let unlinked = self.client.list_unlinked_checkpoints();
-        self.checkpoint_file.advance(&highest, &unlinked, &self.client.cluster().get_epochs())
+        let epochs = self.client.cluster().get_epochs();
+        Ok(self.checkpoint_file.advance(&highest, &unlinked, &epochs).map_err(UnavailableError)?)
     }
 
     /// For a command that verifies no checkpoint, and so needs no writable directory.
@@ -144,7 +145,7 @@ impl Session {
         }
         let remaining = client.list_unlinked_checkpoints();
         unlinked.retain(|checkpoint| remaining.contains(checkpoint));
-        self.checkpoint_file.advance(&highest, &unlinked, &epochs)?;
+        self.checkpoint_file.advance(&highest, &unlinked, &epochs).map_err(UnavailableError)?;
         self.saved_state = (highest.checkpoint, epochs.current().epoch());
         self.unlinked_checkpoints = unlinked;
         Ok(())
@@ -161,7 +162,7 @@ impl Session {
         let cluster = self.client.cluster();
         let mut epochs = EpochChain::clone(&cluster.get_epochs());
         let known_count = epochs.proofs().len();
-        let saved = self.checkpoint_file.load(&mut epochs)?;
+        let saved = self.checkpoint_file.load(&mut epochs).map_err(UnavailableError)?;
         for proof in &epochs.proofs()[known_count..] {
             cluster.add_epoch_proof(proof.clone())?;
         }
