@@ -40,6 +40,11 @@ impl NodeError {
         variant(format!("REFUSAL_REASON_{name} ({detail})"))
     }
 
+    /// Nodes of every version, and a refused handshake, use these words.
+    pub(crate) fn is_key_refusal(&self) -> bool {
+        matches!(self, Self::Refused(detail) if detail.starts_with("the key is not registered"))
+    }
+
     pub(crate) fn to_failure(&self) -> Failure {
         match self {
             Self::Connection(_) => Failure::Connection,

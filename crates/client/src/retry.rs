@@ -1,6 +1,7 @@
 //! Runs the attempts of a `nuvale_flow::Request`.
 
 mod epochs;
+mod key_refusals;
 mod quorum;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, OptionFuture};
 use nuvale_flow::{Failure, Request, RequestAction, RequestError, RequestOptions, Target};
 use nuvale_types::{ClientRole, NodeId, StreamId};
 use parking_lot::Mutex;
@@ -109,6 +111,7 @@ impl Client {
         let replacement_time = read_time() + wait + max_silence;
         // Of the pinned node's attempt, until that has been repeated on a new connection.
         let mut active_timer = None::<Arc<Mutex<SilenceTimer>>>;
+        let mut key_refusal = None::<BoxFuture<Error>>;
         loop {
             self.check_fork()?;
             // A pinned client has no probe, and its caller may cancel the request before the deadline.
@@ -149,7 +152,12 @@ impl Client {
                 }
             }
             let wake_time = convert_to_instant(request.get_wake_time());
-            match timeout_at(wake_time, complete_attempt(&mut attempts)).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = timeout_at(wake_time, complete_attempt(&mut attempts)) => outcome,
+                Some(error) = OptionFuture::from(key_refusal.as_mut()) => return Err(error),
+            };
+            match outcome {
                 Err(_) => {}
                 Ok((node_id, Ok(value))) => {
                     for unresponsive in request.handle_success(node_id, read_time()) {
@@ -170,7 +178,12 @@ impl Client {
                         continue;
                     }
                     attempts.retain(|(id, _)| *id != node_id);
-                    request.handle_failure(node_id, error.to_failure(), read_time());
+                    let mut failure = error.to_failure();
+                    if error.is_key_refusal() && self.may_key_be_new() {
+                        failure = Failure::Unavailable;
+                        key_refusal.get_or_insert_with(|| Box::pin(self.wait_for_key_refusal()));
+                    }
+                    request.handle_failure(node_id, failure, read_time());
                     failures.insert(node_id, error);
                 }
             }

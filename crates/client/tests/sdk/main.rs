@@ -6,6 +6,7 @@ mod backpressure;
 mod epoch_file;
 mod freshness;
 mod mock;
+mod new_keys;
 mod own_entries;
 mod page_limits;
 mod read;

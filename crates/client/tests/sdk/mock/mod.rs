@@ -217,8 +217,14 @@ async fn bind_free_port() -> (TcpListener, String) {
 
 /// Terminates TLS, and hands the plain bytes to the gRPC server.
 async fn serve_node(node: Arc<MockNode>, listener: TcpListener) {
-    let (ledger, link) = (node.ledger.clone(), node.link.clone());
-    let is_allowed = move |key: &PublicKey| ledger.lock().get_committee().find_role(key).is_some();
+    let (owner, link) = (node.clone(), node.link.clone());
+    let is_allowed = move |key: &PublicKey| {
+        let ledger = match owner.behavior.lock().clone() {
+            Behavior::AwaitCommit(prefix) => prefix,
+            _ => owner.ledger.clone(),
+        };
+        ledger.lock().get_committee().find_role(key).is_some()
+    };
     let config = build_server_config(&derive_host_key(node.id), Arc::new(is_allowed), &[b"h2"]);
     let (connections, incoming) = mpsc::unbounded_channel::<std::io::Result<_>>();
     let server = tonic::transport::Server::builder().serve_with_incoming(

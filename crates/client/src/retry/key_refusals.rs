@@ -1,0 +1,50 @@
+//! An honest node refuses a key that an epoch has added while the node was cut off. Only a quorum's refusal is final.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use nuvale_types::{Epoch, NodeId};
+
+use crate::{Client, Error, NodeError};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Whether a node of an earlier epoch may not know the key. Every node refuses most requests of a host key.
+    pub(super) fn may_key_be_new(&self) -> bool {
+        let epochs = self.cluster().get_epochs();
+        if epochs.current().is_key_listed(&self.0.public_key) && self.find_role().is_none() {
+            return false;
+        }
+        (0..=epochs.current().epoch().0)
+            .flat_map(|epoch| epochs.get_committee(Epoch(epoch)))
+            .any(|committee| !committee.is_key_listed(&self.0.public_key))
+    }
+
+    /// Completes only if a quorum of the newest known epoch refuses the key.
+    pub(super) async fn wait_for_key_refusal(&self) -> Error {
+        loop {
+            let committee = self.cluster().get_committee();
+            let voters = committee.configuration().nodes.iter();
+            let refusals: FuturesUnordered<_> =
+                voters.map(|voter| self.wait_for_node_refusal(voter.id)).collect();
+            let last_refusal = refusals.skip(committee.quorums().quorum - 1).next().await;
+            if self.cluster().get_committee().epoch() == committee.epoch() {
+                return last_refusal.expect("the voters include a quorum");
+            }
+        }
+    }
+
+    async fn wait_for_node_refusal(&self, node_id: NodeId) -> Error {
+        loop {
+            if let Ok(node) = self.get_node(node_id)
+                && let Some(error) =
+                    node.fetch_epochs().await.err().filter(NodeError::is_key_refusal)
+            {
+                return Error::Refused { node_id, detail: error.to_string() };
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
