@@ -155,3 +155,18 @@ def test_a_repeated_bulk_request_needs_no_quorum_for_the_limit(cluster):
     for node_id in (2, 3):
         cluster.stop_process(node_id)
     assert gateway.put_entries(0, 0, b"a\nb\n").parse_positions() == positions
+
+
+def test_a_running_command_adopts_a_raised_limit(cluster, tmp_path):
+    genesis = shutil.copy(cluster.cluster_file, tmp_path)
+    options = ["--cluster", genesis, "--key", cluster.get_key_file(), "--timeout=60s"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    process = cluster.start_process("append", [BINARY, "append", *options, "--lines=-"], **pipes)
+    process.stdin.write(b"before the change\n")
+    assert process.stdout.readline()
+    setting = "max_entry_bytes = 100000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    process.communicate(b"L" * 100_000 + b"\n" + b"L" * 100_001 + b"\nlater\n")
+    assert (process.returncode, cluster.create_client().get_next_sequence(0)) == (1, 2)

@@ -9,11 +9,20 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use nuvale_client::{EntryLimits, LineError, LineReader};
+use nuvale_types::limits::MAX_ENTRY_BYTES;
 
 use crate::exit::ClassifyError;
 use crate::input_file::{is_stdin, open_input};
 
 pub type Payloads = Box<dyn Iterator<Item = anyhow::Result<Bytes>> + Send>;
+
+/// An entry above the limit that applied at the command's start. A later epoch may allow it.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct OversizedEntry {
+    pub payload: Bytes,
+    message: String,
+}
 
 pub enum Input {
     Files(Vec<PathBuf>),
@@ -65,24 +74,35 @@ impl Input {
 
 fn read_file(path: &Path, max_entry_bytes: usize) -> anyhow::Result<Bytes> {
     let mut payload = Vec::new();
-    let mut input = open_input(path)?.take(max_entry_bytes as u64 + 1);
+    let mut input = open_input(path)?.take(MAX_ENTRY_BYTES as u64 + 1);
     input.read_to_end(&mut payload).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(!payload.is_empty(), "{path:?} is empty, and an entry needs at least 1 byte");
     ensure!(
         payload.len() <= max_entry_bytes,
-        "{path:?} is too large: the ledger's limit for an entry is {max_entry_bytes} bytes"
+        OversizedEntry {
+            payload: payload.into(),
+            message: format!(
+                "{path:?} is too large: the ledger's limit for an entry is {max_entry_bytes} bytes"
+            ),
+        }
     );
     Ok(payload.into())
 }
 
 fn read_lines(path: PathBuf, limits: EntryLimits) -> anyhow::Result<Payloads> {
-    let lines = LineReader::new(open_input(&path)?, limits.get_max_bytes(0));
+    let lines = LineReader::new(open_input(&path)?, MAX_ENTRY_BYTES);
     Ok(Box::new(lines.enumerate().map(move |(index, line)| {
         let max_line_bytes = limits.get_max_bytes(index);
-        let payload = line.and_then(|line| match line.content.len() > max_line_bytes {
-            true => Err(LineError::TooLong { line_number: line.number, max_line_bytes }),
-            false => Ok(line.content),
-        });
+        let build_error = |line_number| LineError::TooLong { line_number, max_line_bytes };
+        let payload: anyhow::Result<_> = match line {
+            Ok(line) if line.content.len() <= max_line_bytes => Ok(line.content),
+            Ok(line) => {
+                let message = build_error(line.number).to_string();
+                Err(OversizedEntry { payload: line.content, message }.into())
+            }
+            Err(LineError::TooLong { line_number, .. }) => Err(build_error(line_number).into()),
+            Err(error) => Err(error.into()),
+        };
         payload.with_context(|| format!("cannot append {path:?}"))
     })))
 }

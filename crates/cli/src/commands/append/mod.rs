@@ -10,8 +10,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures::future::{Either, Ready, ready};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use nuvale_client::{
     AppendError, Client, CommittedEntry, EntryLimits, PendingAppend, StreamOptions, StreamWriter,
 };
@@ -20,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 
-use self::input::{Input, Payloads};
+use self::input::{Input, OversizedEntry, Payloads};
 use self::tally::Tally;
 use crate::options::ClientOptions;
 use crate::output::start_progress_counter;
@@ -76,9 +77,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let tally = Tally::new(stream, writer.first_sequence().ok(), first_sequence.is_some());
     let (sender, queue) = mpsc::channel(MAX_PENDING_BYTES / ENTRY_OVERHEAD_BYTES);
-    let runtime = Handle::current();
+    let (runtime, client) = (Handle::current(), session.client.clone());
     std::thread::Builder::new()
-        .spawn(move || runtime.block_on(queue_entries(payloads, &writer, &sender)))
+        .spawn(move || runtime.block_on(queue_entries(&client, payloads, &writer, &sender)))
         .context("cannot start the input thread; no entry was sent")?;
     print_outcomes(&mut session, queue, tally).await
 }
@@ -110,14 +111,28 @@ async fn check_input(
     }
 }
 
+/// Returns the payload of an [`OversizedEntry`] if the operators have raised `max_entry_bytes` enough.
+async fn recheck_entry(client: &Client, error: anyhow::Error) -> anyhow::Result<Bytes> {
+    let Some(OversizedEntry { payload, .. }) = error.downcast_ref() else { return Err(error) };
+    let is_allowed = || payload.len() <= client.cluster().get_max_entry_bytes();
+    let result = client.fetch_epochs_until(is_allowed).await;
+    result.with_context(|| format!("{error:#}, and no quorum has confirmed that limit"))?;
+    if is_allowed() { Ok(payload.clone()) } else { Err(error) }
+}
+
 /// Blocks its thread on the input. Stops when `queue` is closed.
-async fn queue_entries(payloads: Payloads, writer: &StreamWriter, queue: &mpsc::Sender<QueueItem>) {
+async fn queue_entries(
+    client: &Client,
+    payloads: Payloads,
+    writer: &StreamWriter,
+    queue: &mpsc::Sender<QueueItem>,
+) {
     let budget = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
     let mut chain = writer.start_chain();
     for payload in payloads {
         // Reserving first guarantees that every appended entry has its outcome reported.
         let Ok(slot) = queue.reserve().await else { return };
-        let payload = match payload {
+        let payload = match ready(payload).or_else(|error| recheck_entry(client, error)).await {
             Ok(payload) => payload,
             Err(error) => return slot.send(Err(error)),
         };
