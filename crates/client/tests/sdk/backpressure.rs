@@ -248,3 +248,34 @@ async fn an_outdated_node_cannot_confirm_the_entry_limit() {
     confirmation.await.unwrap();
     assert_eq!(client.cluster().get_max_entry_bytes(), 2000);
 }
+
+#[tokio::test]
+async fn a_submission_above_a_lowered_limit_is_queried_and_not_resent() {
+    for is_committed in [false, true] {
+        let mock = MockCluster::start().await;
+        let timeout = if is_committed { TEST_TIMEOUT } else { SHORT_TIMEOUT * 3 };
+        let writer = open_writer(&mock, None, timeout).await;
+        let refusal = Behavior::Refuse(RefusalReason::Retry);
+        mock.set_all_behaviors(if is_committed { &Behavior::WithholdReceipts } else { &refusal });
+        let count_submissions =
+            || (0..4).map(|index| mock.get_submission_count(index)).sum::<usize>();
+        let pending = writer.append(vec![0; 3000].into());
+        while count_submissions() == 0 {
+            tokio::task::yield_now().await;
+        }
+        mock.set_all_behaviors(&refusal);
+        let mut configuration = mock.genesis.clone();
+        configuration.limits.max_entry_bytes = 2000;
+        mock.lock_ledger().change_configuration(configuration);
+        mock.build_client().refresh_epochs().await.unwrap();
+        let initial_count = count_submissions();
+        match pending.await {
+            Ok(_) => assert!(is_committed),
+            Err(error) => {
+                assert!(!is_committed && matches!(error, AppendError::Unknown(_)), "{error:?}")
+            }
+        }
+        // Each node may have had a copy in transit.
+        assert!(count_submissions() <= initial_count + 4);
+    }
+}

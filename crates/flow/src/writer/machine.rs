@@ -262,7 +262,8 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     /// A copy for a probe. Its refusal must not reach [`Machine::handle_refusal`].
     pub fn get_oldest_transmission(&self, now: Timestamp) -> Option<Transmission> {
-        let submission = self.in_flight.front()?.submission.clone();
+        let submission =
+            self.in_flight.front().filter(|_| !self.has_oversized_entry(0))?.submission.clone();
         Some(Transmission { submission, is_resend: true, in_flight_bytes: 0, id: 0, sent_at: now })
     }
 
@@ -336,7 +337,7 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
         }
         let resume_time = self.pacing.resume_time();
         if self.sent_count < self.in_flight.len() {
-            return Some(resume_time);
+            return (!self.has_oversized_entry(self.sent_count)).then_some(resume_time);
         }
         // An expired submission may be one that no node accepts. Nothing more is chained to it.
         let is_blocked = self.expired_count > 0 && !self.has_fixed_sequences;
@@ -368,6 +369,24 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
     fn is_oversized(&self, index: usize) -> bool {
         self.entries.get(index).is_some_and(|entry| entry.payload.len() > self.max_entry_bytes)
             && self.head.next_sequence + index as u64 >= self.committed_length
+    }
+
+    /// Nodes refuse such a submission of `in_flight`, and charge each copy to the member's allowance.
+    fn has_oversized_entry(&self, submission_index: usize) -> bool {
+        let get_index = |sequence: u64| sequence.saturating_sub(self.head.next_sequence) as usize;
+        self.in_flight.get(submission_index).is_some_and(|InFlight { submission, .. }| {
+            let end_index = get_index(submission.get_next_head().next_sequence);
+            (get_index(submission.first_sequence())..end_index)
+                .any(|index| self.is_oversized(index))
+        })
+    }
+
+    /// A submission that is not resent for its entries' lengths may have committed before the limit was lowered.
+    pub fn query_oversized_submission(&mut self, now: Timestamp) {
+        if self.lookup.is_none() && self.has_oversized_entry(0) {
+            self.lookup = Some(Lookup::EntriesFromHead);
+            self.pacing.record_refusal(Duration::ZERO, now);
+        }
     }
 
     /// The unsigned entries that fit into one submission.

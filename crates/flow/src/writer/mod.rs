@@ -267,6 +267,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     pub fn advance(&mut self, now: Timestamp) {
         self.machine.handle_timeout(now);
         self.machine.reject_oversized_entries();
+        self.machine.query_oversized_submission(now);
         if !self.is_waiting() {
             self.overload = OverloadDetector::default();
         }
