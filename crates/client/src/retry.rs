@@ -171,10 +171,11 @@ impl Client {
                     if matches!(error, NodeError::Connection(_)) && failures.is_empty() {
                         self.search_for_moved_node(target);
                     }
-                    // A node that is at its limit of connections may still answer the first attempt.
-                    if matches!(error, NodeError::Connection(_))
+                    // A node at its limit of connections or slow reads may still answer the other attempt.
+                    if !matches!(error, NodeError::Refused(_))
                         && attempts.iter().any(|(id, _)| *id == node_id)
                     {
+                        failures.insert(node_id, error);
                         continue;
                     }
                     attempts.retain(|(id, _)| *id != node_id);

@@ -398,7 +398,9 @@ async fn a_pinned_client_keeps_a_connection_whose_responses_pause() {
 #[tokio::test]
 async fn a_pinned_writer_replaces_a_silent_grpc_connection() {
     let (mock, pinned_node) = (MockCluster::start().await, Some(NodeId(0)));
-    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+    let timeout = Duration::from_secs(5);
+    let client =
+        mock.build_client_with(ClientOptions { pinned_node, timeout, ..Default::default() });
     let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
     mock.stall_connections(0);
     writer.append("entry".into()).await.unwrap();
@@ -412,4 +414,19 @@ async fn a_pinned_client_repeats_each_request_of_a_silent_connection() {
     client.read(Position(0), 1, 0).await.unwrap();
     mock.stall_connections(0);
     try_join_all((0..3).map(|_| client.read(Position(0), 1, 0))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_failed_repetition_does_not_cancel_a_slow_request() {
+    let (mock, pinned_node) = (MockCluster::start().await, Some(NodeId(0)));
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    let client = mock.build_client_with(ClientOptions { pinned_node, ..Default::default() });
+    mock.set_behavior(0, Behavior::HidePositionsWithDelay(vec![], Duration::from_secs(7)));
+    let refuse_later_requests = async {
+        while mock.list_queried_sequences(0).is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        mock.set_behavior(0, Behavior::HidePositionsWithoutArchive(vec![]));
+    };
+    tokio::join!(client.read_stream(STREAM, 0, 1), refuse_later_requests).0.unwrap();
 }
