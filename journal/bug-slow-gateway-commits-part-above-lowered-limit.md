@@ -16,3 +16,6 @@ A bulk request on a silent connection waits half of the timeout. `append --first
 
 **Tests:** `test_a_request_above_a_lowered_limit_appends_nothing` and `an_outdated_node_cannot_confirm_the_entry_limit`.
 `test_a_repeated_bulk_request_needs_no_quorum_for_the_limit` guards repeats.
+
+**A regression:** An independent model tester of this fix blocked a client's packets to three of seven nodes, and its files and bulk requests failed. `max_faulty + 1` voters that are ready now suffice too.
+A node that has just been cut off can still be ready for some seconds. `ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum` shows the regression.

@@ -207,7 +207,7 @@ impl Client {
 }
 
 impl Node {
-    async fn get_status(mut self) -> Result<NodeStatus, NodeError> {
+    pub(crate) async fn get_status(mut self) -> Result<NodeStatus, NodeError> {
         let status = self.rpc.get_status(proto::GetStatusRequest {}).await?.into_inner();
         let convert_node_id = |id: u32| {
             let error = |_| NodeError::from_violation(format!("node ID {id} is out of range"));

@@ -43,8 +43,9 @@ impl Cluster {
 }
 
 impl Client {
-    /// Fetches the current `max_entry_bytes` from a quorum or the pinned node, for an input that ends at
-    /// `last_sequence` and must not commit in part. If that entry is committed, a proof of it suffices.
+    /// Fetches the current `max_entry_bytes` from a quorum, `max_faulty + 1` ready voters or the pinned node,
+    /// for an input that ends at `last_sequence` and must not commit in part.
+    /// If that entry is committed, a proof of it suffices.
     pub async fn confirm_entry_limit(
         &self,
         stream: StreamKey,

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use nuvale_types::Position;
 
 use crate::client::Node;
-use crate::{Client, Error};
+use crate::{Client, Error, NodeError};
 
 /// How long [`Client::refresh_epochs`] waits for further nodes if fewer than a quorum answer.
 const SILENT_NODE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,13 +25,40 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
-    /// Like [`Client::refresh_epochs`], and fails unless a quorum or the pinned node answers.
+    /// Like [`Client::refresh_epochs`], and fails unless a quorum, `max_faulty + 1` ready voters or the
+    /// pinned node answer.
     pub(crate) async fn confirm_epochs(&self) -> Result<(), Error> {
         self.retry(Node::fetch_epochs).await?;
         if !self.is_pinned() && !self.fetch_epochs_from_reachable_nodes().await {
-            self.fetch_epochs_until(|| false).await?;
+            tokio::select! {
+                result = self.fetch_epochs_until(|| false) => result?,
+                Ok(()) = Box::pin(self.fetch_epochs_from_ready_nodes()) => {}
+            }
         }
         Ok(self.check_fork()?)
+    }
+
+    /// For a client that reaches no quorum. One of these nodes is honest, and is connected to a quorum.
+    async fn fetch_epochs_from_ready_nodes(&self) -> Result<(), Error> {
+        let fetch = |node: Node| async move {
+            match node.clone().get_status().await?.cause {
+                Some(cause) => Err(NodeError::Unavailable(cause)),
+                None => node.fetch_epochs().await,
+            }
+        };
+        loop {
+            let (committee, mut node_ids) = (self.cluster().get_committee(), Vec::new());
+            let record_answer = |node_id, ()| {
+                node_ids.push(node_id);
+                node_ids.clone()
+            };
+            let required_count = committee.quorums().max_faulty + 1;
+            let result =
+                self.collect_confirmations(None, required_count, fetch, record_answer).await;
+            if self.cluster().get_committee().epoch() == committee.epoch() {
+                return result;
+            }
+        }
     }
 
     /// Returns whether a quorum of the newest epoch has answered.

@@ -279,3 +279,10 @@ async fn a_submission_above_a_lowered_limit_is_queried_and_not_resent() {
         assert!(count_submissions() <= initial_count + 4);
     }
 }
+
+#[tokio::test]
+async fn ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum() {
+    let mock = MockCluster::start().await;
+    mock.close_genesis_listeners(2..4).await;
+    mock.build_client().confirm_entry_limit(STREAM, 1).await.unwrap();
+}

@@ -294,9 +294,17 @@ impl Ledger for MockService {
     }
 
     async fn get_status(&self, _: Request<GetStatusRequest>) -> Answer<GetStatusResponse> {
+        let is_ready = !matches!(self.get_behavior(), Behavior::Recovering);
+        let cause = if is_ready { "" } else { "the node is recovering" }.to_owned();
         let ledger = self.0.ledger.lock();
         let (epoch, committed_size) = (ledger.get_committee().epoch().0, ledger.get_size());
-        Ok(Response::new(GetStatusResponse { epoch, committed_size, ..Default::default() }))
+        Ok(Response::new(GetStatusResponse {
+            epoch,
+            committed_size,
+            is_ready,
+            cause,
+            ..Default::default()
+        }))
     }
 
     async fn read_blocks(&self, request: Request<ReadBlocksRequest>) -> Answer<ReadBlocksResponse> {
