@@ -31,16 +31,23 @@ impl Client {
         }
         let (from, count) = (page.leaves[0].position, page.leaves.len() as u64);
         let min_size = page.certificate.checkpoint().size;
-        let required_count = self.count_required_confirmations(origin);
         let read = |node: Node| node.read(from, count, min_size);
-        let mut node_ids = Vec::new();
-        let record_page = |node_id, other| {
-            node_ids.push(node_id);
-            merge_pages(&mut page, other);
-            node_ids.clone()
-        };
-        self.collect_confirmations(Some(origin), required_count, read, record_page).await?;
-        Ok(page)
+        loop {
+            let (epoch, mut node_ids) = (self.cluster().get_committee().epoch(), Vec::new());
+            let required_count = self.count_required_confirmations(origin);
+            let record_page = |node_id, other| {
+                node_ids.push(node_id);
+                merge_pages(&mut page, other);
+                node_ids.clone()
+            };
+            match self.collect_confirmations(Some(origin), required_count, read, record_page).await
+            {
+                Err(error @ Error::Fork(_)) => return Err(error),
+                // The new epoch may have removed the nodes that were asked.
+                Err(_) if self.cluster().get_committee().epoch() > epoch => {}
+                result => return result.map(|()| page),
+            }
+        }
     }
 }
 

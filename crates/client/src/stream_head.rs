@@ -125,7 +125,8 @@ impl Client {
     }
 
     /// Asks `max_faulty + 1` nodes that have `min_size` leaves. One of them is honest, so the highest answer
-    /// includes the stream's entries below that size. Returns `None` if that answer is an unconfirmed claim.
+    /// includes the stream's entries below that size. Returns `None` if that answer is an unconfirmed claim,
+    /// or if a new epoch may have removed those nodes.
     async fn confirm_head_at_size(
         &self,
         stream: StreamKey,
@@ -141,6 +142,7 @@ impl Client {
             node_ids.push(node_id);
             node_ids.clone()
         };
+        let epoch = self.cluster().get_committee().epoch();
         let required_count = self.count_required_confirmations(origin);
         let result =
             self.collect_confirmations(Some(origin), required_count, read, record_answer).await;
@@ -148,6 +150,9 @@ impl Client {
         self.0
             .connections
             .close_read_channels_unless(|id| id == origin || connected_nodes.contains(&id));
+        if result.is_err() && self.cluster().get_committee().epoch() > epoch {
+            return Ok(self.check_fork().map(|()| None)?);
+        }
         result?;
         let head = select_head(&answers, answers.len());
         Ok(answers.iter().all(|it| it.head.next_sequence <= head.next_sequence).then_some(head))

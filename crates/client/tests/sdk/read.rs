@@ -388,3 +388,30 @@ async fn a_member_reader_of_many_streams_reads_several_long_entries_per_request(
         assert_eq!(entry_count, entries.len());
     }
 }
+
+#[tokio::test]
+async fn new_voters_confirm_a_page_whose_confirming_nodes_were_removed() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    mock.set_all_behaviors(&Behavior::Recovering);
+    mock.set_behavior(0, Behavior::HideContent);
+    let client = mock.build_client();
+    client.read(Position(0), 0, 0).await.unwrap();
+    let replace_nodes = async {
+        while (1..4).any(|node_index| mock.count_grpc_connections(node_index) == 0) {
+            tokio::task::yield_now().await;
+        }
+        // The mock's nodes 1 to 3 continue as nodes 4 to 6.
+        let mut configuration = mock.genesis.clone();
+        let successors = nuvale_types::fixtures::build_configuration(7, 1).nodes;
+        for (node, successor) in configuration.nodes[1..].iter_mut().zip(&successors[4..]) {
+            (node.id, node.enclave_key) = (successor.id, successor.enclave_key);
+        }
+        mock.lock_ledger().change_configuration(configuration);
+        client.read(Position(0), 0, 0).await.unwrap();
+        client.refresh_epochs().await.unwrap();
+        mock.set_all_behaviors(&Behavior::Honest);
+    };
+    let page = tokio::join!(client.read(Position(0), 1, 0), replace_nodes).0.unwrap();
+    assert!(page.leaves[0].entry.is_some());
+}
