@@ -165,11 +165,7 @@ async fn a_wiped_node_fetches_a_snapshot_and_the_history() {
 
 /// No certificate is ahead of the node, so it gets batches instead of transferring blocks.
 async fn check_burst(node_count: u16, bytes_per_second: f64, burst_bytes: usize, fault: PeerFault) {
-    // A link that stalls for 100 ms counts as idle, and the node fetches the queued batches. So the
-    // proxy and the node must not wait for a core.
-    let mut cluster = TestCluster::create_exclusive(node_count).await;
-    cluster.shape_links().unwrap();
-    cluster.start_and_wait().await;
+    let mut cluster = TestCluster::start_with_shaped_links(node_count).await;
     apply_fault(&mut cluster, fault);
     cluster.append_lines(0, "first\n").await;
     let links = cluster.get_links().unwrap();

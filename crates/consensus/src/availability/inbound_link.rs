@@ -22,6 +22,11 @@ use crate::{Message, Timestamp};
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same once all backlogs have drained. The transport reports the next one within this time.
 const DRAINED_TIMEOUT: Duration = Duration::from_millis(5);
+/// A backlog without a byte for this long is probed at this interval, to tell a stalled link from a
+/// stalled sender.
+const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long after the last byte a stalled link counts as saturated.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(2);
 /// A batch shows that it is needed only once it is complete. The rest is for padding and framing.
 const MAX_UNNEEDED_BYTES: usize = MAX_BATCH_BYTES + MAX_PADDING_BYTES;
 /// How long the measured capacity and the unneeded bytes outlast the saturation.
@@ -56,8 +61,16 @@ struct SaturatedPeriod {
     backlog_bytes: usize,
 }
 
+/// The time since the last byte of a saturating, undrained backlog. A later probe's reply ends it.
+#[derive(Clone, Copy, Debug)]
+struct Stall {
+    started_at: Timestamp,
+    probe_at: Timestamp,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct InboundLink {
+    stall: Option<Stall>,
     backlogged_peers: BTreeSet<NodeId>,
     saturated_until: Timestamp,
     /// Each peer's backlog, less its batches that a block has needed.
@@ -87,8 +100,12 @@ impl InboundLink {
         }
         let duration =
             Duration::from_secs_f64(backlog.received_bytes as f64 / self.get_saturating_rate());
+        self.end_stall(now);
         self.saturated_until =
             (self.saturated_until.max(now) + duration).min(now + PROGRESS_TIMEOUT);
+        let probe_at = now + STALL_PROBE_INTERVAL;
+        self.stall =
+            (self.saturated_until > probe_at).then_some(Stall { started_at: now, probe_at });
         self.period.iter_mut().for_each(|period| period.backlog_bytes += backlog.received_bytes);
         self.backlogged_peers.insert(peer);
         if backlog.is_drained {
@@ -100,6 +117,14 @@ impl InboundLink {
         if self.backlogged_peers.remove(&peer) && self.backlogged_peers.is_empty() {
             let timeout = DRAINED_TIMEOUT.max(self.get_saturated_duration(now) / 8);
             self.saturated_until = self.saturated_until.min(now + timeout);
+            self.stall = None;
+        }
+    }
+
+    /// The link delivers again, and the backlog has `RESPONSE_DELAY` to regain its rate.
+    fn end_stall(&mut self, now: Timestamp) {
+        if self.stall.take().is_some() {
+            self.saturated_until = self.saturated_until.max(now + RESPONSE_DELAY);
         }
     }
 
@@ -123,7 +148,7 @@ impl InboundLink {
 
     /// Whether a fetch of batches would only wait behind the backlogs.
     pub fn is_saturated(&self, now: Timestamp) -> bool {
-        now < self.saturated_until
+        now < self.saturated_until || self.stall.is_some()
     }
 
     pub fn get_saturated_duration(&self, now: Timestamp) -> Duration {
@@ -134,8 +159,17 @@ impl InboundLink {
     /// Call it at each step.
     pub fn measure_capacity(&mut self, environment: &mut Environment) {
         let now = environment.now();
+        self.stall.take_if(|stall| now >= stall.started_at + MAX_STALL_DURATION);
+        if let Some(stall) = &mut self.stall
+            && environment.timers.is_due(Timer::Fetch, stall.probe_at)
+        {
+            stall.probe_at = now + STALL_PROBE_INTERVAL;
+            self.request_echo(environment);
+        }
         if environment.timers.is_due(Timer::Fetch, self.saturated_until) {
-            self.period.take_if(|_| now >= self.saturated_until + PROGRESS_TIMEOUT);
+            self.period.take_if(|_| {
+                self.stall.is_none() && now >= self.saturated_until + PROGRESS_TIMEOUT
+            });
             if now >= self.saturated_until + MEASUREMENT_LIFETIME {
                 (self.capacity_bytes_per_second, self.unneeded_bytes) = Default::default();
             }
@@ -160,7 +194,7 @@ impl InboundLink {
     /// The response to a request before this time has had time to start.
     pub fn get_echo_time(&self, now: Timestamp) -> Timestamp {
         let expired_until = now.saturating_sub(ECHO_TIMEOUT);
-        let is_idle = self.saturated_until <= expired_until;
+        let is_idle = self.saturated_until <= expired_until && self.stall.is_none();
         if is_idle { self.echoed_at.max(expired_until) } else { self.echoed_at }
     }
 
@@ -216,6 +250,10 @@ impl InboundLink {
         };
         let index = self.probes.iter().position(is_match);
         let Some(probe) = index.and_then(|index| self.probes.remove(index)) else { return };
+        if self.stall.is_some_and(|stall| probe.sent_at >= stall.started_at + STALL_PROBE_INTERVAL)
+        {
+            self.end_stall(now);
+        }
         let elapsed = now - probe.sent_at;
         // Long round trips vary by more than `RESPONSE_DELAY`, and this is the shortest of several.
         let jitter = elapsed.min(ECHO_TIMEOUT).saturating_sub(RESPONSE_DELAY) / 2;
@@ -227,6 +265,8 @@ impl InboundLink {
         if let Some(remaining) = self.saturated_until.checked_sub(now) {
             self.saturated_until =
                 now + remaining.mul_f64(previous_rate / self.get_saturating_rate());
+            // At the new capacity, the backlog may not have saturated the link.
+            self.stall.take_if(|it| self.saturated_until <= it.started_at + STALL_PROBE_INTERVAL);
         }
     }
 }

@@ -38,10 +38,6 @@ async fn acquire_permits(node_count: u16) -> SemaphorePermit<'static> {
     PERMITS.acquire_many(permit_count as u32).await.unwrap()
 }
 
-fn build_specification(node_count: u16) -> ClusterSpecification {
-    ClusterSpecification { node_count, member_count: 4, test_ledger: true, ..Default::default() }
-}
-
 /// Prints the ends of the node logs if the test fails.
 pub struct TestCluster {
     cluster: LocalCluster,
@@ -53,23 +49,17 @@ pub struct TestCluster {
 impl TestCluster {
     /// Creates a test ledger with 4 members, and starts no node.
     pub async fn create(node_count: u16) -> Self {
-        Self::create_from(build_specification(node_count)).await
+        let specification = ClusterSpecification {
+            node_count,
+            member_count: 4,
+            test_ledger: true,
+            ..Default::default()
+        };
+        Self::create_from(specification).await
     }
 
     pub async fn create_from(specification: ClusterSpecification) -> Self {
         let permit = acquire_permits(specification.node_count).await;
-        Self::create_with_permit(specification, permit)
-    }
-
-    /// Like [`Self::create`], but no other test's cluster runs until this one is dropped.
-    pub async fn create_exclusive(node_count: u16) -> Self {
-        Self::create_with_permit(build_specification(node_count), acquire_permits(u16::MAX).await)
-    }
-
-    fn create_with_permit(
-        specification: ClusterSpecification,
-        permit: SemaphorePermit<'static>,
-    ) -> Self {
         let cluster = LocalCluster::create_temporary(EXECUTABLE, specification).unwrap();
         Self { cluster, client_executable: EXECUTABLE.into(), _permit: permit }
     }

@@ -1,7 +1,7 @@
 use nuvale_flow::peer::Backlog;
 
 use super::*;
-use crate::fixtures::{build_environment, report_outcome};
+use crate::fixtures::build_environment;
 
 const FAULTY_PEER: NodeId = NodeId(1);
 const SILENT_PEER: NodeId = NodeId(2);
@@ -107,21 +107,40 @@ fn a_long_wait_does_not_delay_the_probes_for_the_next_request() {
     }
 }
 
-#[test]
-fn known_issue_a_stall_of_a_slow_link_causes_no_request() {
-    let is_requested_after = |stall_ms| {
-        let (mut requests, mut environment) =
-            (BatchRequests::default(), build_environment(NodeId(0)));
-        for _ in 0..1000 {
-            environment.advance_time(Duration::from_millis(1));
-            let backlog = Backlog { received_bytes: 1000, is_drained: false };
-            requests.link.record_backlog(HONEST_PEER, backlog, environment.now());
+/// A backlog stops in the middle of a frame. Returns when its sender is asked for an offered batch, if
+/// the link delivers replies to probes from `link_stall_ms` on.
+fn measure_request_after_stall_ms(link_stall_ms: usize) -> usize {
+    let (mut requests, mut environment) = (BatchRequests::default(), build_environment(NodeId(0)));
+    for _ in 0..1000 {
+        environment.advance_time(Duration::from_millis(1));
+        let backlog = Backlog { received_bytes: 1000, is_drained: false };
+        requests.link.record_backlog(HONEST_PEER, backlog, environment.now());
+    }
+    requests.queue_offer(HONEST_PEER, Digest::ZERO);
+    let is_requested_at = |time_ms: &usize| {
+        environment.advance_time(Duration::from_millis(1));
+        let outputs =
+            if *time_ms >= link_stall_ms { environment.take_outputs() } else { Vec::new() };
+        for output in outputs {
+            if let crate::Output::Send(crate::Recipients::One(peer), envelope) = output
+                && let Message::Probe { id, .. } = envelope.message
+            {
+                requests.link.handle_probe_reply(peer, id, 0, Duration::ZERO, environment.now());
+            }
         }
-        requests.queue_offer(HONEST_PEER, Digest::ZERO);
-        environment.advance_time(Duration::from_millis(stall_ms));
+        requests.link.measure_capacity(&mut environment);
         requests.request_offered_batches(&Pool::default(), &mut environment);
         requests.is_requested(&Digest::ZERO)
     };
-    assert!(!is_requested_after(50));
-    report_outcome(!is_requested_after(150));
+    (1..100_000).find(is_requested_at).unwrap()
+}
+
+#[test]
+fn a_stall_of_a_slow_link_causes_no_request() {
+    assert_eq!([150, 1000, usize::MAX].map(measure_request_after_stall_ms), [165, 1015, 2000]);
+}
+
+#[test]
+fn a_stalled_sender_does_not_pass_for_a_stalled_link() {
+    assert_eq!(measure_request_after_stall_ms(0), 100);
 }
