@@ -17,13 +17,19 @@ the view timers. The difference was not bisected. Ten seconds of healthy load ha
 
 ## Fix
 
-The leader change test opens its connections before it reads the status. No test can close the remaining window without changing the timers under test.
-The equivocating leader therefore logs its first conflict, and `establish_scenario` starts again if an attempt lacks a precondition. A failed assertion is never repeated.
-An attempt without a conflict still runs every check that needs none: receipts, history, no evidence against an honest node, and recovery.
-The join test repeats a command only if the node sent no response. The tests with fixed ports wait for a lock.
+A first change started a scenario again, up to 12 times, if it had missed its fault. A model reviewer rejected that as rerunning a test until it passes.
+Each scenario now runs once:
+
+| Tests | Setup |
+|---|---|
+| `faults::leader_change`, `behaviors`, `equivocation` | `PinnedView` makes the nodes withhold their timeouts until the leader has logged its conflict, and 7,500 entries are validated where the test needs them. The timers are unchanged. `pair-batches` replaces a sleep of 15 ms |
+| `faults::slow_leaders` | Every node is slow as leader until two have committed, so the test need not predict the successor |
+| The revoked member and the joining node | The commands that must fail get 15 s and 10 s instead of 3 s and 2 s. They repeat their requests until then, and each must be refused |
+
+The tests with fixed ports wait for a lock. The needless leader changes are [a separate bug](bug-overload-replaces-honest-leader.md).
 The paused sender led to [a fix of the node](bug-idle-timer-closes-paused-connection.md).
 
-**Cost:** a few seconds for each inconclusive attempt.
+**Cost:** 12 s and 8 s more in the last two tests.
 
 **The burst.** The guess about 15 ms was wrong. Two pauses of 300 ms in one run, by SIGSTOP, gave these shares of stored bytes, against 78% to 87% in 25 runs without one:
 
@@ -33,8 +39,7 @@ The paused sender led to [a fix of the node](bug-idle-timer-closes-paused-connec
 | The node on the slow link | 68%, 74% |
 | Another node | 85%, 89% |
 
-A link that delivers nothing for 100 ms counts as idle, and the node fetches what is queued on it. It cannot tell that from withheld batches, so the
-test's premise of a steady link was false. The test now takes every cluster permit, with unchanged limits, timing and workload. Load from outside the test binary can still fail it.
+A link that delivers nothing for 100 ms counts as idle, and the node fetches what is queued on it. Running the test alone only hid that. [The node is fixed](bug-stalled-link-duplicates-batches.md).
 
 **The paused sender.** With the node's fix, both tests of `late_vote` passed 40 of 40 runs at a load average of 55 to 70, and are unchanged.
 

@@ -3,11 +3,10 @@
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
+use super::pinned_view::PinnedView;
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{
-    get_successor, require_equivocation, set_behavior, start_cluster, wait_until_replaced,
-};
-use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
+use super::{get_successor, set_behavior, start_cluster, wait_until_replaced};
+use crate::support::TestCluster;
 
 /// Nodes are selected by how many views after the current leader they lead.
 const LEADER: u16 = 0;
@@ -53,15 +52,23 @@ async fn check_recovery(cluster: &mut TestCluster, expected: &ExpectedEvidence) 
     }
 }
 
-async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
+async fn check_faults(faults: &[(u16, &str)]) {
     let mut cluster = start_cluster(CommitRule::Hybrid, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
-    let leader = cluster.find_leader().await.unwrap();
+    let mut pinned = PinnedView::create(&cluster).await;
+    let leader = pinned.leader_id;
     let faults: Vec<_> =
         faults.iter().map(|&(rank, behavior)| (get_successor(leader, rank), behavior)).collect();
     // The leader is listed first and breaks last, so that its fault meets the other one.
     for &(node_id, behavior) in faults.iter().rev() {
-        set_behavior(&cluster, node_id, behavior).await;
+        pinned.set_fault(&cluster, node_id, behavior).await;
+    }
+    let expected = predict_evidence(leader, &faults);
+    if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
+        let append = cluster.append_lines(0, "in both branches");
+        tokio::join!(append, pinned.release_after_equivocation(&cluster));
+    } else {
+        pinned.release_timeouts(&cluster).await;
     }
     if faults.iter().all(|(_, behavior)| *behavior == "hide-votes") {
         // Nodes report only in a leader change.
@@ -77,14 +84,6 @@ async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
     if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
         wait_until_replaced(&cluster, leader).await;
     }
-    let mut expected = predict_evidence(leader, &faults);
-    let mut precondition = Ok(());
-    if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
-        precondition = require_equivocation(&cluster, leader);
-    }
-    if precondition.is_err() {
-        expected.required.clear();
-    }
     let lines = expected.wait_for_evidence(&cluster).await;
     check_recovery(&mut cluster, &expected).await;
     assert!(cluster.poll_exit().is_none());
@@ -96,14 +95,13 @@ async fn check_faults(faults: &[(u16, &str)]) -> Result<(), UnmetPrecondition> {
         cluster.start_and_wait().await;
         expected.wait_for_evidence(&cluster).await;
     }
-    precondition
 }
 
 macro_rules! define_tests {
     ($($name:ident: $faults:expr;)*) => {$(
         #[tokio::test]
         async fn $name() {
-            establish_scenario(async || check_faults(&$faults).await).await;
+            check_faults(&$faults).await;
         }
     )*};
 }

@@ -1,21 +1,24 @@
 //! The same equivocation forks an `enclave-only` ledger, and only names the leader of a hybrid one.
 
-use std::time::Duration;
-
 use futures::future::{join_all, try_join_all};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 use serde_json::{Value, json};
 
 use super::evidence::ExpectedEvidence;
+use super::pinned_view::PinnedView;
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{open_writer, require_equivocation, set_behavior, start_cluster};
-use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
+use super::{open_writer, start_empty_cluster};
+use crate::support::TestCluster;
 
-async fn break_leader(cluster: &TestCluster) -> NodeId {
-    let leader = cluster.find_leader().await.unwrap();
-    set_behavior(cluster, leader, "equivocate").await;
-    leader
+/// The ledger has one entry.
+async fn start_pinned_cluster(
+    commit_rule: CommitRule,
+    member_count: u32,
+) -> (TestCluster, PinnedView) {
+    let cluster = start_empty_cluster(commit_rule, member_count, None).await;
+    let pinned = PinnedView::create(&cluster).await;
+    (cluster, pinned)
 }
 
 /// A member and a node for each half of the followers of `leader`.
@@ -26,18 +29,23 @@ fn list_routes(cluster: &TestCluster, leader: NodeId) -> [(u32, NodeId); 2] {
 
 /// Breaks the leader. Two members then append at once, through one node of each half. Returns the
 /// leader and their receipts.
-async fn append_in_both_halves(cluster: &TestCluster) -> (NodeId, Vec<Value>) {
-    let leader = cluster.find_leader().await.unwrap();
+async fn append_in_both_halves(
+    cluster: &TestCluster,
+    mut pinned: PinnedView,
+) -> (NodeId, Vec<Value>) {
+    let leader = pinned.leader_id;
     let routes = list_routes(cluster, leader);
-    // The leader waits only half a view timer for a second submission to order differently, so
-    // both calls are opened before.
     let writers =
         join_all(routes.map(|(member_id, node_id)| open_writer(cluster, member_id, node_id))).await;
-    set_behavior(cluster, leader, "equivocate").await;
-    let first = writers[0].append("instruction".into());
-    // The leader must propose the first alone, or both halves may get the second before it.
-    tokio::time::sleep(Duration::from_millis(15)).await;
-    try_join_all([first, writers[1].append("instruction".into())]).await.unwrap();
+    pinned.set_fault(cluster, leader, "pair-batches,equivocate").await;
+    let appends = try_join_all(writers.iter().map(|writer| writer.append("instruction".into())));
+    // Under the hybrid rule, neither branch commits in the leader's view.
+    if cluster.get_genesis().commit_rule == CommitRule::Hybrid {
+        tokio::join!(appends, pinned.release_after_equivocation(cluster)).0.unwrap();
+    } else {
+        appends.await.unwrap();
+        pinned.release_timeouts(cluster).await;
+    }
     let fetch_receipt = |(member_id, node_id)| {
         let arguments = format!("receipt --node {node_id} --timeout 60s --stream 0 --sequence 0");
         cluster.invoke_as_member(member_id, &arguments).read_json()
@@ -58,16 +66,11 @@ async fn read_both_halves(cluster: &TestCluster, leader: NodeId, size: u64) -> V
 
 /// Returns an `enclave-only` cluster, its leader, and two receipts for one position.
 async fn start_forked_cluster() -> (TestCluster, NodeId, Vec<Value>) {
-    establish_scenario(async || {
-        let cluster = start_cluster(CommitRule::EnclaveOnly, 3).await;
-        let (leader, receipts) = append_in_both_halves(&cluster).await;
-        cluster.verify_lines(&receipts).await;
-        match receipts[0]["position"] == receipts[1]["position"] {
-            true => Ok((cluster, leader, receipts)),
-            false => Err(UnmetPrecondition("both halves got the entries in one order".into())),
-        }
-    })
-    .await
+    let (cluster, pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 3).await;
+    let (leader, receipts) = append_in_both_halves(&cluster, pinned).await;
+    cluster.verify_lines(&receipts).await;
+    assert_eq!(receipts[0]["position"], receipts[1]["position"]);
+    (cluster, leader, receipts)
 }
 
 #[tokio::test]
@@ -108,57 +111,31 @@ async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
 
 #[tokio::test]
 async fn hybrid_clients_see_the_same_entries() {
-    establish_scenario(async || {
-        let cluster = start_cluster(CommitRule::Hybrid, 3).await;
-        let (leader, receipts) = append_in_both_halves(&cluster).await;
-        cluster.verify_lines(&receipts).await;
-        let ledgers = read_both_halves(&cluster, leader, 3).await;
-        assert_eq!(ledgers[0], ledgers[1]);
-        require_equivocation(&cluster, leader)
-    })
-    .await;
+    let (cluster, pinned) = start_pinned_cluster(CommitRule::Hybrid, 3).await;
+    let (leader, receipts) = append_in_both_halves(&cluster, pinned).await;
+    cluster.verify_lines(&receipts).await;
+    let ledgers = read_both_halves(&cluster, leader, 3).await;
+    assert_eq!(ledgers[0], ledgers[1]);
 }
 
 #[tokio::test]
 async fn one_entry_on_an_idle_ledger_exposes_the_leader() {
-    establish_scenario(async || {
-        let cluster = start_cluster(CommitRule::Hybrid, 1).await;
-        let leader = break_leader(&cluster).await;
-        assert_eq!(cluster.append_lines(0, "instruction").await[0]["position"], 1);
-        let mut expected =
-            ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
-        let precondition = require_equivocation(&cluster, leader);
-        if precondition.is_err() {
-            expected.required.clear();
-        }
-        expected.wait_for_evidence(&cluster).await;
-        precondition
-    })
-    .await;
+    let (cluster, mut pinned) = start_pinned_cluster(CommitRule::Hybrid, 1).await;
+    let leader = pinned.leader_id;
+    pinned.set_fault(&cluster, leader, "equivocate").await;
+    let append = cluster.append_lines(0, "instruction");
+    let (receipts, ()) = tokio::join!(append, pinned.release_after_equivocation(&cluster));
+    assert_eq!(receipts[0]["position"], 1);
+    let expected = ExpectedEvidence::from_required(&[(leader, EvidenceKind::ConflictingProposals)]);
+    expected.wait_for_evidence(&cluster).await;
 }
 
 #[tokio::test]
 async fn check_reports_p2_for_an_enclave_only_ledger() {
-    let (_cluster, check) = establish_scenario(async || {
-        let cluster = start_cluster(CommitRule::EnclaveOnly, 8).await;
-        let load =
-            RecordedLoad::start(&cluster, LoadShape { timeout_s: 3, ..LoadShape::LIGHT }).await;
-        let leader = break_leader(&cluster).await;
-        let (_, check) = load.finish(&cluster).await;
-        if check.exit_code != Some(0) {
-            return Ok((cluster, check));
-        }
-        // `check` may pass only if the ledger has no fork.
-        let reports = cluster.get_operator_client().get_status().await;
-        let sizes = list_routes(&cluster, leader).into_iter().map(|(_, node_id)| {
-            let report = reports.iter().find(|report| report.node_id == node_id).unwrap();
-            report.status.as_ref().unwrap().committed_size
-        });
-        let ledgers = read_both_halves(&cluster, leader, sizes.min().unwrap()).await;
-        assert!(ledgers[0] == ledgers[1], "check missed a fork: {}", check.stdout);
-        Err(UnmetPrecondition("both halves got the entries in one order".into()))
-    })
-    .await;
+    let (cluster, mut pinned) = start_pinned_cluster(CommitRule::EnclaveOnly, 8).await;
+    let load = RecordedLoad::start(&cluster, LoadShape { timeout_s: 3, ..LoadShape::LIGHT }).await;
+    pinned.set_fault(&cluster, pinned.leader_id, "equivocate").await;
+    let (_, check) = load.finish(&cluster).await;
     let report = check.expect_exit_code(1).stdout;
     assert!(report.contains("P2"), "{report}");
 }

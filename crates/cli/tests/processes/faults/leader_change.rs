@@ -8,13 +8,14 @@ use std::fs;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use nuvale_client::{CommittedEntry, StreamWriter, find_newest_status};
+use nuvale_client::{CommittedEntry, StreamWriter};
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
+use super::pinned_view::PinnedView;
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, open_writer, require_equivocation, start_tuned_cluster};
-use crate::support::{TestCluster, UnmetPrecondition, establish_scenario};
+use super::{get_successor, open_writer, start_tuned_cluster};
+use crate::support::{TestCluster, wait_until};
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
 
@@ -55,58 +56,53 @@ fn find_highest_uncommitted_count(cluster: &TestCluster, node_ids: &[NodeId]) ->
     node_ids.iter().filter_map(find_highest).max().unwrap_or(0)
 }
 
-async fn run_scenario(scenario: Scenario) {
-    establish_scenario(async || attempt_scenario(&scenario).await).await;
+async fn wait_for_uncommitted_entries(cluster: &TestCluster, node_ids: &[NodeId]) {
+    wait_until("a node has validated MIN_UNCOMMITTED_ENTRY_COUNT entries", async || {
+        let reports = cluster.get_operator_client().get_status().await;
+        (reports.into_iter().filter(|report| node_ids.contains(&report.node_id)))
+            .filter_map(|report| report.status.ok())
+            .any(|status| status.uncommitted_entry_count >= MIN_UNCOMMITTED_ENTRY_COUNT)
+    })
+    .await;
 }
 
-async fn attempt_scenario(scenario: &Scenario) -> Result<(), UnmetPrecondition> {
+async fn run_scenario(scenario: Scenario) {
     let cluster =
         start_tuned_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms)
             .await;
-    // The view may end at any time, so no connection is opened between the status and the fault.
-    let open_writers = |node_id| {
-        let member_ids = 0..scenario.burst.member_count;
-        join_all(member_ids.map(|member_id| open_writer(&cluster, member_id, node_id)))
-    };
-    let writers_by_node = join_all(cluster.list_nodes().into_iter().map(open_writers)).await;
     let load = RecordedLoad::start(&cluster, scenario.load).await;
     if !scenario.is_load_concurrent {
         load.wait_until_sent().await;
     }
-    let operator = cluster.get_operator_client();
-    let reports = operator.get_status().await;
-    let before = find_newest_status(&reports).unwrap();
+    let mut pinned = PinnedView::create(&cluster).await;
+    let faulty_view = pinned.view;
     let [leader, vote_hider, honest_node] =
-        [0, 2, 3].map(|rank| get_successor(before.leader_id, rank));
-    let writers = &writers_by_node[usize::from(honest_node.0)];
+        [0, 2, 3].map(|rank| get_successor(pinned.leader_id, rank));
+    let member_ids = 0..scenario.burst.member_count;
+    let writers = join_all(member_ids.map(|id| open_writer(&cluster, id, honest_node))).await;
+    let expected = ExpectedEvidence::from_required(&[
+        (leader, EvidenceKind::ConflictingProposals),
+        (vote_hider, EvidenceKind::HiddenVote),
+    ]);
+    let honest_ids = expected.list_honest_nodes(&cluster);
 
-    operator.set_fault(vote_hider, "hide-votes").await.unwrap();
-    operator.set_fault(leader, "slow-leader,equivocate").await.unwrap();
-    let burst = append_burst(writers, scenario.burst).await;
+    pinned.set_fault(&cluster, vote_hider, "hide-votes").await;
+    pinned.set_fault(&cluster, leader, "slow-leader,equivocate").await;
+    let (burst, ()) = tokio::join!(append_burst(&writers, scenario.burst), async {
+        wait_for_uncommitted_entries(&cluster, &honest_ids).await;
+        pinned.release_after_equivocation(&cluster).await;
+    });
 
     // P1 in the history shows the committed prefix: no acknowledged entry moved or disappeared.
     load.finish_and_check(&cluster).await;
     let positions: BTreeSet<_> = burst.iter().map(|entry| entry.position).collect();
     assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
-    assert!(burst.iter().all(|entry| entry.certificate().header.view > before.view));
+    assert!(burst.iter().all(|entry| entry.certificate().header.view > faulty_view));
 
-    let mut expected = ExpectedEvidence::from_required(&[
-        (leader, EvidenceKind::ConflictingProposals),
-        (vote_hider, EvidenceKind::HiddenVote),
-    ]);
-    let precondition = require_equivocation(&cluster, leader);
-    if precondition.is_err() {
-        expected.required.clear();
-    }
-    let lines = expected.wait_for_evidence(&cluster).await;
-    precondition?;
-    check_offline_verification(&cluster, &lines).await;
-    let count = find_highest_uncommitted_count(&cluster, &expected.list_honest_nodes(&cluster));
+    check_offline_verification(&cluster, &expected.wait_for_evidence(&cluster).await).await;
+    let count = find_highest_uncommitted_count(&cluster, &honest_ids);
     eprintln!("the leader changed with {count} uncommitted entries");
-    match count >= MIN_UNCOMMITTED_ENTRY_COUNT {
-        true => Ok(()),
-        false => Err(UnmetPrecondition(format!("only {count} entries were uncommitted"))),
-    }
+    assert!(count >= MIN_UNCOMMITTED_ENTRY_COUNT, "only {count} entries were uncommitted");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod equivocation;
 mod evidence;
 mod late_vote;
 mod leader_change;
+mod pinned_view;
 pub mod recorded_load;
 mod slow_leaders;
 
@@ -12,7 +13,7 @@ use nuvale_client::{ClientOptions, StreamWriter};
 use nuvale_testkit::local_cluster::ClusterSpecification;
 use nuvale_types::{CommitRule, MemberId, NodeId, StreamId};
 
-use crate::support::{TIMEOUT, TestCluster, UnmetPrecondition, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const NODE_COUNT: u16 = 7;
 
@@ -21,6 +22,17 @@ async fn start_cluster(commit_rule: CommitRule, member_count: u32) -> TestCluste
 }
 
 async fn start_tuned_cluster(
+    commit_rule: CommitRule,
+    member_count: u32,
+    view_timeout_ms: Option<u32>,
+) -> TestCluster {
+    let cluster = start_empty_cluster(commit_rule, member_count, view_timeout_ms).await;
+    // Position 0 is committed before any fault.
+    cluster.append_lines(0, "before the fault").await;
+    cluster
+}
+
+async fn start_empty_cluster(
     commit_rule: CommitRule,
     member_count: u32,
     view_timeout_ms: Option<u32>,
@@ -40,8 +52,6 @@ async fn start_tuned_cluster(
         }
     }
     cluster.start_and_wait().await;
-    // Position 0 is committed before any fault.
-    cluster.append_lines(0, "before the fault").await;
     cluster
 }
 
@@ -61,15 +71,6 @@ async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> 
 async fn set_behavior(cluster: &TestCluster, node_id: NodeId, behavior: &str) {
     let fault = cluster.invoke_in_directory(&format!("fault --node {node_id} {behavior}"));
     fault.run().await.expect_exit_code(0);
-}
-
-/// Reads the log of `leader` itself, so the result is independent of the nodes' evidence.
-fn require_equivocation(cluster: &TestCluster, leader: NodeId) -> Result<(), UnmetPrecondition> {
-    let log = std::fs::read_to_string(cluster.get_log_file(leader)).unwrap();
-    match log.contains("sent conflicting proposals") {
-        true => Ok(()),
-        false => Err(UnmetPrecondition(format!("node {leader} sent no conflicting proposals"))),
-    }
 }
 
 async fn wait_until_replaced(cluster: &TestCluster, leader: NodeId) {

@@ -4,7 +4,7 @@ use nuvale_client::ClientOptions;
 use nuvale_types::Position;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use crate::support::{Load, Outcome, TestCluster, UnmetPrecondition, establish_scenario};
+use crate::support::{Load, Outcome, TestCluster};
 
 #[tokio::test]
 async fn added_and_rekeyed_members_append_from_the_genesis() {
@@ -38,20 +38,12 @@ async fn revoked_keys_cannot_connect_append_read_or_sign() {
     let auditor_key = cluster.get_directory().get_auditor_key_file();
     let connected = cluster.create_client(&auditor_key, ClientOptions::default()).unwrap();
     connected.read(Position(0), 1, 0).await.unwrap();
-    // The second entry fails only at the timeout, which is therefore short.
-    let (appender, mut input, mut receipts) = establish_scenario(async || {
-        let mut appender = cluster.invoke_as_member(3, "append --timeout 3s --lines -").spawn();
-        let mut input = appender.stdin.take().unwrap();
-        let mut receipts = BufReader::new(appender.stdout.take().unwrap()).lines();
-        input.write_all(b"before the revocation\n").await.unwrap();
-        match receipts.next_line().await.unwrap() {
-            Some(_) => Ok((appender, input, receipts)),
-            None => {
-                Err(UnmetPrecondition(Outcome::collect(appender).await.expect_exit_code(3).stderr))
-            }
-        }
-    })
-    .await;
+    // The command sends its second entry again until the timeout, and no attempt may commit.
+    let mut appender = cluster.invoke_as_member(3, "append --timeout 15s --lines -").spawn();
+    let mut input = appender.stdin.take().unwrap();
+    let mut receipts = BufReader::new(appender.stdout.take().unwrap()).lines();
+    input.write_all(b"before the revocation\n").await.unwrap();
+    assert!(receipts.next_line().await.unwrap().is_some());
 
     cluster.change_configuration("--revoke member:3 --revoke auditor:0 --revoke operator:3").await;
     // A receipt from each node shows that all of them are in the new epoch.

@@ -14,9 +14,7 @@ use tokio::task::JoinHandle;
 use super::disaster::{destroy_site, format_export, generate_replacements, install_plan};
 use super::false_reports::write_report;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
-use crate::support::{
-    Load, TIMEOUT, TestCluster, UnmetPrecondition, establish_scenario, get_numbers, wait_until,
-};
+use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
 /// `Load` leaves this member idle.
 const OLD_MEMBER: u32 = 3;
@@ -90,22 +88,16 @@ async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it
     assert!(find_missing_count(&cluster, new_id).await > Some(0));
     wait_until("node 7 has the evidence", async || has_evidence(&cluster, "--node 7").await).await;
     let last = OLD_ENTRY_COUNT - 1;
-    for command in [format!("receipt --sequence {last}"), format!("read --from {last} --count 1")] {
-        let pinned = format!("{command} --node 7 --timeout 2s");
-        // A command that times out before the node's first response has no refusal to report.
-        establish_scenario(async || {
-            let refusal =
-                cluster.invoke_as_member(OLD_MEMBER, &pinned).run().await.expect_exit_code(3);
-            if refusal.stderr.contains("(node 7: no result within the timeout)") {
-                return Err(UnmetPrecondition(refusal.stderr));
-            }
-            assert!(refusal.stderr.contains("not yet fetched this part"), "{}", refusal.stderr);
-            Ok(())
-        })
-        .await;
+    let commands = [format!("receipt --sequence {last}"), format!("read --from {last} --count 1")];
+    let check_command = async |command: &String| {
+        // The command repeats its request until the timeout, and the node must refuse each one.
+        let pinned =
+            cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --node 7 --timeout 10s"));
+        pinned.expect_error(3, "not yet fetched this part").await;
         let unpinned = cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --timeout 60s"));
         assert_eq!(unpinned.read_json().await[0]["position"], last);
-    }
+    };
+    futures::future::join_all(commands.iter().map(check_command)).await;
     let (member_id, stream_id) = (MemberId(OLD_MEMBER), StreamId(0));
     let key_file = cluster.get_directory().get_member_key_file(member_id);
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };

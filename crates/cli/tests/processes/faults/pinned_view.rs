@@ -1,0 +1,58 @@
+//! Keeps a leader in its view until its fault has occurred. On a busy machine the followers may
+//! replace an honest leader at any time, and a fault of the former leader would have no effect.
+
+use futures::future::try_join_all;
+use nuvale_types::{NodeId, View};
+
+use crate::support::{TestCluster, wait_until};
+
+pub struct PinnedView {
+    pub view: View,
+    pub leader_id: NodeId,
+    withholding_ids: Vec<NodeId>,
+}
+
+async fn set_behaviors(cluster: &TestCluster, node_ids: &[NodeId], behavior: &str) {
+    let operator = cluster.get_operator_client();
+    try_join_all(node_ids.iter().map(|node_id| operator.set_fault(*node_id, behavior)))
+        .await
+        .unwrap();
+}
+
+impl PinnedView {
+    /// Makes all nodes withhold their timeouts, and appends one entry of member 0.
+    pub async fn create(cluster: &TestCluster) -> Self {
+        let withholding_ids = cluster.list_nodes();
+        set_behaviors(cluster, &withholding_ids, "withhold-timeouts").await;
+        // The votes for this entry follow the timeouts that are still in flight.
+        let receipts = cluster.append_lines(0, "before the fault").await;
+        let position = receipts[0]["position"].as_u64().unwrap();
+        let mut statuses = Vec::new();
+        wait_until("all nodes have the entry and are in one view", async || {
+            let reports = cluster.get_operator_client().get_status().await;
+            statuses = reports.into_iter().filter_map(|report| report.status.ok()).collect();
+            statuses.len() == withholding_ids.len()
+                && statuses
+                    .iter()
+                    .all(|it| it.committed_size > position && it.view == statuses[0].view)
+        })
+        .await;
+        Self { view: statuses[0].view, leader_id: statuses[0].leader_id, withholding_ids }
+    }
+
+    /// `behavior` outlasts [`Self::release_timeouts`].
+    pub async fn set_fault(&mut self, cluster: &TestCluster, node_id: NodeId, behavior: &str) {
+        self.withholding_ids.retain(|id| *id != node_id);
+        set_behaviors(cluster, &[node_id], behavior).await;
+    }
+
+    pub async fn release_timeouts(self, cluster: &TestCluster) {
+        set_behaviors(cluster, &self.withholding_ids, "none").await;
+    }
+
+    /// Reads the leader's log, so the condition is independent of the nodes' evidence.
+    pub async fn release_after_equivocation(self, cluster: &TestCluster) {
+        cluster.wait_for_log(self.leader_id, "sent conflicting proposals").await;
+        self.release_timeouts(cluster).await;
+    }
+}
