@@ -23,7 +23,7 @@ counts as fast, so faulty nodes can lower the quorum's write delay to zero. And 
 | A cap that doubles every `n` failed views | It is unbounded too, with more state and a slower recovery |
 
 **Cost.** After views have failed for a long time, a leader that sends timeouts and then stalls holds its view for the extended timeout.
-The first commit still takes minutes, against 45 s with the two nodes down: `known_issue_connected_nodes_that_do_not_vote_hide_no_slow_counter` is expected to fail.
+The first commit still took minutes, against 45 s with the two nodes down, until [a later fix](bug-silent-voters-hide-slow-counter.md).
 
 **Tests.** In the simulator's `long_outages`: `a_slow_counter_commits_although_connected_nodes_do_not_vote`, `a_slow_counter_commits_without_announcements` and
 `a_leader_change_completes_over_links_with_a_delay_of_seconds` fail with the cap. `the_timeout_extension_ends_once_views_commit` replaces the test that required it.

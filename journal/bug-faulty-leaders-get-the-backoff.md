@@ -15,4 +15,8 @@ which needs the backoff and its extension.
 **Failed attempts.** A cap on the extension [stopped all commits](bug-capped-view-timeout-stops-commits.md) with slow disks or links. A slower or capped backoff
 [still missed the target](catch-up.md#faulty-leaders-after-a-burst).
 
+**No constant target can hold.** Views also fail while honest reports take longer than the timeout, and nothing bounds that time, so the timeout must grow without
+a limit. A follower cannot tell that from a leader that has the reports and stalls. Whichever view has the long timeout, the outage can end in it, and its leader can be faulty.
+Slower growth would only lengthen the stop with a [slow disk](bug-silent-voters-hide-slow-counter.md).
+
 **Tests.** `known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst` and `known_issue_faulty_leaders_do_not_get_the_timeout_extension` are expected to fail.

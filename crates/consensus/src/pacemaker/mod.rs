@@ -92,6 +92,9 @@ pub(crate) struct Pacemaker {
     write_delays: WriteDelays,
     /// How long the slow writes of a quorum take at present, or zero.
     quorum_write_delay: Duration,
+    /// The same among the participants: the voters that have timed out for the previous view. It is zero
+    /// unless this node is one.
+    participant_write_delay: Duration,
     /// When this node was last not allowed to sign (R3). Its vote latency excludes that wait.
     signing_blocked_at: Timestamp,
     /// The time from a batch's arrival to its commit. No limit on the leader depends on it.
@@ -119,6 +122,7 @@ impl Pacemaker {
             baseline: Baseline::default(),
             write_delays: WriteDelays::default(),
             quorum_write_delay: Duration::ZERO,
+            participant_write_delay: Duration::ZERO,
             signing_blocked_at: Timestamp::ZERO,
             commit_latency: MovingAverage::ZERO,
             config,
@@ -272,8 +276,20 @@ impl Pacemaker {
             .min(settings.retry_interval)
             .max(settings.commit_allowance);
         self.write_delays.measure_writes(counts, min_delay, &self.config, environment);
-        self.quorum_write_delay =
-            self.write_delays.get_quorum_delay(&self.config, &environment.peers, now);
+        let (delays, peers) = (&self.write_delays, &environment.peers);
+        self.quorum_write_delay = delays.get_quorum_delay(&self.config, peers, |_| true, now);
+        // Faulty participants can raise this delay only while an honest voter is no participant. That
+        // voter ignores the delay, so it times out on a failed leader and becomes one.
+        let is_participant =
+            |node_id| self.timeouts.has_timed_out(node_id, self.get_previous_view());
+        self.participant_write_delay = match is_participant(self.config.node_id) {
+            true => delays.get_quorum_delay(&self.config, peers, is_participant, now),
+            false => Duration::ZERO,
+        };
+    }
+
+    fn get_previous_view(&self) -> View {
+        View(self.view.0.saturating_sub(1))
     }
 
     /// Takes each block of the current view that was not committed when this node validated it.
@@ -355,7 +371,8 @@ impl Pacemaker {
             let round_trip = round_trip.min(self.config.settings.min_view_timeout);
             timeout = timeout.max(ROUND_TRIPS_PER_LEADER_CHANGE * round_trip);
         }
-        let batch_timeout = timeout.max(WRITES_PER_VIEW * self.quorum_write_delay);
+        let write_delay = self.quorum_write_delay.max(self.participant_write_delay);
+        let batch_timeout = timeout.max(WRITES_PER_VIEW * write_delay);
         // Once the view has committed, heartbeats renew the timer, and they need no write.
         if !chain.has_certificate_in(view) {
             timeout = batch_timeout;
@@ -506,7 +523,12 @@ impl Pacemaker {
         }
         let next_view =
             self.timeouts.find_view_with_timeouts(quorums.quorum, self.view).map(View::next);
-        self.timeouts.repeat_own(next_view.unwrap_or(self.view), &self.config, environment);
+        // A lost timeout must not keep an honest voter from counting as a participant.
+        let lowest_view = match self.participant_write_delay > self.quorum_write_delay {
+            true => self.get_previous_view(),
+            false => self.view,
+        };
+        self.timeouts.repeat_own(next_view.unwrap_or(lowest_view), &self.config, environment);
         next_view
     }
 }

@@ -80,12 +80,13 @@ impl WriteDelays {
         self.announced.insert(voter_id, (delay, now));
     }
 
-    /// The delay of the fastest quorum of connected voters. While the honest ones are a quorum, faulty
-    /// ones can raise it no higher than the delay of an honest one.
+    /// The delay of the fastest quorum of the connected voters for which `is_counted` holds. While the honest
+    /// ones among them are a quorum, faulty ones can raise it no higher than the delay of an honest one.
     pub fn get_quorum_delay(
         &self,
         config: &EpochConfig,
         peers: &ConnectedPeers,
+        is_counted: impl Fn(NodeId) -> bool,
         now: Timestamp,
     ) -> Duration {
         let is_current = |(_, time): &&(Duration, Timestamp)| now < *time + ANNOUNCEMENT_LIFETIME;
@@ -93,7 +94,7 @@ impl WriteDelays {
             return Duration::ZERO;
         }
         let delays = (peers.iter().chain([config.node_id]))
-            .filter(|node_id| config.committee.get_voter(*node_id).is_ok())
+            .filter(|node_id| config.committee.get_voter(*node_id).is_ok() && is_counted(*node_id))
             .map(|node_id| self.announced.get(&node_id).filter(is_current))
             .map(|announcement| announcement.map_or(Duration::ZERO, |(delay, _)| *delay));
         find_ranked(delays, config.quorums().quorum).unwrap_or_default()

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nuvale_consensus::{HeightWindows, Message};
+use nuvale_consensus::{Acknowledgement, Envelope, HeightWindows, Message, Status};
 use nuvale_execution::LogRecord;
-use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, StatePart, Violation};
 use nuvale_types::fixtures::sign_submission;
 use nuvale_types::{Batch, BatchHeader, Digest, MemberId, NodeId, StreamHead, StreamId, StreamKey};
 
@@ -211,16 +211,84 @@ fn a_slow_counter_commits_although_connected_nodes_do_not_vote() -> Result<(), V
     assert_first_commit(&mut simulation, hosts[3])
 }
 
-/// With the two hosts down, the append takes 5 writes.
-#[test]
-fn known_issue_connected_nodes_that_do_not_vote_hide_no_slow_counter() -> Result<(), Violation> {
+/// The leader and its predecessor stay connected, and send only the messages that `is_sent` accepts.
+/// With those two down, the first append takes 5 writes.
+fn commits_within_ten_writes(is_sent: fn(&Message) -> bool) -> Result<bool, Violation> {
     let write_delay = Duration::from_secs(9);
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
     simulation.set_counter_channel_delay(hosts[4], write_delay);
-    simulation.set_packet_filter(move |sender, _, _| ![hosts[0], hosts[6]].contains(&sender));
-    simulation.submit_entries(0, hosts[3], 1);
-    simulation.run_for(10 * write_delay)?;
-    report_outcome(simulation.get_status(hosts[3]).committed_size == 1);
+    simulation.set_packet_filter(move |sender, _, packet| {
+        ![hosts[0], hosts[6]].contains(&sender) || packet.find_message().is_some_and(is_sent)
+    });
+    for expected_size in 1..=3 {
+        simulation.submit_entries(0, hosts[3], 1);
+        simulation.run_for(10 * write_delay)?;
+        if simulation.get_status(hosts[3]).committed_size < expected_size {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[test]
+fn connected_nodes_that_do_not_vote_hide_no_slow_counter() -> Result<(), Violation> {
+    assert!(commits_within_ten_writes(|_| false)?);
+    assert!(commits_within_ten_writes(|message| matches!(message, Message::Clock(_)))?);
+    Ok(())
+}
+
+#[test]
+fn wiped_nodes_hide_no_slow_counter() -> Result<(), Violation> {
+    let write_delay = Duration::from_secs(9);
+    for wiped_offsets in [[0, 6], [0, 1], [1, 2], [5, 6]] {
+        let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+        simulation.set_counter_channel_delay(hosts[4], write_delay);
+        wiped_offsets.iter().for_each(|it| simulation.wipe_host(hosts[*it], StatePart::Both));
+        let started_at = simulation.get_time();
+        assert_first_commit(&mut simulation, hosts[3])?;
+        let duration = simulation.get_time() - started_at;
+        assert!(duration <= 10 * write_delay, "{wiped_offsets:?}: {duration:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn known_issue_nodes_that_send_only_timeouts_hide_no_slow_counter() -> Result<(), Violation> {
+    report_outcome(commits_within_ten_writes(|message| matches!(message, Message::Timeouts(_)))?);
+    Ok(())
+}
+
+/// Each honest host misses the timeouts of two others, so its participants (V1) are a quorum only with
+/// the two faulty hosts. Those announce writes of over an hour, and one of them leads.
+#[test]
+fn false_write_delays_and_lost_timeouts_do_not_keep_a_failed_leader() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    let (faulty, honest) = ([hosts[1], hosts[6]], [0, 2, 3, 4, 5].map(|offset| hosts[offset]));
+    let Status { epoch, view, .. } = simulation.get_status(hosts[2]);
+    let is_timeout = |packet: &Packet| matches!(packet.find_message(), Some(Message::Timeouts(_)));
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        let indexes = [sender, recipient].map(|host| honest.iter().position(|it| *it == host));
+        match indexes {
+            _ if !is_timeout(packet) => !hosts[..2].contains(&sender),
+            [Some(first), Some(second)] => (first + 5 - second) % 5 > 2,
+            _ => matches!(packet.find_message(), Some(Message::Timeouts(it)) if it.len() == 1),
+        }
+    });
+    let is_entered =
+        |it: &Simulation| honest.map(|host| it.get_status(host).view) == [view.next(); 5];
+    assert!(simulation.run_until(Duration::from_millis(1), COMMIT_TIMEOUT, is_entered)?);
+
+    simulation.set_packet_filter(move |sender, _, _| !faulty.contains(&sender));
+    let announcement =
+        Acknowledgement { digest: Digest::ZERO, vote_latency_us: u32::MAX, distance_us: None };
+    let envelope = Envelope { epoch, message: Message::BatchReceived(announcement) };
+    for (sender, recipient) in faulty.into_iter().flat_map(|it| honest.map(|host| (it, host))) {
+        simulation.deliver_packet(sender, recipient, Packet::Message(envelope.clone()));
+    }
+    simulation.submit_entries(0, hosts[2], 1);
+    // An announcement holds for 1 s.
+    simulation.run_for(Duration::from_millis(500))?;
+    assert_eq!(simulation.get_status(hosts[2]).committed_size, 1);
     Ok(())
 }
 
