@@ -26,6 +26,9 @@ Each scenario now runs once:
 | `faults::slow_leaders` | Every node is slow as leader until two have committed, so the test need not predict the successor |
 | The revoked member and the joining node | The commands that must fail get 15 s and 10 s instead of 3 s and 2 s. They repeat their requests until then, and each must be refused |
 
+One run then committed its burst in the faulty view. If a batch's source counted as late, both halves of the leader waited for the same acknowledgements and
+proposed equal blocks. `equivocate` no longer waits for them.
+
 The tests with fixed ports wait for a lock. The needless leader changes are [a separate bug](bug-overload-replaces-honest-leader.md).
 The paused sender led to [a fix of the node](bug-idle-timer-closes-paused-connection.md).
 

@@ -59,6 +59,18 @@ struct DelayedBatches {
     release_at: Timestamp,
 }
 
+/// `input`, which carries `batch`, and every follower's claim to hold it. Two leaders that both waited
+/// for a quorum to hold a late source's batches would propose one and the same block.
+fn add_acknowledgements(context: &Context, batch: &Batch, input: Input) -> Vec<Input> {
+    let committee = context.committee();
+    let envelope =
+        Envelope { epoch: committee.epoch(), message: Message::HaveBatches(vec![batch.digest()]) };
+    let acknowledgements = (committee.configuration().nodes.iter())
+        .filter(|node| node.id != context.replica.node_id())
+        .map(|node| Input::Message { sender: node.id, envelope: envelope.clone() });
+    std::iter::once(input).chain(acknowledgements).collect()
+}
+
 pub(super) struct Fork {
     twin: Twin,
     replica_branch: Branch,
@@ -93,11 +105,19 @@ impl Fork {
 
     pub fn route_input(&mut self, context: &mut Context, input: Input) {
         match &input {
-            Input::Batch { batch, .. } => self.reorder_batch(context, batch, input.clone()),
+            Input::Batch { batch, .. }
+                if self.remaining_swap_count > 0 && !batch.submissions().is_empty() =>
+            {
+                let inputs = add_acknowledgements(context, batch, input.clone());
+                self.reorder_batch(context, batch, inputs.clone());
+                return inputs.into_iter().for_each(|input| context.deliver_input(input));
+            }
             Input::EnclaveResponse(channel, _) if self.twin.is_awaiting_enclave(*channel) => {
                 self.twin.handle_input(context, input.clone());
             }
-            Input::Connection { .. } => self.twin.handle_input(context, input.clone()),
+            Input::Batch { .. } | Input::Connection { .. } => {
+                self.twin.handle_input(context, input.clone())
+            }
             Input::Message { sender, envelope } => match envelope.message {
                 Message::Votes(_) | Message::HaveBatches(_) => {
                     let input =
@@ -114,27 +134,24 @@ impl Fork {
         context.deliver_input(self.replica_branch.remove_other_votes(&self.twin_branch, input));
     }
 
-    /// Passes `input`, which carries `batch`, to the twin. Each stream stays in order.
-    fn reorder_batch(&mut self, context: &mut Context, batch: &Batch, input: Input) {
-        if self.remaining_swap_count == 0 || batch.submissions().is_empty() {
-            return self.twin.handle_input(context, input);
-        }
+    /// Passes `inputs`, which carry `batch`, to the twin. Each stream stays in order.
+    fn reorder_batch(&mut self, context: &mut Context, batch: &Batch, inputs: Vec<Input>) {
         let streams: BTreeSet<_> = batch.submissions().iter().map(Submission::stream).collect();
         match &mut self.delayed {
             Some(delayed) if delayed.streams.is_disjoint(&streams) => {
                 self.remaining_swap_count -= 1;
-                self.twin.handle_input(context, input);
+                inputs.into_iter().for_each(|input| self.twin.handle_input(context, input));
                 // The twin proposes now. With both batches, it would choose the replica's order.
                 self.advance(context);
                 self.release_delayed_batches(context);
             }
             Some(delayed) => {
-                delayed.inputs.push(input);
+                delayed.inputs.extend(inputs);
                 delayed.streams.extend(streams);
             }
             None => {
                 let release_at = context.now + context.replica.settings().retry_interval;
-                self.delayed = Some(DelayedBatches { inputs: vec![input], streams, release_at });
+                self.delayed = Some(DelayedBatches { inputs, streams, release_at });
             }
         }
     }
