@@ -66,8 +66,9 @@ pub(crate) struct ClusterClock {
 
 #[derive(Clone, Debug, Default)]
 struct PeerClock {
-    /// Against the peer's own monotonic time. It changes when its clock is set.
-    correction_ms: i64,
+    /// Against the peer's own monotonic time. It changes when its clock is set. It is `None` if the peer
+    /// may have restarted, because each process has its own monotonic time.
+    correction_ms: Option<i64>,
     announced_ms: i64,
     /// Against this node's monotonic time, newest first.
     offsets_ms: VecDeque<i64>,
@@ -186,6 +187,11 @@ impl ClusterClock {
         }
     }
 
+    /// The connection to `node_id` has begun or ended, so its next announcement replaces its samples.
+    pub fn handle_connection(&mut self, node_id: NodeId) {
+        self.peers.entry(node_id).and_modify(|peer| peer.correction_ms = None);
+    }
+
     pub fn handle_announcement(
         &mut self,
         sender: NodeId,
@@ -210,9 +216,8 @@ impl ClusterClock {
             self.announce_at = Timestamp::ZERO;
         }
         let peer = self.peers.entry(sender).or_default();
-        if std::mem::replace(&mut peer.correction_ms, offset_ms).abs_diff(offset_ms)
-            > MAX_CLOCK_OFFSET_MS
-        {
+        let previous_ms = peer.correction_ms.replace(offset_ms);
+        if previous_ms.is_none_or(|it| it.abs_diff(offset_ms) > MAX_CLOCK_OFFSET_MS) {
             peer.offsets_ms.clear();
         }
         peer.announced_ms = wall_time_ms;
@@ -370,6 +375,19 @@ mod tests {
             announce_clock(&mut clock, peer, (later.as_millis() as i64, offset_ms), later);
         }
         assert_eq!(clock.get_time_ms(NOW), 109_000);
+    }
+
+    /// A process's monotonic time starts at its wall time, so it announces the offset 0 with any clock.
+    #[test]
+    fn a_clock_that_was_corrected_during_a_restart_no_longer_counts_as_ahead() {
+        let mut clock = build_clock(0, &[0; 6]);
+        for peer in 5..7 {
+            announce_clock(&mut clock, peer, (900_000, 0), NOW);
+            clock.handle_connection(NodeId(peer));
+            announce_clock(&mut clock, peer, (100_000, 0), NOW);
+        }
+        (3..5).for_each(|peer| announce_clock(&mut clock, peer, (100_000, 800_000), NOW));
+        assert_eq!(clock.get_time_ms(NOW), 100_000);
     }
 
     #[test]

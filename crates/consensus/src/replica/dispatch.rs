@@ -24,6 +24,7 @@ impl Replica {
             Input::Connection { peer, is_connected } => {
                 self.availability.link_mut().end_backlog(peer, self.environment.now());
                 self.environment.peers.set_connected(peer, is_connected);
+                self.environment.clock.handle_connection(peer);
                 self.witness.handle_connection(peer, is_connected);
                 self.availability.served_batches.remove_peer(peer);
                 if is_connected {
