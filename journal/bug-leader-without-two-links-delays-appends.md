@@ -9,4 +9,4 @@ With the leader cut off from all followers, it was 47 to 178 ms. No append faile
 
 **Not fixed, and not attempted.** One run at a load average of about 12 had a p99 of 33 ms and a p99.9 of 53 ms after the fault, which meets the target.
 
-**Test:** None, because it has shown only on an overloaded machine.
+**Test:** `known_issue_a_leader_without_two_links_delays_no_receipt` shows the late receipts in the simulator, and is expected to fail. The seconds have shown only on an overloaded machine.

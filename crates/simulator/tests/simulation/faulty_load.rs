@@ -192,3 +192,30 @@ fn known_issue_a_slow_leader_is_replaced_with_one_writer() -> Result<(), Violati
     report_outcome(simulation.get_status(honest[0]).view > view);
     Ok(())
 }
+
+/// Two timeouts end no view, so those two followers learn each commit by polling their peers.
+#[test]
+fn known_issue_a_leader_without_two_links_delays_no_receipt() -> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
+    simulation.wait_for_convergence()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let followers = [3, 4].map(|offset| (leader + offset) % NODE_COUNT);
+    simulation.start_pinned_client(0, followers[0]);
+    let (interval, duration) = (Duration::from_millis(10), Duration::from_secs(4));
+    assert!(
+        measure_max_latency(&mut simulation, &followers[..1], interval, duration)? < MAX_LATENCY
+    );
+    simulation.set_packet_filter(move |from, to, _| from != leader || !followers.contains(&to));
+    simulation.run_for(REACTION_TIME)?;
+    let mut is_punctual = true;
+    for _ in 0..20 {
+        let count = simulation.get_acknowledgements().len();
+        simulation.submit_entries(0, followers[0], 1);
+        simulation.run_for(MAX_LATENCY)?;
+        is_punctual &= simulation.get_acknowledgements().len() > count;
+        simulation.run_for(REACTION_TIME + POLL_INTERVAL)?;
+        assert!(simulation.get_acknowledgements().len() > count);
+    }
+    report_outcome(is_punctual);
+    Ok(())
+}

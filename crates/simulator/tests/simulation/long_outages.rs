@@ -312,6 +312,19 @@ fn a_leader_change_completes_over_links_with_a_delay_of_seconds() -> Result<(), 
     assert_first_commit(&mut simulation, hosts[3])
 }
 
+/// The view timeout grows too slowly for such links, and B4 takes each of their proposals for a backdated one.
+#[test]
+fn known_issue_a_quorum_commits_over_links_with_a_delay_of_11_s() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
+    // The simulated delays range from half of this value to one and a half times it.
+    simulation.set_network_delay(Duration::from_secs(22));
+    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.submit_entries(0, hosts[3], 1);
+    simulation.run_for(9 * COMMIT_TIMEOUT)?;
+    report_outcome(simulation.get_status(hosts[3]).committed_size == 1);
+    Ok(())
+}
+
 #[test]
 fn the_timeout_extension_ends_once_views_commit() -> Result<(), Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
