@@ -24,7 +24,7 @@ pub(crate) struct OverheadMeter {
     batch_count: u32,
 }
 
-fn has_only_rejoin_records(batch: &Batch) -> bool {
+pub(crate) fn has_only_rejoin_records(batch: &Batch) -> bool {
     let is_rejoin = |record: &ControlRecord| matches!(record, ControlRecord::Rejoin(_));
     batch.submissions().is_empty() && batch.header().control_records.iter().all(is_rejoin)
 }

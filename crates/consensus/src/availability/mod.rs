@@ -31,8 +31,12 @@ use crate::environment::Environment;
 use crate::epoch_config::EpochConfig;
 use crate::message::MAX_LISTED_DIGESTS;
 use crate::output::Outbox;
+use crate::overhead::has_only_rejoin_records;
 use crate::timers::Timer;
 use crate::{Output, Timestamp, VoteRouting};
+
+/// Per source.
+const MAX_STALE_REJOIN_BATCHES: usize = 16;
 
 /// What the other components are waiting for.
 #[derive(Debug)]
@@ -241,6 +245,21 @@ impl Availability {
         }
     }
 
+    /// A node offers its peers' batches one at a time, so the rejoin records that a faulty peer has sent
+    /// during an outage would cause blocks for long afterward. A peer's newer record replaces its older ones.
+    fn retire_superseded_records(&mut self, source: Source, now: Timestamp) {
+        if source == Source::from_origin(self.config.node_id) {
+            return;
+        }
+        let stale = self.pool.iter_source(source).take_while(|pooled| {
+            has_only_rejoin_records(&pooled.batch)
+                && now >= pooled.arrived_at + self.config.settings.max_view_timeout
+        });
+        let batches: Vec<_> = stale.map(|pooled| pooled.batch.clone()).collect();
+        self.pool
+            .retire_batches(&batches[..batches.len().saturating_sub(MAX_STALE_REJOIN_BATCHES)]);
+    }
+
     /// V1: discards the batches that are of no use, and offers those that have waited for `timeout`.
     pub fn scan_pool(
         &mut self,
@@ -256,6 +275,7 @@ impl Availability {
         self.scanned_at = now;
         // A node that is behind cannot tell what is uncommitted.
         let sources: Vec<_> = self.pool.iter_sources().filter(|_| !is_behind).collect();
+        sources.iter().for_each(|source| self.retire_superseded_records(*source, now));
         let find_oldest =
             |source| self.discard_useless_batches(source, timeout, chain, environment);
         let oldest: Vec<_> = sources.into_iter().filter_map(find_oldest).collect();

@@ -1,0 +1,14 @@
+# Rejoin records from an outage caused empty blocks long after it
+
+**Found by** the simulator, in seed 24 with long faults and 7 nodes, once other changes had altered its schedule.
+
+**Symptom.** The ledger still committed empty blocks 15 s after the faulty nodes had stopped. No append was delayed.
+
+**Cause.** One node kept hundreds of its peers' batches without entries through an outage of 70 s, after which the others restarted. It offered them one at a time, and the leader committed each.
+
+**Fix.** Of a peer's batches of rejoin records that have waited for the maximum view timeout, a node retires all but the newest 16. A retired batch still serves a block that names it,
+and its origin keeps offering it.
+
+**Cost.** None measured.
+
+**Test.** That seed of `long_faults_break_no_invariant_and_exactly_a_quorum_resumes`.
