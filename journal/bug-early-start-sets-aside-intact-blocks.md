@@ -13,6 +13,10 @@ same block, and a snapshot needs a quorum (J2). The node logs that it waits.
 
 **Cost.** None in availability, by the argument above.
 
-**What remains.** If a whole quorum lacks the block and its holder starts over 10 s later, the blocks are still moved and fetched again.
+**A whole quorum** with the same gap still moved its later blocks if the holder started over 10 s later. A node now also waits while a voter is absent and every connected peer reports damage and no more entries than its own.
+A false report only ends that wait, as before. Excluding each such peer from the quorum was rejected: a remaining peer may have the block uncommitted, and need this node to commit it.
 
-**Tests.** `nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one`, and for the timeout `a_node_stops_waiting_for_a_block_that_a_quorum_lacks`.
+**What remains.** If running peers lack the block, the node moves its later blocks and joins, because they may need its vote. `a_node_whose_running_peers_lack_a_damaged_block_keeps_the_later_blocks` is expected to fail.
+
+**Tests.** `nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one`, `a_quorum_that_lacks_a_damaged_block_keeps_the_later_blocks`, and for the timeout `a_node_stops_waiting_for_a_block_that_a_quorum_lacks`.
+The last one asserted the move in a whole quorum, and now has running peers.

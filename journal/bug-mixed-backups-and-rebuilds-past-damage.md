@@ -41,8 +41,13 @@ The node writes them to the damaged bytes and restarts. Its replica is idle unti
 
 **Cost.** One restart per damaged range. If no peer has the block, the node catches up 10 s later than before.
 
-**What remains.** The earlier behavior applies if the range exceeds 512 MiB or includes an epoch's end, whose certificate differs between nodes, and if mixed segments lack blocks without any damaged bytes.
+**An epoch's end.** No record of the next epoch names a block of the damaged one. The node requests a height beyond the end, which peers of every release answer with their last certificate of that epoch.
+It verifies that certificate, fetches its chain, and writes both. If the chain has no configuration record, the peer lags, and the node waits for a higher certificate.
 
-**Tests.** `log_gaps` in the storage tests, and `a_rebuild_of_the_index_fetches_only_the_damaged_blocks` with processes.
-The three tests named `known_issue_a_replay_keeps_the_blocks_after_…` are expected to fail, as is `a_quorum_that_lacks_a_damaged_block_keeps_the_later_blocks`.
-The test of the size limit passes with 484 MiB of payloads in place of its 523 MiB.
+**Long ranges.** The limit of 512 MiB bounded the memory. Further blocks now wait in an unlinked file. The first ones stay in memory, so that a short repair needs no free space for them.
+
+**What remains.** The earlier behavior applies above 2²⁰ blocks, and if the records do not fit: the peer may have ended the epoch later (C3), or mixed segments lack blocks without any damaged bytes.
+Records have fixed offsets, so making space would mean writing the rest of the log again.
+
+**Tests.** `log_gaps` in the storage tests and in the process tests, and `a_rebuild_of_the_index_fetches_only_the_damaged_blocks`.
+The two tests named `known_issue_a_replay_keeps_the_blocks_after_…` are expected to fail.

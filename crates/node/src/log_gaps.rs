@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nuvale_health::{CauseKind, HealthReport, PROGRESS_TIMEOUT};
 use nuvale_storage::Ledger;
 use nuvale_types::{Committee, NodeId};
 
@@ -20,7 +21,8 @@ pub fn wait_for_missing_blocks(ledger: &Ledger, peers: &Peers, membership: &Memb
     while let Some(received_bytes) = ledger.find_gap_progress() {
         let (committee, connected_ids) =
             (membership.get_newest_committee(), peers.list_connected());
-        let has_quorum = is_quorum_connected(&committee, membership.node_id, &connected_ids);
+        let has_quorum = is_quorum_connected(&committee, membership.node_id, &connected_ids)
+            && !is_absent_voter_needed(ledger, peers, &committee, membership.node_id);
         if received_bytes > previous_bytes || has_quorum != had_quorum {
             (previous_bytes, progressed_at) = (received_bytes, Instant::now());
             (had_quorum, has_warned) = (has_quorum, false);
@@ -45,4 +47,26 @@ fn is_quorum_connected(committee: &Committee, node_id: NodeId, connected_ids: &[
     let voters = committee.configuration().nodes.iter();
     let reachable = voters.filter(|voter| voter.id == node_id || connected_ids.contains(&voter.id));
     reachable.count() >= committee.quorums().quorum
+}
+
+/// Whether a voter is not connected, and all others have damage and no more entries than this node. Their
+/// replays then lack the same blocks, so giving up would move the later blocks of every running copy.
+fn is_absent_voter_needed(
+    ledger: &Ledger,
+    peers: &Peers,
+    committee: &Committee,
+    node_id: NodeId,
+) -> bool {
+    let size = ledger.get_certificate().map_or(0, |certificate| certificate.checkpoint().size);
+    let (connected_ids, reports) =
+        (peers.list_connected(), peers.list_health_reports(PROGRESS_TIMEOUT));
+    let lacks_blocks = |report: HealthReport| {
+        report.committed_size <= size && report.causes.contains(&CauseKind::DataDamaged)
+    };
+    let mut voters = committee.configuration().nodes.iter();
+    ledger.has_gap_in_last_part()
+        && voters.any(|voter| voter.id != node_id && !connected_ids.contains(&voter.id))
+        && reports
+            .into_iter()
+            .all(|(_, it)| HealthReport::decode_from_peer(&it).is_some_and(lacks_blocks))
 }

@@ -78,6 +78,7 @@ impl Repairer {
                 && let JoinReply::Repair { epoch: page_epoch, page } = reply
                 && page_epoch == epoch
             {
+                page.certificates.last().inspect(|it| self.ledger.accept_gap_certificate(it));
                 transfer.handle_page(client.clock.read_time(), sender, page.page);
             }
             self.store_blocks(transfer, epoch)?;

@@ -236,6 +236,17 @@ impl Drop for DirectoryLock {
     }
 }
 
+/// Like [`File::create`], for reads too.
+pub(crate) fn create_readable_file(path: &Path) -> Result<File, StorageError> {
+    File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .open(path)
+        .context("create", path)
+}
+
 /// After a crash, `path` has either its old content or all of `bytes`.
 pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageError> {
     let temporary = path.with_extension("tmp");

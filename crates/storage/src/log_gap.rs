@@ -1,25 +1,35 @@
 //! R5: committed blocks that a replay lacks because of damage, and that no index locates.
 //!
 //! The record that the replay cannot pass names a descendant of them. Peers' copies are checked against
-//! that chain of parent digests, and then written to the damaged ranges.
+//! that chain of parent digests, and then written to the damaged ranges. A record of a later epoch names none
+//! of them (C3), so a peer's certificate of the epoch's end starts the chain, and is written after it.
+
+mod received_records;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use nuvale_execution::{FullBlock, LogRecord};
-use nuvale_types::{Digest, Epoch, Height};
+use nuvale_types::{BlockRef, Certificate, Committee, ControlRecord, Digest, Epoch, Height};
 
+use self::received_records::{ReceivedRecord, ReceivedRecords};
 use crate::log::{Log, RECORD_HEADER_BYTES, RecordContent};
 use crate::replayer::Replayer;
 use crate::{Damage, Extent, LogOffset, RawRecord, StorageError};
 
-/// Bounds the memory of the received blocks, at two segments of the default length.
-const MAX_RECEIVED_BYTES: usize = 512 << 20;
 const MAX_BLOCK_COUNT: u64 = 1 << 20;
+const TARGET_WRITE_BYTES: usize = 16 << 20;
 
-enum ChainBlock {
+enum ChainRecord {
     Logged(Extent),
-    Received(RecordContent),
+    Received(ReceivedRecord),
+}
+
+struct ChainBlock {
+    digest: Digest,
+    parent: Digest,
+    ends_epoch: bool,
+    record: ChainRecord,
 }
 
 pub(crate) struct LogGap {
@@ -28,16 +38,21 @@ pub(crate) struct LogGap {
     /// The end of the committed tip.
     start: LogOffset,
     damaged_ranges: Vec<Damage>,
-    epoch: Epoch,
+    committee: Arc<Committee>,
     tip_height: Height,
-    /// The blocks that are not in `chain`, with their parents' digests.
-    candidates: HashMap<(Height, Digest), (Digest, ChainBlock)>,
+    includes_epoch_end: bool,
+    /// Commits `chain`. Used only with `includes_epoch_end`.
+    certificate: Option<ChainRecord>,
+    /// Of the highest block that is known to be committed.
+    last_height: Height,
+    /// The blocks that are not in `chain`.
+    candidates: HashMap<(Height, Digest), ChainBlock>,
     /// Highest first.
     chain: Vec<ChainBlock>,
     /// The parent of the last block of `chain`.
     next_block: (Height, Digest),
     missing_heights: BTreeSet<Height>,
-    pub received_bytes: usize,
+    received: ReceivedRecords,
 }
 
 impl LogGap {
@@ -49,32 +64,47 @@ impl LogGap {
     ) -> Option<Self> {
         let (start, recovered) = (replayer.index.committed_end, replayer.replay.finish());
         let (committee, tip_height) = (recovered.state.committee(), recovered.state.tip().height);
-        let epoch = committee.epoch();
-        let last = match record.decode().ok()?.filter(|it| it.find_epoch() == Some(epoch))? {
-            LogRecord::Block(block) => block.block.header.prepared,
-            LogRecord::Certificate(certificate) => certificate.get_claim(committee).ok()?.1,
-            LogRecord::LastVote(_) => return None,
-        };
-        last.height.0.checked_sub(tip_height.0).filter(|count| *count <= MAX_BLOCK_COUNT)?;
         let is_after_tip = |damage: &&Damage| damage.start >= start && damage.start.byte > 0;
         let mut gap = Self {
             replay_end: record.extent.offset,
             start,
             damaged_ranges: damage.iter().filter(is_after_tip).copied().collect(),
-            epoch,
+            committee: committee.clone(),
             tip_height,
+            includes_epoch_end: false,
+            certificate: None,
+            last_height: tip_height,
             candidates: HashMap::new(),
             chain: Vec::new(),
-            next_block: (last.height, last.digest),
-            missing_heights: (tip_height.0 + 1..=last.height.0).map(Height).collect(),
-            received_bytes: 0,
+            next_block: (tip_height, Digest::ZERO),
+            missing_heights: BTreeSet::new(),
+            received: ReceivedRecords::default(),
         };
         for block in &recovered.uncommitted_blocks {
             let extent = replayer.catalog.find_extent(block)?;
-            gap.insert_block(block, ChainBlock::Logged(extent));
+            gap.insert_block(block, ChainRecord::Logged(extent));
         }
-        gap.extend_chain();
+        match record.decode().ok()?? {
+            record if record.find_epoch()? > committee.epoch() => gap.includes_epoch_end = true,
+            LogRecord::Block(block) => gap.start_chain(block.block.header.prepared)?,
+            LogRecord::Certificate(it) => gap.start_chain(it.get_claim(committee).ok()?.1)?,
+            LogRecord::LastVote(_) => return None,
+        }
         (gap.is_awaiting_blocks() && !gap.damaged_ranges.is_empty()).then_some(gap)
+    }
+
+    /// `last` is committed. Returns `None` if it is too high, or not above the last known block.
+    fn start_chain(&mut self, last: BlockRef) -> Option<()> {
+        if last.height <= self.last_height || last.height.0 - self.tip_height.0 > MAX_BLOCK_COUNT {
+            return None;
+        }
+        let chain = (0..=self.last_height.0).rev().map(Height).zip(self.chain.drain(..));
+        self.candidates.extend(chain.map(|(height, block)| ((height, block.digest), block)));
+        self.missing_heights = (self.tip_height.0 + 1..=last.height.0).map(Height).collect();
+        self.candidates.keys().for_each(|(height, _)| _ = self.missing_heights.remove(height));
+        (self.last_height, self.next_block) = (last.height, (last.height, last.digest));
+        self.extend_chain();
+        Some(())
     }
 
     pub fn contains_damage(&self, damage: &Damage) -> bool {
@@ -82,53 +112,89 @@ impl LogGap {
     }
 
     pub fn is_awaiting_blocks(&self) -> bool {
-        !self.missing_heights.is_empty()
+        self.iter_missing_blocks().next().is_some()
     }
 
+    pub fn get_received_bytes(&self) -> usize {
+        self.received.total_bytes
+    }
+
+    /// While the epoch's end is unknown, it yields a height above that. A peer answers a request for it with
+    /// its last certificate of the epoch.
     pub fn iter_missing_blocks(&self) -> impl Iterator<Item = (Epoch, Height)> {
-        self.missing_heights.iter().map(|height| (self.epoch, *height))
+        let probe = self
+            .is_awaiting_certificate()
+            .then_some(Height(self.tip_height.0 + MAX_BLOCK_COUNT + 1));
+        let heights = self.missing_heights.iter().copied().chain(probe);
+        heights.map(|height| (self.committee.epoch(), height))
+    }
+
+    /// The last certificate of a peer that lags does not end the epoch.
+    fn is_awaiting_certificate(&self) -> bool {
+        self.includes_epoch_end
+            && self.missing_heights.is_empty()
+            && !self.chain.iter().any(|block| block.ends_epoch)
+    }
+
+    /// Takes a peer's `certificate` if it is valid and may end the epoch.
+    pub fn accept_certificate(&mut self, certificate: &Arc<Certificate>) {
+        if self.is_awaiting_certificate()
+            && let Ok(verified) = Certificate::clone(certificate).verify(&self.committee)
+            && self.start_chain(verified.committed_block()).is_some()
+        {
+            let content = RecordContent::Record(LogRecord::Certificate(certificate.clone()));
+            self.certificate = Some(ChainRecord::Received(ReceivedRecord::InMemory(content)));
+        }
     }
 
     /// Takes a peer's `block`, whose signatures are valid. Returns false if it is not a missing one.
-    pub fn accept_block(&mut self, block: &FullBlock) -> bool {
+    pub fn accept_block(&mut self, block: &FullBlock, log: &Log) -> Result<bool, StorageError> {
         let (next_height, next_digest) = self.next_block;
-        if block.block.header.epoch != self.epoch
+        if block.block.header.epoch != self.committee.epoch()
             || !self.missing_heights.contains(&block.id.height)
             || block.id.height == next_height && block.id.digest != next_digest
         {
-            return false;
+            return Ok(false);
         }
         let content = RecordContent::Record(LogRecord::Block(Arc::new(block.clone())));
-        self.received_bytes += content.get_length();
-        self.insert_block(block, ChainBlock::Received(content));
+        let record = self.received.store_record(content, &log.segments)?;
+        self.insert_block(block, ChainRecord::Received(record));
         self.extend_chain();
-        if self.received_bytes > MAX_RECEIVED_BYTES {
-            self.missing_heights.clear();
-        }
-        true
+        Ok(true)
     }
 
-    fn insert_block(&mut self, block: &FullBlock, source: ChainBlock) {
-        let (height, parent) = (block.id.height, block.block.header.parent);
+    fn insert_block(&mut self, block: &FullBlock, record: ChainRecord) {
+        let (height, digest, parent) =
+            (block.id.height, block.id.digest, block.block.header.parent);
+        let mut control_records = block.batches.iter().flat_map(|it| &it.header().control_records);
+        let ends_epoch = control_records.any(|it| matches!(it, ControlRecord::Configuration(_)));
         self.missing_heights.remove(&height);
-        self.candidates.insert((height, block.id.digest), (parent, source));
+        self.candidates.insert((height, digest), ChainBlock { digest, parent, ends_epoch, record });
     }
 
     fn extend_chain(&mut self) {
-        while let Some((parent, block)) = self.candidates.remove(&self.next_block) {
+        while let Some(block) = self.candidates.remove(&self.next_block) {
+            self.next_block = (Height(self.next_block.0.0 - 1), block.parent);
             self.chain.push(block);
-            self.next_block = (Height(self.next_block.0.0 - 1), parent);
         }
         // Any candidate of this height is of a discarded fork.
         let (height, _) = self.next_block;
         self.missing_heights.extend((height > self.tip_height).then_some(height));
     }
 
-    /// Writes each received block after its parent and before its child. Returns false if a block is
+    /// Writes each received block after its parent and before its child. Returns false if a record is
     /// missing, does not fit, or cannot be read back.
     pub fn write_blocks(&self, log: &Log) -> Result<bool, StorageError> {
-        let Some(writes) = self.encode_writes(log) else { return Ok(false) };
-        for (offset, bytes) in writes {
+        let Some(writes) = self.plan_writes() else { return Ok(false) };
+        let mut writes = writes.into_iter().peekable();
+        while let Some(&(offset, _)) = writes.peek() {
+            let mut bytes = Vec::new();
+            while bytes.len() < TARGET_WRITE_BYTES
+                && let Some((start, record)) =
+                    writes.next_if(|it| it.0 == offset.advance(bytes.len()))
+            {
+                record.encode(&log.segments, start, &mut bytes)?;
+            }
             log.segments.save_damaged_bytes(offset, Some(offset.advance(bytes.len()).byte))?;
             log.overwrite(offset, &bytes)?;
             if log.segments.read(offset, bytes.len())? != bytes {
@@ -138,23 +204,19 @@ impl LogGap {
         Ok(true)
     }
 
-    fn encode_writes(&self, log: &Log) -> Option<Vec<(LogOffset, Vec<u8>)>> {
-        if self.next_block.0 > self.tip_height {
+    fn plan_writes(&self) -> Option<Vec<(LogOffset, &ReceivedRecord)>> {
+        if self.is_awaiting_blocks() {
             return None;
         }
-        let (mut parent_end, mut writes) = (self.start, Vec::<(LogOffset, Vec<u8>)>::new());
-        for block in self.chain.iter().rev() {
-            parent_end = match block {
-                ChainBlock::Logged(extent) if extent.offset < parent_end => return None,
-                ChainBlock::Logged(extent) => extent.get_end(),
-                ChainBlock::Received(content) => {
-                    let offset = self.find_offset(parent_end, content.get_length() as u32)?;
-                    if writes.last().is_none_or(|(start, it)| start.advance(it.len()) != offset) {
-                        writes.push((offset, Vec::new()));
-                    }
-                    let (_, bytes) = writes.last_mut()?;
-                    content.encode(log.segments.log_id, offset, offset.byte, bytes);
-                    offset.advance(content.get_length())
+        let (mut parent_end, mut writes) = (self.start, Vec::new());
+        for record in self.chain.iter().rev().map(|block| &block.record).chain(&self.certificate) {
+            parent_end = match record {
+                ChainRecord::Logged(extent) if extent.offset < parent_end => return None,
+                ChainRecord::Logged(extent) => extent.get_end(),
+                ChainRecord::Received(record) => {
+                    let offset = self.find_offset(parent_end, record.get_length() as u32)?;
+                    writes.push((offset, record));
+                    offset.advance(record.get_length())
                 }
             };
         }

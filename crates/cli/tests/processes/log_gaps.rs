@@ -11,22 +11,42 @@ use crate::support::{TestCluster, wait_until};
 const DAMAGED_PAYLOAD: &str = "in the damaged block";
 pub const SET_ASIDE_MESSAGE: &str = "moving the rest of the log";
 
-/// Returns a stopped cluster, in which `node_ids` have one damaged block and no index, and the receipts.
-pub async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
-    let mut cluster = TestCluster::start(4).await;
+fn damage_block(cluster: &TestCluster, node_id: NodeId) {
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let segment_file = data_directory.join("log/0000000000.segment");
+    let mut bytes = fs::read(&segment_file).unwrap();
+    let offsets = Vec::from_iter(memchr::memmem::find_iter(&bytes, DAMAGED_PAYLOAD));
+    offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
+    fs::write(segment_file, bytes).unwrap();
+}
+
+async fn start_filled_cluster() -> (TestCluster, Vec<Value>) {
+    let cluster = TestCluster::start(4).await;
     let mut receipts = cluster.append_lines(0, DAMAGED_PAYLOAD).await;
     for _ in 0..3 {
         receipts.extend(cluster.append_lines(0, "in a later block").await);
     }
     cluster.assert_ledger_equals(&receipts).await;
+    (cluster, receipts)
+}
+
+/// The replay of node 0 lacks a block that is damaged on the running nodes 1 and 2. Node 3 is stopped.
+pub async fn start_replay_with_damaged_peers() -> (TestCluster, Vec<Value>) {
+    let (mut cluster, receipts) = start_filled_cluster().await;
+    cluster.stop_nodes(&[0, 3].map(NodeId)).await.unwrap();
+    (0..3).for_each(|index| damage_block(&cluster, NodeId(index)));
+    fs::remove_dir_all(cluster.get_state_path(NodeId(0), StatePart::Data).join("index")).unwrap();
+    cluster.start_node(NodeId(0)).unwrap();
+    (cluster, receipts)
+}
+
+/// Returns a stopped cluster, in which `node_ids` have one damaged block and no index, and the receipts.
+async fn create_damaged_cluster(node_ids: &[NodeId]) -> (TestCluster, Vec<Value>) {
+    let (mut cluster, receipts) = start_filled_cluster().await;
     cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
     for node_id in node_ids {
         let data_directory = cluster.get_state_path(*node_id, StatePart::Data);
-        let segment_file = data_directory.join("log/0000000000.segment");
-        let mut bytes = fs::read(&segment_file).unwrap();
-        let offsets = Vec::from_iter(memchr::memmem::find_iter(&bytes, DAMAGED_PAYLOAD));
-        offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
-        fs::write(segment_file, bytes).unwrap();
+        damage_block(&cluster, *node_id);
         fs::remove_dir_all(data_directory.join("index")).unwrap();
     }
     (cluster, receipts)
@@ -36,10 +56,9 @@ pub fn has_logged(cluster: &TestCluster, node_id: NodeId, text: &str) -> bool {
     fs::read_to_string(cluster.get_log_file(node_id)).unwrap().contains(text)
 }
 
-#[tokio::test]
-async fn nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one() {
-    let damaged_ids = [0, 1].map(NodeId);
-    let (mut cluster, receipts) = create_damaged_cluster(&damaged_ids).await;
+/// The other nodes start after the stall timeout.
+async fn check_later_blocks_are_kept(damaged_ids: &[NodeId]) {
+    let (mut cluster, receipts) = create_damaged_cluster(damaged_ids).await;
     damaged_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
     let has_any_logged =
         |cluster: &TestCluster, text| damaged_ids.iter().any(|id| has_logged(cluster, *id, text));
@@ -53,14 +72,44 @@ async fn nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one() 
 }
 
 #[tokio::test]
+async fn nodes_that_start_before_a_quorum_keep_the_blocks_after_a_damaged_one() {
+    check_later_blocks_are_kept(&[0, 1].map(NodeId)).await;
+}
+
+#[tokio::test]
+async fn a_quorum_that_lacks_a_damaged_block_keeps_the_later_blocks() {
+    check_later_blocks_are_kept(&[0, 1, 2].map(NodeId)).await;
+}
+
+#[tokio::test]
 async fn a_node_stops_waiting_for_a_block_that_a_quorum_lacks() {
-    let damaged_ids = [0, 1, 2].map(NodeId);
-    let (mut cluster, receipts) = create_damaged_cluster(&damaged_ids).await;
-    damaged_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
-    wait_until("the stall timeout expires", async || {
-        damaged_ids.iter().any(|node_id| has_logged(&cluster, *node_id, SET_ASIDE_MESSAGE))
-    })
-    .await;
+    let (mut cluster, receipts) = start_replay_with_damaged_peers().await;
+    cluster.wait_for_log(NodeId(0), SET_ASIDE_MESSAGE).await;
     cluster.start_and_wait().await;
     cluster.assert_ledger_equals(&receipts).await;
+}
+
+#[tokio::test]
+async fn a_replay_fetches_only_a_missing_segment_that_ends_an_epoch() {
+    let (mut cluster, node_id) = (TestCluster::create(4).await, NodeId(0));
+    let settings_file = cluster.get_directory().get_settings_file(node_id);
+    fs::write(settings_file, "[storage]\nsegment_bytes = 200_000\n").unwrap();
+    cluster.start_and_wait().await;
+    cluster.append_lines(0, "in the first epoch").await;
+    cluster.change_configuration("--max-streams-per-member 9").await;
+    for _ in 0..10 {
+        cluster.append_lines(0, &"x".repeat(50_000)).await;
+    }
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    wait_until("the second segment has a block", async || {
+        let bytes = fs::read(data_directory.join("log/0000000001.segment")).unwrap_or_default();
+        memchr::memmem::find(&bytes, &[b'x'; 100]).is_some()
+    })
+    .await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    fs::remove_file(data_directory.join("log/0000000000.segment")).unwrap();
+    fs::remove_dir_all(data_directory.join("index")).unwrap();
+    cluster.start_and_wait().await;
+    cluster.wait_for_log(node_id, "repaired the blocks that the replay lacked").await;
+    assert!(!has_logged(&cluster, node_id, SET_ASIDE_MESSAGE));
 }

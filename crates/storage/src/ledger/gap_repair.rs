@@ -1,5 +1,9 @@
 //! R5: the repair of the parts of the log whose replay has stopped for lack of damaged blocks.
 
+use std::sync::Arc;
+
+use nuvale_types::Certificate;
+
 use super::Ledger;
 use crate::StorageError;
 
@@ -19,7 +23,13 @@ impl Ledger {
     pub fn find_gap_progress(&self) -> Option<usize> {
         let iter_gaps = || self.iter_stores().filter_map(|store| store.log_gap.as_ref());
         let is_awaiting_blocks = iter_gaps().any(|gap| gap.lock().is_awaiting_blocks());
-        is_awaiting_blocks.then(|| iter_gaps().map(|gap| gap.lock().received_bytes).sum())
+        is_awaiting_blocks.then(|| iter_gaps().map(|gap| gap.lock().get_received_bytes()).sum())
+    }
+
+    /// Offers a peer's unverified `certificate` to each gap that includes the end of an epoch.
+    pub fn accept_gap_certificate(&self, certificate: &Arc<Certificate>) {
+        let gaps = self.iter_stores().filter_map(|store| store.log_gap.as_ref());
+        gaps.for_each(|gap| gap.lock().accept_certificate(certificate));
     }
 
     /// Fills each gap whose blocks have all arrived, and moves the log after any other to `damaged/`.

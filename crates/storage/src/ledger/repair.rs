@@ -79,7 +79,7 @@ impl Ledger {
         }
         let Some(row_index) = self.find_row_index(header.epoch, header.height) else {
             let gap = self.log_gap.as_ref().filter(|_| self.verify_block(block).is_ok());
-            return Ok(gap.is_some_and(|gap| gap.lock().accept_block(block)));
+            return gap.map_or(Ok(false), |gap| gap.lock().accept_block(block, &self.log));
         };
         if self.block_summaries.lock().is_awaited(row_index) {
             return Ok(

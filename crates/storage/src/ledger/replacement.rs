@@ -170,8 +170,7 @@ impl Ledger {
     fn create_replacement(&self, index: u32) -> Result<SegmentReplacement, StorageError> {
         tracing::warn!(index, "a segment has other records than the index says: replacing it");
         let path = self.tiers().get_path(format!("replacement-{index:010}.tmp"));
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path);
-        let file = file.context("create", &path)?;
+        let file = file::create_readable_file(&path)?;
         let received_rows = (index >= self.get_checkable_end().segment).then(BTreeSet::new);
         let mut replacement =
             SegmentReplacement { path, file, missing_rows: BTreeSet::new(), received_rows };
