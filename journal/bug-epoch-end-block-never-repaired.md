@@ -16,6 +16,13 @@ so wiping the damaged node too is then a remedy.
 
 **Test.** `epoch_end::a_logged_block_above_the_end_of_its_epoch_is_available_for_a_peers_repair`.
 
-**Why the limit stays.** The bytes of such a block exist nowhere, so no repair can restore them. The node could only adopt a peer's earlier end of the epoch. That removes rows from
-the middle of `blocks.table`, whose pages may be archived, and replaces an epoch proof that clients may hold. It was not attempted. The expected failure is
-`a_damaged_block_above_every_peers_end_of_the_epoch_is_repaired`.
+**One altered byte** is corrected once no peer has supplied the block. The record's checksum locates it, and the digest and the signatures confirm the result. That costs one read of the block per
+round of repairs. The test is `one_altered_byte_at_the_end_of_an_epoch_is_corrected_without_a_peer`.
+
+**Why the limit stays.** After wider damage, the bytes of such a block exist nowhere, so no repair can restore them. The node could only adopt a peer's earlier end of the epoch. Two designs were examined, and neither was built:
+
+- Write the peer's certificate over the block, as the [repair of a gap](bug-mixed-backups-and-rebuilds-past-damage.md) can. Every later row of `blocks.table` then shifts, so the node must drop its archived tables and snapshots
+  and replay the whole log without voting. The wipe is faster.
+- Keep the rows, and mark them unused. A replay must reproduce them, which needs a new kind of record and another snapshot format, and every search by row or time must skip them.
+
+The expected failure is `a_damaged_block_above_every_peers_end_of_the_epoch_is_repaired`.

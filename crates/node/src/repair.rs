@@ -49,7 +49,13 @@ impl Repairer {
             let mut indexes = first_index..first_index + run.len() as u64;
             while !indexes.is_empty() {
                 self.repair_range(&mut transfer, epoch, indexes.clone())?;
-                indexes.start = transfer.get_next_index() + 1;
+                let height = Height(transfer.get_next_index());
+                if indexes.contains(&height.0)
+                    && let Err(error) = self.ledger.correct_block(epoch, height)
+                {
+                    tracing::warn!(%epoch, %height, %error, "cannot correct a block yet");
+                }
+                indexes.start = height.0 + 1;
             }
         }
         Ok(())

@@ -15,6 +15,7 @@ mod compatibility;
 mod crashes;
 mod dev;
 mod enclave;
+mod epoch_end;
 mod faults;
 mod health;
 mod identity;

@@ -7,6 +7,7 @@ mod blocks;
 mod certificates;
 mod challenge;
 mod check;
+mod correction;
 mod durable_size;
 mod entries;
 mod gap_repair;

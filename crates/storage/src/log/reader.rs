@@ -132,12 +132,7 @@ impl LogReader {
 
     /// Decodes the first record within `damage` despite its checksum, to locate the damage.
     pub fn read_damaged_block(&self, damage: &Damage) -> Option<DamagedBlock> {
-        let bytes = self.segments.read(damage.start, RECORD_HEADER_BYTES).ok()?;
-        let header = RecordHeader::parse(self.segments.log_id, damage.start, &bytes)?;
-        let body_bytes = header.extent.length as usize - RECORD_HEADER_BYTES;
-        let body =
-            self.segments.read(damage.start.advance(RECORD_HEADER_BYTES), body_bytes).ok()?;
-        DamagedBlock::decode(body, header.body_checksum)
+        DamagedBlock::read(&self.segments, damage.start)
     }
 
     /// Scans one segment. Several segments can be scanned in parallel.

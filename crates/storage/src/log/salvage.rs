@@ -6,7 +6,7 @@ use nuvale_execution::FullBlock;
 use super::end_file::read_end_file;
 use super::record::RecordHeader;
 use super::segment::SEGMENT_HEADER_BYTES;
-use super::{LogId, LogOffset, RECORD_HEADER_BYTES, StoredBlock};
+use super::{LogId, LogOffset, RECORD_HEADER_BYTES, SegmentDirectory, StoredBlock};
 use crate::StorageError;
 use crate::file::compute_checksum;
 use crate::file_id::FileId;
@@ -42,7 +42,15 @@ pub struct DamagedBlock {
 }
 
 impl DamagedBlock {
-    pub(super) fn decode(body: Bytes, expected_checksum: u32) -> Option<Self> {
+    pub(crate) fn read(segments: &SegmentDirectory, offset: LogOffset) -> Option<Self> {
+        let bytes = segments.read(offset, RECORD_HEADER_BYTES).ok()?;
+        let header = RecordHeader::parse(segments.log_id, offset, &bytes)?;
+        let body_bytes = header.extent.length as usize - RECORD_HEADER_BYTES;
+        let body = segments.read(offset.advance(RECORD_HEADER_BYTES), body_bytes).ok()?;
+        Self::decode(body, header.body_checksum)
+    }
+
+    fn decode(body: Bytes, expected_checksum: u32) -> Option<Self> {
         let restore_byte = |(index, flipped_bits): (usize, u8)| {
             let mut restored = body.to_vec();
             restored[index] ^= flipped_bits;

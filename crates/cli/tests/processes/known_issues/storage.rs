@@ -52,6 +52,7 @@ async fn a_damaged_block_above_every_peers_end_of_the_epoch_is_repaired() {
         storage.ledger.read_blocks(Epoch(0), Height(2), 0).unwrap_err();
         // The peers have ended the epoch at height 1, and have no later block.
         assert!(storage.ledger.repair_block(&branch.blocks[0].full_block).unwrap());
+        storage.ledger.correct_block(Epoch(0), Height(2)).unwrap();
         storage.ledger.list_damaged_blocks(None, usize::MAX).is_empty()
     })
     .await;
