@@ -9,7 +9,7 @@ use crate::archive::FileSet;
 use crate::file::{PAGE_BYTES, discard_cached_pages};
 use crate::file_id::{FileId, get_file_pages};
 use crate::index::TableId;
-use crate::{LogItem, LogOffset, LogScanner, StorageError};
+use crate::{Damage, LogItem, LogOffset, LogScanner, StorageError};
 
 type Sink<'sink> = &'sink mut dyn FnMut(&[u8]) -> Result<(), Interruption>;
 
@@ -141,6 +141,26 @@ impl Ledger {
                 LogItem::TornTail(_) => unreachable!("the scanned bytes are durable"),
             }
         }
+        if index == end.segment && !self.log.is_read_only {
+            self.repair_preallocated_space()?;
+        }
         Ok(is_intact)
+    }
+
+    /// An audit or a start must assume that damage after the end of the log hides records.
+    fn repair_preallocated_space(&self) -> Result<(), StorageError> {
+        let (segments, last_index) = (&self.log.segments, self.log.get_durable_end().segment);
+        for index in [last_index, last_index + 1] {
+            if !segments.is_local(index)? {
+                continue;
+            }
+            if let Some(cause) = segments.check_header(index)? {
+                let (start, end) = (LogOffset { segment: index, byte: 0 }, LogOffset::START.byte);
+                self.contain_damage(&Damage { start, end: Some(end), cause })?;
+            }
+            let has_erased = self.log.erase_unreadable_pages(index)?;
+            self.status.lock().found_damage_total += u64::from(has_erased);
+        }
+        Ok(())
     }
 }

@@ -1,9 +1,11 @@
-//! Zeroes the records that another continuation of the log has left in a segment.
+//! Zeroes the records that another continuation of the log has left in a segment, and unreadable
+//! preallocated pages.
 
 use std::ops::Range;
 
 use super::{Log, LogOffset};
 use crate::StorageError;
+use crate::file::align_up;
 
 /// Appends pause for one step at a time.
 const STEP_BYTES: usize = 1 << 20;
@@ -20,6 +22,27 @@ impl Log {
             LogOffset::from_segment(index)..LogOffset::from_segment(index + 1),
             true,
         )
+    }
+
+    /// Zeroes the unreadable pages of segment `index` that are wholly after the end of the log, so that the
+    /// disk remaps them. Returns whether there was one.
+    pub fn erase_unreadable_pages(&self, index: u32) -> Result<bool, StorageError> {
+        let start = self.get_durable_end().max(LogOffset::from_segment(index));
+        let mut start = LogOffset { byte: align_up(start.byte.into()) as u32, ..start };
+        let (disk, mut has_erased) = (&self.segments.tiers.disk, false);
+        while start.segment == index {
+            let initial_count = disk.get_unreadable_page_count();
+            let end = start.advance(self.segments.read(start, STEP_BYTES)?.len());
+            if end == start {
+                break;
+            }
+            if disk.get_unreadable_page_count() > initial_count {
+                self.erase_in_steps(start..end, true)?;
+                has_erased = true;
+            }
+            start = end;
+        }
+        Ok(has_erased)
     }
 
     fn erase_in_steps(

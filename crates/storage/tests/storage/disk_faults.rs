@@ -107,6 +107,31 @@ fn unreadable_pages_of_the_log_and_the_index_are_repaired_and_counted() {
     assert_eq!(status.rebuilt_page_total, 1);
 }
 
+/// An audit or a start could not rule out that it hides records.
+#[test]
+fn damage_in_the_preallocated_space_is_repaired() {
+    let (mut history, directory) = (History::with_blocks(5), tempdir().unwrap());
+    let disk = BadPages::new(Errno::IO, []);
+    let mut node = TestNode::open(directory.path(), enable_scrubber(disk.build_options()));
+    node.commit(&history.commits);
+    let paths = [0, 1].map(|index| get_segment_path(directory.path(), index));
+    wait_until("the next segment is preallocated", || {
+        fs::metadata(&paths[1]).is_ok_and(|metadata| metadata.len() > 15 * PAGE_BYTES)
+    });
+    overwrite_bytes(&paths[1], 0, &[0; 60]);
+    disk.pages.lock().extend(paths.map(|path| (path, 15)));
+    wait_until("the pages and the header are written", || {
+        disk.pages.lock().is_empty() && list_damage_causes(directory.path()).is_empty()
+    });
+    wait_until("no damage is listed", || !node.storage.ledger.get_status().has_local_damage());
+    history.add_blocks(60);
+    node.commit(node.get_missing(&history));
+    drop(node);
+    let node = TestNode::open(directory.path(), build_options());
+    assert!(!node.storage.has_lost_records);
+    history.assert_matches(&node.storage.ledger);
+}
+
 #[test]
 fn repair_of_one_block_on_an_unreadable_page_leads_to_that_of_its_neighbors() {
     let (history, directory) = write_long_history();
