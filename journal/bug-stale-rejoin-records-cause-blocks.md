@@ -11,4 +11,4 @@ and its origin keeps offering it.
 
 **Cost.** None measured.
 
-**Test.** That seed of `long_faults_break_no_invariant_and_exactly_a_quorum_resumes`.
+**Test.** `only_the_newest_stale_rejoin_records_of_a_peer_stay_uncommitted`.

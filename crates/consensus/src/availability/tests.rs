@@ -76,6 +76,24 @@ fn a_waiting_batch_is_offered_and_counts_against_the_leader_until_its_effect_cha
 }
 
 #[test]
+fn only_the_newest_stale_rejoin_records_of_a_peer_stay_uncommitted() {
+    let (mut availability, mut environment) = start_node();
+    let batches = [NODE_ID, PEER].map(|origin| {
+        let batches = Vec::from_iter((0..100).map(|nonce| build_rejoin_batch(origin, nonce)));
+        batches.iter().for_each(|it| availability.handle_batch(origin, it, &mut environment));
+        batches
+    });
+    for (delay, retired_count) in [(TIMEOUT, 0), (Duration::from_secs(4), 84)] {
+        scan_after(delay, &mut availability, &build_chain(&[]), &mut environment);
+        let iter_kept =
+            |id| availability.pool().iter_source(Source::from_origin(id)).map(|it| &it.batch);
+        assert!(iter_kept(NODE_ID).eq(&batches[0]));
+        assert!(iter_kept(PEER).eq(&batches[1][retired_count..]));
+        assert!(availability.pool().find_batch(&batches[1][0].digest()).is_some());
+    }
+}
+
+#[test]
 fn a_leader_keeps_its_own_unproposable_batch_until_a_commit_makes_it_useless() {
     let ((mut availability, mut environment), submissions) = (start_node(), sign_stream::<1>(0, 1));
     for origin in [NODE_ID, PEER] {

@@ -1,5 +1,6 @@
 //! After an outage of any length, any quorum of nodes with intact disks commits.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use nuvale_consensus::{Acknowledgement, Envelope, HeightWindows, Message, Status};
@@ -312,16 +313,32 @@ fn a_leader_change_completes_over_links_with_a_delay_of_seconds() -> Result<(), 
     assert_first_commit(&mut simulation, hosts[3])
 }
 
-/// The view timeout grows too slowly for such links, and B4 takes each of their proposals for a backdated one.
-#[test]
-fn known_issue_a_quorum_commits_over_links_with_a_delay_of_11_s() -> Result<(), Violation> {
+/// Every block reaches the followers `delay` late, and every other message on time.
+fn commits_with_block_delay(delay: Duration) -> Result<bool, Violation> {
     let (mut simulation, hosts) = start_cluster(HeightWindows::default())?;
-    // The simulated delays range from half of this value to one and a half times it.
-    simulation.set_network_delay(Duration::from_secs(22));
-    [hosts[0], hosts[6]].iter().for_each(|host| simulation.stop_host(*host));
+    let (packet_sender, packets) = std::sync::mpsc::channel();
+    simulation.set_packet_filter(move |sender, recipient, packet| {
+        !matches!(packet.find_message(), Some(Message::Proposal { .. } | Message::Blocks(_)))
+            || packet_sender.send((sender, recipient, packet.clone())).is_err()
+    });
     simulation.submit_entries(0, hosts[3], 1);
-    simulation.run_for(9 * COMMIT_TIMEOUT)?;
-    report_outcome(simulation.get_status(hosts[3]).committed_size == 1);
+    let (deadline, mut delayed) = (simulation.get_time() + 9 * COMMIT_TIMEOUT, VecDeque::new());
+    while simulation.get_time() < deadline && simulation.get_status(hosts[3]).committed_size == 0 {
+        simulation.run_for(Duration::from_millis(100))?;
+        let now = simulation.get_time();
+        delayed.extend(packets.try_iter().map(|packet| (now + delay, packet)));
+        while let Some((_, (sender, recipient, packet))) = delayed.pop_front_if(|it| it.0 <= now) {
+            simulation.deliver_packet(sender, recipient, packet);
+        }
+    }
+    Ok(simulation.get_status(hosts[3]).committed_size == 1)
+}
+
+/// B4 takes each proposal for a backdated one.
+#[test]
+fn known_issue_blocks_that_take_11_s_to_arrive_commit() -> Result<(), Violation> {
+    assert!(commits_with_block_delay(Duration::from_secs(9))?);
+    report_outcome(commits_with_block_delay(Duration::from_secs(11))?);
     Ok(())
 }
 
