@@ -47,8 +47,8 @@ pub use join::{
 };
 pub use ledger::{
     BlockPage, BlockSpan, CertifiedGroup, CopyVerifier, HistoryScan, HistoryStatus, Leaf, Ledger,
-    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, StorageStatus, VerificationError,
-    VerificationProgress,
+    LedgerReader, LedgerWriter, MAX_READ_BLOCKS, MissingHistory, SampledAnswer, StorageStatus,
+    VerificationError, VerificationProgress,
 };
 pub use log::{
     Damage, DamageCause, DamagedBlock, Extent, LogItem, LogOffset, LogReader, LogScanner,

@@ -199,12 +199,14 @@ pub async fn challenge_history(
     }
     // A pass reads the samples, and a client uses no digest before its end. Size 0 still checks the archive.
     let pass_answer = copy_verifier.find_answer(nonce, request.size);
-    let is_sampled_by_pass = pass_answer.is_some() || progress.is_some_and(|it| !it.is_finished);
+    let size = if progress.is_some_and(|it| !it.is_finished) { 0 } else { request.size };
     call.read_ledger(0, move |reader| {
-        let answer =
-            reader.answer_challenge(nonce, if is_sampled_by_pass { 0 } else { request.size })?;
+        let digest = match &pass_answer {
+            Some(answer) => reader.repeat_challenge(answer)?,
+            None => reader.answer_challenge(nonce, size)?,
+        };
         Ok(proto::ChallengeHistoryResponse {
-            digest: encode_hashes(&[pass_answer.unwrap_or(answer)]),
+            digest: encode_hashes(&[digest]),
             archive_id: encode_hashes(reader.ledger().find_archive_id()?.as_slice()),
             archive_instance_id: encode_hashes(
                 reader

@@ -45,6 +45,7 @@ use quick_cache::sync::Cache;
 use block_rows::BlockSummaries;
 pub use blocks::{BlockPage, MAX_READ_BLOCKS};
 pub use certificates::CertifiedGroup;
+pub use challenge::SampledAnswer;
 use durable_size::DurableSize;
 pub use entries::Leaf;
 pub(crate) use history::History;

@@ -12,9 +12,9 @@ use nuvale_types::Digest;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-use super::Ledger;
 use super::pacer::{Interruption, Pacer, StopSignal};
 use super::scrubber::MAX_DEFAULT_BYTES_PER_SECOND;
+use super::{Ledger, SampledAnswer};
 use crate::file_id::FileId;
 use crate::worker::lower_thread_priority;
 
@@ -52,7 +52,7 @@ pub struct CopyVerifier {
     ledger: Arc<Ledger>,
     passes: Mutex<HashMap<Digest, Pass>>,
     /// By nonce and size. They outlast their passes, because a challenge is repeated once other nodes have answered.
-    answers: Arc<Cache<(Digest, u64), Digest>>,
+    answers: Arc<Cache<(Digest, u64), SampledAnswer>>,
 }
 
 impl CopyVerifier {
@@ -65,8 +65,8 @@ impl CopyVerifier {
         self.poll_challenge(nonce, 0)
     }
 
-    /// The result of [`super::LedgerReader::answer_challenge`], if a finished pass has computed it.
-    pub fn find_answer(&self, nonce: Digest, size: u64) -> Option<Digest> {
+    /// The answer of a finished pass, for [`super::LedgerReader::repeat_challenge`].
+    pub fn find_answer(&self, nonce: Digest, size: u64) -> Option<SampledAnswer> {
         self.answers.get(&(nonce, size))
     }
 
@@ -147,7 +147,7 @@ impl PassRunner {
         ledger: &Ledger,
         nonce: Digest,
         size: u64,
-    ) -> Result<Digest, Interruption> {
+    ) -> Result<SampledAnswer, Interruption> {
         // A commit is readable before it is written, and a full disk may never write it.
         let (committed_end, stop) = (ledger.index.read().committed_end, self.stop.clone());
         self.run_step(|_| Ok(ledger.log.wait_until_durable(committed_end)?))?;
@@ -161,7 +161,7 @@ impl PassRunner {
             self.run_step(|_| Ok(store.restore_manifest_files()?))?;
         }
         self.run_step(|record_read| match size {
-            0 => Ok(nonce),
+            0 => Ok(SampledAnswer { digest: nonce, positions: Vec::new() }),
             _ => ledger.get_reader().hash_samples(nonce, size, record_read),
         })
     }

@@ -304,3 +304,21 @@ fn missing_positions_include_damage_that_nothing_has_read() {
     assert!(!expected.is_empty());
     assert_eq!(Vec::from_iter(actual.into_iter().flatten()), expected);
 }
+
+#[test]
+fn a_repeated_challenge_finds_damage_that_followed_its_pass() {
+    let (history, directory) = (History::with_blocks(100), tempfile::tempdir().unwrap());
+    history.write_to(directory.path(), 0);
+    let node = TestNode::open(directory.path(), build_options());
+    let (ledger, nonce, size) = (&node.storage.ledger, nuvale_types::Digest::ZERO, node.get_size());
+    let verifier = nuvale_storage::CopyVerifier::new(ledger.clone());
+    wait_until("the pass ends", || verifier.poll_challenge(nonce, size).unwrap().is_finished);
+    let (reader, answer) = (ledger.get_reader(), verifier.find_answer(nonce, size).unwrap());
+    assert_eq!(
+        reader.repeat_challenge(&answer).unwrap(),
+        reader.answer_challenge(nonce, size).unwrap()
+    );
+    overwrite_bytes(&get_segment_path(directory.path(), 1), 0, &[0; 60_000]);
+    reader.repeat_challenge(&answer).unwrap_err();
+    assert!(ledger.get_status().has_local_damage());
+}
