@@ -21,8 +21,9 @@ and keep the connection.
 Earlier releases ignore the added part. Two stalled parts can buffer a transfer each.
 
 **What remains.**
-1. *A gap that ends at no join snapshot*, as when a block is damaged on every survivor, or their archives are destroyed. The holder would have to derive the state at its first
-   readable block from its tables: the frontier from the tree, and the heads from the submissions. J6 could then transfer that unchanged.
+1. *A gap that ends at no join snapshot*, as when a block is damaged on every survivor. Since 0.6.0, a node that cannot read the last lost block derives a snapshot from its tables: the frontier from the tree,
+   and the heads from the submissions. J6 transfers and confirms it unchanged. A snapshot has its last 192 blocks, so it is that far after the loss, or at the next epoch's start. Those blocks are not copied, and
+   the gap exceeds the signed loss, so no node becomes ready. That needs a snapshot format without blocks, and survivors that stop counting lost blocks as damage. Neither was attempted. A destroyed archive may also have held the tables.
 2. *Blocks between two gaps.* No trusted snapshot confirms their stream heads.
 3. *Audits.* See [the accepted loss](bug-accepted-loss-left-no-node-ready.md), which also repairs readiness and selections by time.
 
@@ -32,4 +33,4 @@ A snapshot at the end of a signed loss is now exempt from that limit, and each g
 Without a signed loss, one voter [could then prevent the search](bug-one-voter-prevents-the-search.md).
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, `a_slow_transfer_after_a_recovery_adds_no_part`, the unit test
-`a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 the expected failure `the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied`.
+`a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 those in `damaged_history.rs`, and the expected failure `the_first_blocks_after_one_that_is_damaged_on_every_survivor_are_copied`.

@@ -107,6 +107,20 @@ impl CommittedState {
         }
     }
 
+    /// The state after the block `tip` of `epoch`, without a certificate. `epochs` may continue beyond it.
+    pub fn from_parts(
+        epochs: &EpochChain,
+        epoch: Epoch,
+        tip: BlockRef,
+        frontier: Frontier,
+        heads: Vec<(StreamKey, StreamHead)>,
+    ) -> Result<Self, VerifyError> {
+        let genesis = Committee::clone(epochs.get_committee(Epoch(0))?);
+        let proofs = epochs.proofs().iter().take(epoch.0 as usize).cloned().collect();
+        let state = EncodedState { epoch_proofs: Vec::new(), certificate: None, frontier, heads };
+        Self::decode_with_tip(genesis, proofs, &encode(&state), Some(tip))
+    }
+
     pub fn epochs(&self) -> &EpochChain {
         &self.epochs
     }

@@ -5,6 +5,7 @@ mod accepted_losses;
 mod adoption;
 mod backfill;
 mod deferred_replay;
+mod derived_snapshots;
 mod gap;
 mod gap_end_probe;
 mod lost_blocks;

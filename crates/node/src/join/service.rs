@@ -1,5 +1,6 @@
 //! Answers the requests of peers that join or repair, and queues the replies to this node's own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +19,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::AcceptedLosses;
+use super::derived_snapshots::DerivedSnapshots;
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
-/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`]. Earlier releases answer that it
-/// is unavailable, as for any unknown digest.
+/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`] and [`DerivedSnapshots`], newest first.
+/// Earlier releases answer that it is unavailable, as for any unknown digest.
 pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
 /// The only item of this digest is [`AcceptedLosses::list_losses`].
 pub const ACCEPTED_LOSSES_DIGEST: Digest = Digest([1; 32]);
@@ -61,6 +63,7 @@ pub struct JoinService {
     recorder: Arc<Mutex<SnapshotRecorder>>,
     provider: Mutex<SnapshotProvider>,
     losses: Arc<AcceptedLosses>,
+    derived_snapshots: DerivedSnapshots,
     permits: PeerPermits,
     snapshot_replies: ReplyQueue,
     history_replies: ReplyQueue,
@@ -109,6 +112,7 @@ impl JoinService {
             peers,
             recorder,
             losses,
+            derived_snapshots: DerivedSnapshots::default(),
             provider: Mutex::default(),
             permits: PeerPermits::default(),
             snapshot_replies: snapshot.0,
@@ -157,7 +161,11 @@ impl JoinHandler for Arc<JoinService> {
                     let (mut provider, now) = (service.provider.lock(), service.clock.read_time());
                     let reply = match request {
                         SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, request } => {
-                            read_snapshot_page(&service.stored_blocks.ledger, request)
+                            read_snapshot_page(
+                                &service.stored_blocks.ledger,
+                                &service.derived_snapshots,
+                                request,
+                            )
                         }
                         SnapshotRequest::Page { digest: ACCEPTED_LOSSES_DIGEST, request } => {
                             let item = (request.first_index == 0)
@@ -173,6 +181,12 @@ impl JoinHandler for Arc<JoinService> {
                     };
                     drop((provider, permit));
                     send_reply(&service.peers, peer, &JoinReply::Snapshot(reply));
+                    // It may outlast the peer's timeout, so the peer's next search gets the result.
+                    if let SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, .. } = request {
+                        service
+                            .derived_snapshots
+                            .derive_snapshot(&service.stored_blocks.ledger, &service.losses);
+                    }
                 });
             }
         }
@@ -195,8 +209,16 @@ impl JoinHandler for Arc<JoinService> {
     }
 }
 
-fn read_snapshot_page(ledger: &Ledger, request: PageRequest) -> SnapshotReply {
-    let page = match ledger.iter_snapshots_after_gaps().nth(request.first_index as usize) {
+fn read_snapshot_page(
+    ledger: &Ledger,
+    derived: &DerivedSnapshots,
+    request: PageRequest,
+) -> SnapshotReply {
+    let derived = derived.list_snapshots();
+    let mut snapshots =
+        Vec::from_iter(ledger.iter_snapshots_after_gaps().chain(derived.iter().map(Arc::as_ref)));
+    snapshots.sort_by_key(|snapshot| Reverse(snapshot.state().get_epoch_and_height()));
+    let page = match snapshots.get(request.first_index as usize) {
         Some(snapshot) => Page::from_encoded_item(request, &encode(&snapshot.encode())),
         None => Page::from_items(request, []),
     };

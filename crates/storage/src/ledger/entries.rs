@@ -266,6 +266,31 @@ impl LedgerReader<'_> {
         Ok(length)
     }
 
+    /// The heads after the first `size` leaves, where a block ends. It reads only tables.
+    pub(super) fn list_stream_heads_at(
+        self,
+        size: u64,
+    ) -> Result<Vec<(StreamKey, StreamHead)>, StorageError> {
+        if let Some(history) = self.ledger.history.as_ref().filter(|it| size < it.get_size()) {
+            return LedgerReader { ledger: &history.ledger, ..self }.list_stream_heads_at(size);
+        }
+        check_positions(0..size, self.ledger.index.read().size())?;
+        let chains = self.ledger.index.read().streams.clone();
+        let (initial_state, mut heads) = (self.ledger.get_initial_state(), Vec::new());
+        for (stream, chain) in chains {
+            let mut head = initial_state.streams().get_head(stream);
+            let is_beyond = |row: &SubmissionRow| row.first_position.0 >= size;
+            if let Some(last_row) = chain.get_last_row()
+                && let Some(row) = self.search_stream(last_row, head.next_sequence, is_beyond)?
+            {
+                let last_leaf_hash = self.read_row(LEAF_HASHES, row.get_end_position() - 1)?;
+                head = StreamHead { next_sequence: row.get_end_sequence(), last_leaf_hash };
+            }
+            heads.extend((head != StreamHead::EMPTY).then_some((stream, head)));
+        }
+        Ok(heads)
+    }
+
     /// The submissions before these rows end before `positions`, and those after them start after.
     fn find_submission_rows(self, positions: &Range<u64>) -> Result<Range<u64>, StorageError> {
         let row_count = self.ledger.get_row_count(TableId::Submissions);

@@ -8,6 +8,7 @@ mod certificates;
 mod challenge;
 mod check;
 mod correction;
+mod derived_snapshot;
 mod durable_size;
 mod entries;
 mod gap_repair;

@@ -1,15 +1,12 @@
 //! Known issues of disaster recovery and of restores.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use nuvale_storage::StorageOptions;
 use nuvale_testkit::local_cluster::StatePart;
-use nuvale_types::{Committee, NodeId};
+use nuvale_types::NodeId;
 
 use super::expect_failure;
-use crate::reconfiguration::disaster::{format_export, install_plan};
+use crate::reconfiguration::damaged_history::recover_with_damaged_block;
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::{
     recover_without_signed_loss, restore_backup_without_empty_blocks,
@@ -18,43 +15,19 @@ use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::TestCluster;
 
-/// The gap ends at no join snapshot, so J6 does not apply.
+/// The first snapshot after the damaged block follows 192 intact ones.
 #[tokio::test]
-async fn the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied() {
+async fn the_first_blocks_after_one_that_is_damaged_on_every_survivor_are_copied() {
     expect_failure(async {
-        const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
-        let mut cluster = TestCluster::start(4).await;
-        cluster.append_lines(0, DAMAGED_PAYLOAD).await;
-        // More blocks than a snapshot carries.
-        for _ in 0..200 {
-            cluster.append_lines(0, "intact").await;
-        }
-        let survivor_ids = [0, 1].map(NodeId);
-        cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
-        for node_id in survivor_ids {
-            let data_directory = cluster.get_state_path(node_id, StatePart::Data);
-            // With a snapshot, a start does not replay the damaged block.
-            let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
-            let options = StorageOptions { snapshot_interval_bytes: 0, ..Default::default() };
-            drop(nuvale_storage::open(&data_directory, genesis, options, drop).unwrap());
-            let segment_file = data_directory.join("log/0000000000.segment");
-            let bytes = fs::read(&segment_file).unwrap();
-            let mut windows = bytes.windows(DAMAGED_PAYLOAD.len());
-            let offset = windows.position(|it| it == DAMAGED_PAYLOAD.as_bytes()).unwrap();
-            let file = File::options().write(true).open(segment_file).unwrap();
-            file.write_all_at(b"altered", offset as u64).unwrap();
-            cluster.run_as_operator(&format_export(node_id)).await;
-        }
-        let edits = cluster.generate_nodes(&[4, 5]).await
-            + " --replace 2=4 --replace 3=5 --accept-lost-history";
-        install_plan(&cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
-        cluster.start_and_wait().await;
-        let read_entry = async |node_id: u16| {
-            let read = format!("read --from 100 --count 1 --node {node_id} --timeout 15s");
+        let cluster = recover_with_damaged_block(200, false).await;
+        let read_entry = async |position: u64, node_id: u16, timeout: &str| {
+            let read =
+                format!("read --from {position} --count 1 --node {node_id} --timeout {timeout}");
             cluster.invoke_as_auditor(&read).run().await
         };
-        read_entry(0).await.expect_exit_code(0);
-        let exit_code = read_entry(4).await.exit_code;
+        read_entry(10, 0, "60s").await.expect_exit_code(0);
+        read_entry(202, 4, "80s").await.expect_exit_code(0);
+        let exit_code = read_entry(10, 4, "2s").await.exit_code;
         assert!(matches!(exit_code, Some(0 | 3)), "{exit_code:?}");
         exit_code == Some(0)
     })

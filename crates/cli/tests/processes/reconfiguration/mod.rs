@@ -2,6 +2,7 @@
 
 mod clients;
 mod counters;
+pub mod damaged_history;
 pub mod disaster;
 mod epoch_file;
 pub mod equivocation;
