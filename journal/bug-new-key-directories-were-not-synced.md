@@ -8,6 +8,8 @@
 
 **Fix:** `create_directories` syncs the parent of each directory that it creates, for keys, counters and certificates. `node.toml` is created like a key.
 
+**What failed:** Another tester found that the first version failed below a directory without read permission. It now syncs the file system there (`test_a_key_is_created_below_an_unreadable_directory`).
+
 **Cost:** One sync per new directory.
 
 **Test:** `test_every_new_file_and_directory_is_synced`, which checks the system calls and causes no power loss.

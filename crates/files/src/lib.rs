@@ -197,7 +197,13 @@ pub fn create_directories(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(|it| File::open(it)?.sync_all())
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| match File::open(parent) {
+        // A sync of the directory itself needs the permission to read it.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Ok(rustix::fs::syncfs(File::open(&path)?)?)
+        }
+        parent => parent?.sync_all(),
+    })
 }
 
 /// Creates the file and its parent directories, durably. Fails if the file exists.
