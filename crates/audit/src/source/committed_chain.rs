@@ -89,7 +89,7 @@ pub(super) fn find_hidden_gap(
     }
     // A start that has lost the first blocks logs them again, after a few of their descendants.
     let Some(next_headers) = list_intact_headers(joined, 1)? else { return Ok(None) };
-    if next_headers.iter().any(follows_commit) {
+    if next_headers.iter().any(follows_commit) || joined.has_lost_first_block()? {
         return Ok(Some(false));
     }
     let parents: BTreeSet<_> =

@@ -6,7 +6,7 @@ use nuvale_types::{Header, Height};
 
 use super::snapshot_file::{list_snapshot_paths, read_encoded_snapshot};
 use crate::layout::{LogPart, get_nested_directory};
-use crate::{LogOffset, LogReader, StorageError, file};
+use crate::{LogItem, LogOffset, LogReader, RecordKind, StorageError, file};
 
 pub struct OpenedLogPart {
     pub log: LogReader,
@@ -82,11 +82,25 @@ impl LogReader {
             return Ok(None);
         };
         // A start that has lost the first blocks logs them again, after a few of their descendants.
-        let start = joined.scan(LogOffset::START).stop_at(LogOffset::from_segment(2));
+        let segment_end =
+            if joined.has_lost_first_block()? { joined.get_segment_range()?.end } else { 2 };
+        let start = joined.scan(LogOffset::START).stop_at(LogOffset::from_segment(segment_end));
         let mut headers = start.into_headers().map(|item| item.map(|(_, header)| header));
         headers
             .find(|first| first.as_ref().map_or(true, |it| reaches_parent(&last, it)))
             .transpose()
+    }
+
+    /// Whether a repair has replaced damage before the first block. Any later segment may repeat what it held.
+    pub fn has_lost_first_block(&self) -> Result<bool, StorageError> {
+        for item in self.scan_segment(0) {
+            if let LogItem::Record(record) = item?
+                && matches!(record.kind, RecordKind::Block | RecordKind::Padding)
+            {
+                return Ok(record.kind == RecordKind::Padding);
+            }
+        }
+        Ok(false)
     }
 
     /// Of the segments below `segment_end`.

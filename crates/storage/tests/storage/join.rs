@@ -580,3 +580,22 @@ fn the_times_of_the_history_are_indexed_before_the_next_save_of_the_time_index()
     let reader = node.storage.ledger.get_reader();
     wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
 }
+
+#[test]
+fn a_joined_part_is_continuous_if_its_damaged_first_block_is_logged_again_segments_later() {
+    let (history, directory) = (History::with_blocks(200), tempdir().unwrap());
+    let options = StorageOptions { segment_bytes: 16 << 10, ..enable_scrubber(build_options()) };
+    let mut node = join_and_commit(&history, 50..50, directory.path(), options.clone());
+    let blocks = history.commits[50..150].iter().map(|commit| build_records(commit).remove(0));
+    blocks.for_each(|block| node.append(vec![block]).unwrap());
+    drop(node);
+    flip_bit(&directory.path().join(FIRST_SEGMENTS[1]), 200);
+    let mut node = TestNode::open(directory.path(), options);
+    node.commit(&history.commits[50..]);
+    fill_history(&mut node, &history, 50);
+    wait_until("the damage is replaced", || {
+        let parts = LogReader::open_all_with_snapshots(directory.path(), &[]).unwrap();
+        matches!(parts[1].log.scan_segment(0).next(), Some(Ok(nuvale_storage::LogItem::Record(_))))
+    });
+    assert_eq!(LogReader::open_all(directory.path()).unwrap().len(), 2);
+}
