@@ -16,12 +16,15 @@ The marker alone would not show that, because a proxy can fail only long respons
 
 **Cost.** The node fetches and stores everything after that segment again.
 
-**Open.** The object itself is not restored. Its bytes depend on the offsets, discarded blocks and padding of the old log, which only the lost
+**One altered byte** in a record's body, as in the symptom, is now corrected. The record's checksum gives the candidates, and the tags confirm the original bytes. The start writes them as the local file, continues its replay, and
+the archiver uploads them. That needs one segment of memory, and no peer. `a_rebuild_restores_an_object_with_one_altered_byte` tests it, and two tests below now alter several bytes.
+
+**Open.** After wider damage, the object itself is not restored. Its bytes depend on the offsets, discarded blocks and padding of the old log, which only the lost
 index describes, and other bytes under its name would break the backups that refer to its successors. The node's new branch has all of its entries.
 
-Three designs were examined, and none was built:
+Three designs were examined, and only a part of the second was built:
 
-- Write the missing blocks under the old name. The archived tables of earlier backups have the old offsets, so a node that is restored from one could [neither serve nor repair](bug-repair-moved-archived-blocks.md) those entries. Today it fetches them.
+- Write the missing blocks under the old name. The archived tables of earlier backups have the old offsets, so a node that is restored from one could [neither serve nor repair](bug-repair-moved-archived-blocks.md) those entries. Today it fetches them. The replacement of foreign objects does not change that, because it compares only `blocks.table`, and `submissions.table` is archived independently.
 - Reconstruct the bytes and check them against the tags. Each record names the start of its write, which nothing else stores, so this reaches only damage within a record's body.
 - Let the audit skip the object. Earlier backups need it, so the finding is true.
 

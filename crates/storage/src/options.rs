@@ -5,7 +5,7 @@ use crate::disk::SystemPageIo;
 use crate::{ArchiveOptions, DeferrableParts, PageIo, ReplayProgress, StorageError};
 
 pub(crate) const MIN_SEGMENT_BYTES: u32 = 4096;
-const MAX_SEGMENT_BYTES: u32 = 1 << 30;
+pub(crate) const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 const MIN_DEFAULT_SEGMENT_BYTES: u64 = 256 << 10;
 const MIN_LOCAL_SEGMENT_COUNT: u64 = 16;
 

@@ -6,7 +6,7 @@ use nuvale_execution::{CommittedState, Recovered};
 use nuvale_types::{BlockRef, Epoch};
 
 use crate::archive::ArchiveWriter;
-use crate::file::remove_file;
+use crate::file::{remove_file, write_atomically};
 use crate::file_id::FileId;
 use crate::index::{Index, IndexFiles};
 use crate::log::{Catalog, RecordedEnd, SegmentDirectory, read_end_file, write_end_file};
@@ -55,6 +55,7 @@ pub(crate) fn recover(
 ) -> Result<Recovery, StorageError> {
     let index_files = IndexFiles::open(segments)?;
     let (mut has_lost_records, mut gap) = (false, None);
+    let mut corrected_indexes = Vec::new();
     let CompleteReplay { replayer, mut damage, log_end, snapshot_bounds, last_write } = loop {
         let mut snapshot = load_snapshot(&index_files, segments, initial_state)?;
         if let Some(loaded) = &snapshot
@@ -80,9 +81,19 @@ pub(crate) fn recover(
             }
             (Ok(None), _) => {}
             (Err(error), Some(writer)) if error.is_archive_damage() => {
-                let Some(index) = writer.confirm_damaged_segment()? else {
+                let Some(index) = writer.confirm_damaged_segment(&corrected_indexes)? else {
                     return Err(error);
                 };
+                // The object stays listed as damaged, so the archiver uploads this local file.
+                if !options.refuses_lost_records
+                    && let Some(bytes) = writer.find_corrected_segment(FileId::Segment(index))
+                {
+                    corrected_indexes.push(index);
+                    tracing::warn!(index, "corrected one altered byte of an archived segment");
+                    write_atomically(&segments.get_path(index), &bytes)?;
+                    share.cancel_replay();
+                    continue;
+                }
                 record_loss(segments, options, &format!("cannot replay segment {index}: {error}"))?;
                 truncate_archived_log(index, writer, segments, &index_files, initial_state)?;
                 gap = None;

@@ -4,6 +4,7 @@
 
 mod branch;
 mod bucket;
+mod correction;
 mod damage_list;
 mod discovery;
 mod error;

@@ -10,11 +10,15 @@ use crate::snapshot::{SEGMENTS_PER_SNAPSHOT, Snapshot};
 
 impl ArchiveWriter {
     /// The first segment that a read has found damaged, and that is damaged in a second read too.
-    /// Fails if the URL is an outdated copy.
-    pub fn confirm_damaged_segment(&self) -> Result<Option<u32>, ArchiveError> {
+    /// Skips `corrected_indexes`. Fails if the URL is an outdated copy.
+    pub fn confirm_damaged_segment(
+        &self,
+        corrected_indexes: &[u32],
+    ) -> Result<Option<u32>, ArchiveError> {
         let archive = &self.archive;
         let files: Vec<_> = archive.damaged_files.lock().keys().copied().collect();
-        for file in files.into_iter().filter(|file| file.as_segment().is_some()) {
+        let indexes = files.into_iter().filter_map(FileId::as_segment);
+        for file in indexes.filter(|it| !corrected_indexes.contains(it)).map(FileId::Segment) {
             match archive.open_file(file).visit_parts(|_| Ok::<_, ArchiveError>(())) {
                 Ok(()) => drop(archive.damaged_files.lock().remove(&file)),
                 Err(error) if error.fault.is_damage() => {

@@ -28,6 +28,7 @@ pub use reader::{Damage, DamageCause, LogItem, LogReader, LogScanner};
 pub use record::{Extent, LogOffset, RawRecord, RecordKind, StoredBlock};
 pub(crate) use record::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordContent, locate_batches};
 pub use salvage::DamagedBlock;
+pub(crate) use salvage::list_segment_byte_errors;
 pub(crate) use segment::{LogId, SegmentDirectory};
 pub use writer::LogWriter;
 

@@ -61,6 +61,27 @@ impl DamagedBlock {
     }
 }
 
+/// Like [`iter_byte_errors`] for the first damaged record in `bytes`, which are all of segment `index`.
+pub(crate) fn list_segment_byte_errors(
+    log_id: LogId,
+    index: u32,
+    bytes: &[u8],
+) -> Vec<(usize, u8)> {
+    let mut offset = LogOffset::from_segment(index);
+    while let Some(header) =
+        bytes.get(offset.byte as usize..).and_then(|it| RecordHeader::parse(log_id, offset, it))
+        && let start = offset.byte as usize + RECORD_HEADER_BYTES
+        && let Some(body) = bytes.get(start..header.extent.get_end().byte as usize)
+    {
+        if compute_checksum(body) != header.body_checksum {
+            let errors = iter_byte_errors(body, header.body_checksum);
+            return errors.map(|(index, mask)| (start + index, mask)).collect();
+        }
+        offset = header.extent.get_end();
+    }
+    Vec::new()
+}
+
 /// Each index and mask at which one changed byte explains the checksum of `body`.
 ///
 /// A CRC is linear, so the difference of two checksums is the CRC of the changed bits alone. Running

@@ -57,7 +57,7 @@ fn a_rebuild_ends_the_log_before_a_damaged_object_and_replaces_no_object() {
     let damages: [(_, Damage); 3] = [
         (0, |path| flip_bit(path, 10)),
         (5, |path| fs::remove_file(path).unwrap()),
-        (40, |path| flip_bit(path, 5000)),
+        (40, |path| overwrite_bytes(path, 5000, b"altered")),
     ];
     let intact = Tiers::with_history();
     for (index, damage) in damages {
@@ -144,7 +144,7 @@ fn a_rebuild_ends_the_log_before_an_object_that_alone_gives_only_server_errors()
 #[test]
 fn a_rebuild_without_archiving_ends_the_log_before_a_damaged_object() {
     let tiers = Tiers::with_history();
-    flip_bit(&tiers.get_object_path("log/0000000005.segment"), 5000);
+    overwrite_bytes(&tiers.get_object_path("log/0000000005.segment"), 5000, b"altered");
     fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
     let mut node = tiers.open(build_options());
     assert!(node.storage.has_lost_records && node.get_size() > 0);
@@ -154,5 +154,20 @@ fn a_rebuild_without_archiving_ends_the_log_before_a_damaged_object() {
 
     let node = tiers.open(tiers.build_options());
     tiers.wait_until_evicted(&["log/0000000006.segment"]);
+    HISTORY.assert_matches(&node.storage.ledger);
+}
+
+#[test]
+fn a_rebuild_restores_an_object_with_one_altered_byte() {
+    let tiers = Tiers::with_history();
+    let paths = [SEGMENT, "log/0000000040.segment"].map(|name| tiers.get_object_path(name));
+    let read_objects = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let expected_objects = read_objects();
+    paths.iter().for_each(|path| flip_bit(path, 5000));
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    let node = tiers.open(tiers.build_options());
+    assert!(!node.storage.has_lost_records);
+    wait_until("both objects are uploaded", || get_status(&node).restored_file_total == 2);
+    assert!(read_objects() == expected_objects);
     HISTORY.assert_matches(&node.storage.ledger);
 }
