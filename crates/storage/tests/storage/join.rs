@@ -587,10 +587,12 @@ fn a_joined_part_is_continuous_if_its_damaged_first_block_is_logged_again_segmen
     let options = StorageOptions { segment_bytes: 16 << 10, ..enable_scrubber(build_options()) };
     let mut node = join_and_commit(&history, 50..50, directory.path(), options.clone());
     let blocks = history.commits[50..150].iter().map(|commit| build_records(commit).remove(0));
-    blocks.for_each(|block| node.append(vec![block]).unwrap());
+    blocks.clone().take(2).for_each(|block| node.append(vec![block]).unwrap());
     drop(node);
     flip_bit(&directory.path().join(FIRST_SEGMENTS[1]), 200);
     let mut node = TestNode::open(directory.path(), options);
+    // These stand for uncommitted descendants, which a start keeps.
+    node.append(blocks.skip(2).collect()).unwrap();
     node.commit(&history.commits[50..]);
     fill_history(&mut node, &history, 50);
     wait_until("the damage is replaced", || {
