@@ -15,3 +15,6 @@ Evicting the oldest proofs at the limit would let three large requests evict eac
 **Cost:** Memory for up to 100,000 proofs. A restart loses them.
 
 **Test:** `test_a_bulk_request_succeeds_if_it_is_repeated_unchanged`. A proxy simulates the slow link.
+
+**A regression:** An independent model tester of this fix made the gateway retain 570 MB with 4,000 requests that conflicted after one entry. Each saved entry kept the proof of its whole page.
+The gateway now saves nothing after a 4xx, keeps at most 64 prefixes, and drops those that are 10 minutes old. `test_rejected_requests_retain_no_memory` shows it.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use nuvale_client::{CommittedEntry, StreamId};
 use parking_lot::Mutex;
 
-/// Above this total, the shortest prefixes are dropped, so that the longest always grows.
+/// Above either limit, the shortest prefixes are dropped, so that the longest always grows.
 const MAX_ENTRY_COUNT: usize = 100_000;
-/// Older prefixes are dropped first, because their callers have stopped repeating.
+/// Each prefix also keeps the hashes and the certificate of a whole page.
+const MAX_PREFIX_COUNT: usize = 64;
 const MAX_AGE: Duration = Duration::from_secs(600);
 
 /// The stream and the `first_sequence` of a request.
@@ -49,17 +50,13 @@ impl CommittedPrefixes {
         let longer = prefixes.remove(&key).filter(|it| it.entries.len() > entries.len());
         let entries = longer.map_or(entries, |it| it.entries);
         prefixes.insert(key, Prefix { entries, save_time: Instant::now() });
-        let mut entry_count: usize = prefixes.values().map(|it| it.entries.len()).sum();
-        if entry_count > MAX_ENTRY_COUNT {
-            let rank_prefix = |(key, it): (&RequestKey, &Prefix)| {
-                (it.save_time.elapsed() < MAX_AGE, it.entries.len(), *key)
-            };
-            let mut ranks = Vec::from_iter(prefixes.iter().map(rank_prefix));
-            ranks.sort_unstable_by(|left, right| right.cmp(left));
-            while let Some((_, length, key)) = ranks.pop_if(|_| entry_count > MAX_ENTRY_COUNT) {
-                prefixes.remove(&key);
-                entry_count -= length;
-            }
+        prefixes.retain(|_, prefix| prefix.save_time.elapsed() < MAX_AGE);
+        while prefixes.len() > MAX_PREFIX_COUNT
+            || prefixes.values().map(|it| it.entries.len()).sum::<usize>() > MAX_ENTRY_COUNT
+        {
+            let shortest = prefixes.iter().min_by_key(|(_, it)| (it.entries.len(), it.save_time));
+            let key = *shortest.expect("a limit is exceeded").0;
+            prefixes.remove(&key);
         }
     }
 

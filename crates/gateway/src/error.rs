@@ -80,9 +80,13 @@ struct AppendOutcome {
 }
 
 impl ApiError {
+    pub fn is_rejection(&self) -> bool {
+        self.code.get_status().is_client_error()
+    }
+
     /// An entry that this request did not send is still unknown, since an earlier one may have.
     pub fn with_append_outcome(self, committed_count: usize) -> Self {
-        let outcome = if self.code.get_status().is_client_error() { "rejected" } else { "unknown" };
+        let outcome = if self.is_rejection() { "rejected" } else { "unknown" };
         Self { append: Some(AppendOutcome { outcome, committed_count }), ..self }
     }
 }

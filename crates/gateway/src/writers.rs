@@ -92,7 +92,9 @@ impl Writers {
                 Ok(committed)
             }
             Err(error) => {
-                self.committed_prefixes.save_entries(key, &committed);
+                if !error.is_rejection() {
+                    self.committed_prefixes.save_entries(key, &committed);
+                }
                 Err(error.with_append_outcome(committed.len()))
             }
         }

@@ -1,6 +1,8 @@
 """Bulk requests that need several timeouts, on a simulated slow link."""
 
 import json
+import resource
+from pathlib import Path
 
 from gateway_support import Gateway
 
@@ -29,3 +31,18 @@ def test_a_bulk_request_succeeds_if_it_is_repeated_unchanged(stopped_cluster, fi
     response = repeat_request(PAYLOADS, lambda response: response.status < 500)
     assert response.parse_positions() == [*positions, positions[-1] + 1]
     assert gateway.send_request("POST", "/verify", response.body).status == 200
+
+
+def test_rejected_requests_retain_no_memory(cluster):
+    cluster.create_client().open_stream(0).append_many([b"a"] * 5000)
+    gateway = Gateway(cluster).start_process()
+    statistics_file = Path(f"/proc/{cluster.processes[gateway.name].pid}/statm")
+
+    def send_conflicting_requests(first_sequences):
+        for first_sequence in first_sequences:
+            assert gateway.put_entries(0, first_sequence, b"a\n" + b"b\n" * 4000).status == 409
+        return int(statistics_file.read_text().split()[1]) * resource.getpagesize()
+
+    initial_bytes = send_conflicting_requests([0] * 50)
+    # The proofs of these pages have over 150 MB.
+    assert send_conflicting_requests(range(400)) - initial_bytes < 80_000_000
