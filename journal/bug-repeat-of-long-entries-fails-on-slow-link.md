@@ -16,3 +16,6 @@
 
 A later tester saw a gateway fail likewise at 1 to 1.5 Mbit/s, when it continued a bulk request behind one submission of 2,520 short entries that had committed late.
 That did not happen with `--node`, so hedged pages probably share the link. The test does not cover that case.
+
+**A remainder:** A tester of this fix repeated one short entry that long ones followed, and the query still asked for 16. Entries after the queued ones now count as `max_entry_bytes`.
+So by default, a caller that repeats entries one at a time needs a query for every two. `a_repeat_of_a_short_entry_does_not_request_the_long_ones_after_it` shows it.

@@ -14,7 +14,18 @@ const ENTRY_COUNT: usize = 54;
 
 #[tokio::test]
 async fn a_repeat_of_long_entries_requests_only_what_the_link_carries_within_the_timeout() {
-    let (mock, payloads) = (MockCluster::start().await, vec![Bytes::from(vec![0; 200_000]); 16]);
+    repeat_entry_before_long_entries(200_000).await;
+}
+
+#[tokio::test]
+async fn a_repeat_of_a_short_entry_does_not_request_the_long_ones_after_it() {
+    repeat_entry_before_long_entries(200).await;
+}
+
+async fn repeat_entry_before_long_entries(entry_bytes: usize) {
+    let (mock, mut payloads) =
+        (MockCluster::start().await, vec![Bytes::from(vec![0; 200_000]); 16]);
+    payloads[0].truncate(entry_bytes);
     let mut configuration = mock.genesis.clone();
     configuration.limits.max_entry_bytes = 200_000;
     mock.lock_ledger().change_configuration(configuration);

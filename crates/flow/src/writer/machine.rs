@@ -251,9 +251,13 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     pub fn get_range_query(&self) -> StreamQuery {
         let max_count = (self.entries.len() as u64).clamp(MIN_QUERY_ENTRIES, MAX_QUERY_ENTRIES);
+        // An entry after the queued ones may have any length.
+        let costs = self.entries.iter().map(|entry| get_queue_cost(&entry.payload));
+        let mut costs =
+            costs.chain(std::iter::repeat(self.max_entry_bytes)).take(max_count as usize);
         let mut total_bytes = 0;
-        let excess_index = self.entries.iter().cycle().take(max_count as usize).position(|entry| {
-            total_bytes += get_queue_cost(&entry.payload);
+        let excess_index = costs.position(|cost| {
+            total_bytes = cost.saturating_add(total_bytes);
             total_bytes > self.max_query_bytes
         });
         let max_count = excess_index.map_or(max_count, |index| index.max(1) as u64);
