@@ -12,6 +12,14 @@ const MIN_PAGE_BYTES: usize = 64 << 10;
 /// A link may pass a short page in a burst, and later entries may be longer.
 const MAX_GROWTH_FACTOR: usize = 4;
 
+impl Client {
+    /// Whether a request has timed out while long responses were arriving.
+    pub(crate) fn is_transfer_timeout(&self, error: &Error) -> bool {
+        matches!(error, Error::Timeout { .. })
+            && self.0.connections.has_received_within(self.0.options.timeout / PAGES_PER_TIMEOUT)
+    }
+}
+
 /// Counts each entry as [`nuvale_flow::get_queue_cost`] does.
 pub(crate) struct PageByteLimit {
     target_duration: Duration,
@@ -51,13 +59,10 @@ impl Default for PageCountLimit {
 impl PageCountLimit {
     /// Returns whether a shorter page may succeed, because data was arriving when a longer one timed out.
     pub fn handle_error(&mut self, client: &Client, error: &Error) -> bool {
-        let (connections, timeout) = (&client.0.connections, client.0.options.timeout);
-        let may_succeed = matches!(error, Error::Timeout { .. })
-            && self.max_count > 1
-            && connections.has_received_within(timeout / PAGES_PER_TIMEOUT);
+        let may_succeed = self.max_count > 1 && client.is_transfer_timeout(error);
         if may_succeed {
             *self = Self { byte_limit: Some(PageByteLimit::new(client)), max_count: 1 };
-            connections.discard_read_channels();
+            client.0.connections.discard_read_channels();
         }
         may_succeed
     }

@@ -104,7 +104,15 @@ impl Client {
                 }
             }
         };
-        let answers = self.read_from_quorum(|node| node.read_head(stream, 0), |_| false).await?;
+        let answers = match self.read_from_quorum(|node| node.read_head(stream, 0), |_| false).await
+        {
+            Err(error) if !self.is_pinned() && self.is_transfer_timeout(&error) => {
+                let head = Box::pin(self.find_head_by_length(stream)).await;
+                self.check_fork()?;
+                return head.ok_or(error);
+            }
+            result => result?,
+        };
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
         let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
         // Too few nodes claim a later head: they are faulty, or the others are behind.
@@ -122,6 +130,22 @@ impl Client {
             }
         }
         Ok(head)
+    }
+
+    /// For a link that cannot carry a quorum's copies of the last entry. Only one node sends it.
+    async fn find_head_by_length(&self, stream: StreamKey) -> Option<StreamHead> {
+        // That ends the transfers of the cancelled requests.
+        for voter in &self.cluster().get_committee().configuration().nodes {
+            self.0.connections.discard_connection(voter.id);
+        }
+        let request = self.fetch_highest_certificate(u64::MAX);
+        let certificate =
+            tokio::time::timeout(self.0.options.timeout / 2, request).await.ok()?.ok()?;
+        let length = self.count_stream_entries(stream, certificate.checkpoint().size).await.ok()?;
+        let Some(sequence) = length.checked_sub(1) else { return Some(StreamHead::EMPTY) };
+        let entries =
+            self.find_entries(stream, sequence, 1, CertificateChoice::Newest).await.ok()?;
+        Some(entries.first()?.get_next_head())
     }
 
     /// Asks `max_faulty + 1` nodes that have `min_size` leaves. One of them is honest, so the highest answer

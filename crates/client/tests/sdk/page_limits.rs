@@ -87,3 +87,22 @@ async fn a_read_with_shortened_pages_reaches_the_end_of_the_ledger() {
     let cases = [(None, false), (Some(NodeId(0)), false), (None, true)];
     futures::future::join_all(cases.map(read_ledger)).await;
 }
+
+#[tokio::test]
+async fn the_end_of_a_stream_needs_only_one_copy_of_its_last_entry() {
+    let mock = MockCluster::start().await;
+    let mut configuration = mock.genesis.clone();
+    configuration.limits.max_entry_bytes = 1_000_000;
+    mock.lock_ledger().change_configuration(configuration);
+    // One copy takes 2 s, and those of a quorum 6 s.
+    mock.lock_ledger().commit_entries(STREAM, &[vec![0; 1_000_000].into()]);
+    let client = mock.build_client_with(ClientOptions { timeout: TIMEOUT, ..Default::default() });
+    mock.get_link().limit_rate();
+    // On a loaded machine, a response can pause for long enough to justify further copies.
+    for _ in 0..3 {
+        if let Ok(next_sequence) = client.get_next_sequence(STREAM).await {
+            return assert_eq!(next_sequence, 1);
+        }
+    }
+    panic!("every request timed out");
+}

@@ -153,6 +153,11 @@ impl MockLedger {
         let is_requested = |entry: &proto::Entry| (entry.member_id, entry.stream_id) == stream;
         let entries: Vec<_> =
             self.iter_entries().filter(|(_, entry)| is_requested(entry)).collect();
+        if request.requests_length {
+            let size = request.freshness.unwrap().min_size;
+            let length = Some(entries.partition_point(|(position, _)| *position < size) as u64);
+            return proto::ReadStreamResponse { length, ..Default::default() };
+        }
         let from =
             request.from_sequence.map_or(entries.len().saturating_sub(1), |from| from as usize);
         let runs: Vec<_> = (entries.into_iter().skip(from))
