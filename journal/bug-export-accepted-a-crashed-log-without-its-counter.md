@@ -13,6 +13,9 @@ or if the log is empty and the counter is lost. The export refuses that file, an
 **A first fix was undone.** Commit 0158388d required the marker of a clean stop, and so refused every crashed log. That closed the case of the lost last second. It also refused the intact logs
 of nodes whose counters a power loss had destroyed, which is the option's main use. Their operator had to create the marker, and then had the same risk.
 
+An independent model tester showed that a restored standby node, which never votes, kept `log.incomplete` until its next start. Clearing the lost state now removes it too
+(`a_restored_standby_node_is_exported_without_its_counter_once_it_has_rejoined`).
+
 **Cost.** A declared restore of an intact log cannot be exported until its node has voted.
 
 **What no fix reaches.** Take two runs. In the first, node 0 crashes just before it writes a block, and nothing commits afterward. In the second it writes the block and votes, and the entry is acknowledged while the other

@@ -21,10 +21,6 @@ pub fn get_last_restore_file(data_directory: &Path) -> PathBuf {
     data_directory.join("restored.last")
 }
 
-fn lacks_signed_block(recovered: &Recovered, counter: &Counter) -> bool {
-    counter.epoch > recovered.state.committee().epoch() || lacks_last_vote(recovered, counter)
-}
-
 /// Keeps the signs of a wipe or a restore, which the run erases. A lost counter alone is none. A failure is
 /// only logged, so that a node with a full disk still starts.
 pub fn mark_incomplete_log(
@@ -36,7 +32,7 @@ pub fn mark_incomplete_log(
     let is_empty = recovered.state.get_epoch_and_height() == (Epoch(0), Height(0))
         && recovered.uncommitted_blocks.is_empty();
     let path = get_incomplete_marker_file(data_directory);
-    if (is_restored || counter.has_lost_state && is_empty || lacks_signed_block(recovered, counter))
+    if (is_restored || counter.has_lost_state && is_empty || lacks_last_vote(recovered, counter))
         && let Err(error) = replace_file(&path, &[])
     {
         tracing::warn!(%error, "cannot create {path:?}");
@@ -61,7 +57,9 @@ impl DirtyMarker {
             .map(|get_path| get_path(data_directory));
         let mut marker = Self {
             paths: paths.into_iter().filter(|path| path.exists()).collect(),
-            needs_vote: counter.has_lost_state || lacks_signed_block(recovered, counter),
+            needs_vote: counter.has_lost_state
+                || counter.epoch > recovered.state.committee().epoch()
+                || lacks_last_vote(recovered, counter),
             unlogged_block_count: recovered.unlogged_blocks.len(),
             appended_record_count: 0,
             durable_record_count: 0,
@@ -83,7 +81,8 @@ impl DirtyMarker {
                 self.appended_record_count += 1;
                 self.unlogged_block_count -= usize::from(matches!(record, LogRecord::Block(_)));
             }
-            Output::CallEnclave(_, Request::Vote { .. }) => {
+            // R2: a standby node clears its lost state without a vote.
+            Output::CallEnclave(_, Request::Vote { .. } | Request::ClearLostState { .. }) => {
                 self.needs_vote = false;
                 self.remove_if_clean();
             }

@@ -6,7 +6,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::format_export;
-use crate::support::{Invocation, TestCluster, wait_until};
+use crate::support::{Invocation, TIMEOUT, TestCluster, wait_until};
 
 /// An entry commits while `absent_id` is down. Node 0 then gets a copy from an earlier clean stop.
 async fn roll_back_log(cluster: &mut TestCluster, absent_id: NodeId) {
@@ -114,4 +114,17 @@ async fn a_start_does_not_hide_a_wipe_or_a_declared_restore_from_an_export_witho
         cluster.kill_all_nodes();
         invoke_export_without_counter(&cluster).run().await.expect_exit_code(0);
     }
+}
+
+#[tokio::test]
+async fn a_restored_standby_node_is_exported_without_its_counter_once_it_has_rejoined() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(4));
+    cluster.start_standby_nodes(&[4]).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.kill_nodes(&[node_id]).unwrap();
+    cluster.start_restored_node(node_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.kill_all_nodes();
+    cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
+    cluster.run_as_operator(&(format_export(node_id) + " --ignore-counter")).await;
 }
