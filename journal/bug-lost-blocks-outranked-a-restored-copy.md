@@ -33,6 +33,7 @@ that crashes during the transfer could be removed.
 - A removal needs the removed node's own status with a complete copy, unless a remaining node has lost nothing. A node with missing history does not pass, because a deferred replay hides what it has.
 - That protects a holder that crashes during the transfer, so nodes no longer need or store the refusal of every node. A node that is down no longer keeps new copies incomplete. The check before a wipe already needs every node.
 - Each 5 s, a node asks its peers for one byte of the last block of a lost gap with entries. If one serves it, the search of J6 runs.
+  An independent model tester saw the copies count as complete during its verification, which can take days. Its first commit now ends that.
 
 A node that is down with a restored backup looks like one that is down without. So after an accepted loss, replacing a dead node takes a second `submit` with `--min-history-copies 0`. The refusal comes after the challenge,
 so the first has verified the remaining copies.

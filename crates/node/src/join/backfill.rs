@@ -59,9 +59,13 @@ impl PartFetch<'_> {
     /// J7: the blocks exist, so the copy is incomplete without them.
     fn record_served_block(&mut self) {
         self.served_at = Some(Instant::now());
-        if self.writer.set_gap_refused(false) {
-            tracing::warn!("a peer serves lost blocks: the copy is incomplete until it has them");
-        }
+        mark_gap_served(self.writer);
+    }
+}
+
+fn mark_gap_served(writer: &HistoryWriter) {
+    if writer.set_gap_refused(false) {
+        tracing::warn!("a peer serves lost blocks: the copy is incomplete until it has them");
     }
 }
 
@@ -267,7 +271,9 @@ impl Backfill {
             if gap.is_lost_until(writer.target()) && !has_later_blocks {
                 continue;
             }
-            let Some(snapshot) = search.find_snapshot(gap, writer.target()) else {
+            let Some(snapshot) =
+                search.find_snapshot(gap, writer.target(), || mark_gap_served(writer))
+            else {
                 continue;
             };
             match writer.insert_part(&self.data_directory, &snapshot) {

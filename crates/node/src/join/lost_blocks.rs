@@ -29,7 +29,13 @@ pub struct SnapshotSearch<'search> {
 
 impl SnapshotSearch<'_> {
     /// Returns the lowest of the peers' snapshots in `gap` from which their blocks give `target`.
-    pub fn find_snapshot(&self, gap: Gap, target: SnapshotId) -> Option<JoinSnapshot> {
+    /// Calls `on_commit` for each received commit.
+    pub fn find_snapshot(
+        &self,
+        gap: Gap,
+        target: SnapshotId,
+        on_commit: impl Fn(),
+    ) -> Option<JoinSnapshot> {
         let peers = self.client.peers.list_connected().into_iter();
         let mut snapshots: Vec<_> = peers
             .filter_map(|peer| self.fetch_snapshot_below(peer, target))
@@ -44,7 +50,7 @@ impl SnapshotSearch<'_> {
             snapshots.retain(|snapshot| snapshot.state().frontier().size() == gap.size);
         }
         snapshots.sort_by_key(|snapshot| snapshot.state().get_epoch_and_height());
-        snapshots.into_iter().find(|snapshot| self.verify_snapshot(snapshot, target))
+        snapshots.into_iter().find(|snapshot| self.verify_snapshot(snapshot, target, &on_commit))
     }
 
     pub fn has_recovery_since(&self, epoch: Epoch) -> bool {
@@ -113,7 +119,12 @@ impl SnapshotSearch<'_> {
     }
 
     /// Executes the committed blocks after `snapshot` without storing them. Returns whether they give `target`.
-    fn verify_snapshot(&self, snapshot: &JoinSnapshot, target: SnapshotId) -> bool {
+    fn verify_snapshot(
+        &self,
+        snapshot: &JoinSnapshot,
+        target: SnapshotId,
+        on_commit: impl Fn(),
+    ) -> bool {
         let (client, size) = (self.client, snapshot.state().frontier().size());
         tracing::info!(size, "verifying a peer's snapshot that follows unavailable blocks");
         let mut recovered = Replay::new(snapshot.state().clone()).finish();
@@ -130,7 +141,10 @@ impl SnapshotSearch<'_> {
             {
                 match fetcher.handle_page(client.clock.read_time(), sender, epoch, page) {
                     Ok(commits) if commits.is_empty() => {}
-                    Ok(_) => progressed_at = Instant::now(),
+                    Ok(_) => {
+                        progressed_at = Instant::now();
+                        on_commit();
+                    }
                     Err(_) => return false,
                 }
             }

@@ -230,6 +230,7 @@ async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     restore_lost_log(&mut cluster, NodeId(4)).await;
     for node_id in [0, 1, 5] {
+        cluster.wait_for_log(NodeId(node_id), "the copy is incomplete until it has them").await;
         let read = format!("read --from 1799 --count 1 --node {node_id} --timeout 60s");
         cluster.invoke_as_auditor(&read).run().await.expect_exit_code(0);
     }
