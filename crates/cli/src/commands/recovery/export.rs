@@ -52,6 +52,12 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
     let host_key = read_key_file(directory.get_host_key_file(node_id)).or_usage_error()?;
     let describe_refusal = || format!("node {node_id} cannot count as a survivor");
     check_not_restored(location).with_context(describe_refusal)?;
+    if !skip_archive {
+        print_progress(format_args!(
+            "reading the whole history of node {node_id}; an unreachable archive delays that by \
+             minutes, unless you pass --skip-archive"
+        ));
+    }
     let Storage { mut recovered, ledger, .. } =
         open_complete_log(location, Committee::from_genesis(genesis)?, *skip_archive)
             .with_context(describe_refusal)?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::s3_server::{BUCKET, S3Server, SECRET_KEY};
@@ -161,4 +161,22 @@ async fn a_removal_passes_although_the_samples_of_its_challenge_outlast_the_time
     cluster.prepare_change("--remove 4").await;
     let submit = "configuration submit change.json --min-history-copies 1 --timeout 8s";
     cluster.run_as_operator(submit).await;
+}
+
+#[tokio::test]
+async fn an_export_names_its_remedy_before_it_waits_for_a_hung_archive() {
+    let Some((mut cluster, server, url)) = create_cluster().await else { return };
+    write_settings(&cluster, &url, "");
+    start_archiving(&mut cluster).await.finish().await;
+    cluster.stop_nodes(&[NODE]).await.unwrap();
+    let hung_server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut export = cluster
+        .invoke_as_operator(&crate::reconfiguration::disaster::format_export(NODE))
+        .with_variables(&server.list_variables())
+        .with_variable("AWS_ENDPOINT_URL", format!("http://{}", hung_server.local_addr().unwrap()))
+        .spawn();
+    let mut lines = BufReader::new(export.stderr.take().unwrap()).lines();
+    let find_notice =
+        async { while !lines.next_line().await.unwrap().unwrap().contains("--skip-archive") {} };
+    tokio::time::timeout(crate::support::TIMEOUT, find_notice).await.unwrap();
 }
