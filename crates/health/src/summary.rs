@@ -191,6 +191,18 @@ pub fn amend_summary(summary: &str, unreachable_ids: &[NodeId]) -> String {
     }
 }
 
+/// Names `links` before the runbooks of `summary`, because no node's readiness shows them.
+pub fn add_broken_links(mut summary: String, links: &[(NodeId, NodeId)]) -> String {
+    if let Some(index) = summary.rfind("Runbook: ").filter(|_| !links.is_empty()) {
+        let pairs = Vec::from_iter(links.iter().map(|(left, right)| format!("{left} and {right}")));
+        summary.insert_str(
+            index,
+            &format!("These nodes are ready, but not connected: {}. ", pairs.join(", ")),
+        );
+    }
+    summary
+}
+
 pub fn is_no_action_summary(summary: &str) -> bool {
     summary.ends_with(&describe_action(&[]))
 }

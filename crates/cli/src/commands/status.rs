@@ -1,11 +1,12 @@
 //! `nuvale status`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{anyhow, ensure};
 use futures::future::join_all;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
-use nuvale_health::{amend_summary, is_no_action_summary};
+use nuvale_health::{add_broken_links, amend_summary, is_no_action_summary};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
@@ -141,13 +142,30 @@ fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummar
             max_faulty,
         ),
         summary: select_summary(&statuses, median_index, max_faulty)
-            .map(|summary| amend_summary(summary, &unreachable_ids)),
+            .map(|summary| amend_summary(summary, &unreachable_ids))
+            .map(|summary| add_broken_links(summary, &list_broken_links(reports))),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         complete_node_count: median.and_then(|status| status.complete_node_count),
         complete_copy_count: median.and_then(|status| status.complete_copy_count),
         is_history_at_risk: median.is_some_and(|status| status.is_history_at_risk),
         nodes,
     }
+}
+
+/// The pairs of ready nodes that each report the other as disconnected.
+fn list_broken_links(reports: &[NodeReport]) -> Vec<(NodeId, NodeId)> {
+    let mut links = BTreeSet::new();
+    for report in reports {
+        let Ok(status @ NodeStatus { cause: None, .. }) = &report.status else { continue };
+        let peer_ids =
+            status.unavailable_node_ids.iter().filter(|id| !status.connected_node_ids.contains(id));
+        links.extend(peer_ids.map(|peer_id| (report.node_id, *peer_id)));
+    }
+    links
+        .iter()
+        .copied()
+        .filter(|&(left, right)| left < right && links.contains(&(right, left)))
+        .collect()
 }
 
 /// The highest value that more than `max_faulty` of `values` reach, or the lowest if there are too few.
@@ -335,5 +353,18 @@ mod tests {
         reports[2].status = Err(NodeError::Timeout);
         let summary = summarize_cluster(&reports, 1).summary.unwrap();
         assert!(summary.contains("cannot reach node 2. Runbook: Node not ready"), "{summary}");
+    }
+
+    #[test]
+    fn broken_links_between_ready_nodes_are_named() {
+        let mut reports = build_reports();
+        for report in &mut reports {
+            let status = report.status.as_mut().unwrap();
+            status.unavailable_node_ids = vec![NodeId(report.node_id.0 ^ 1)];
+            status.summary =
+                "Appends can commit. Runbook: Node not ready (docs/runbooks.md).".into();
+        }
+        let summary = summarize_cluster(&reports, 1).summary.unwrap();
+        assert!(summary.contains("but not connected: 0 and 1, 2 and 3. Runbook"), "{summary}");
     }
 }
