@@ -189,6 +189,7 @@ fn load_snapshot(
     let segment_end = segments.tiers.get_archived_files().get_segment_end();
     let is_log_archived = |snapshot: &Snapshot| snapshot.log_end.segment < segment_end;
     if let Some(snapshot) = Snapshot::find_archived(segments, genesis, is_log_archived)?
+        && snapshot.is_confirmed_by_log(segments)?
         && files.truncate_to(&snapshot.index)?
     {
         tracing::info!(offset = %snapshot.replay_offset, "replaying from an archived snapshot");

@@ -131,24 +131,37 @@ impl Snapshot {
     /// Whether no intact record contradicts this snapshot. The log ID does not show that: a restored
     /// backup keeps it, and gets the later blocks at other offsets.
     pub fn matches_log(&self, segments: &SegmentDirectory) -> Result<bool, StorageError> {
-        let is_tip = |record: RawRecord| {
-            let (tip, stored) = (self.state.tip(), StoredBlock::decode(record.body));
-            record.kind == RecordKind::Block
-                && stored.map(|stored| stored.block.header).is_ok_and(|header| {
-                    let ends_epoch = tip.height == Height(0) && header.checkpoint == tip.checkpoint;
-                    ends_epoch || header.compute_digest() == tip.digest
-                })
-        };
         for end in [self.replay_offset, self.index.committed_end, self.log_end] {
             let last_byte = Extent { offset: LogOffset { byte: end.byte - 1, ..end }, length: 1 };
             if let Some(record) = segments.find_intact_record(last_byte)?
                 && (record.extent.get_end() != end
-                    || end == self.index.committed_end && !is_tip(record))
+                    || end == self.index.committed_end && !self.is_tip(record))
             {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether the log has the intact record of the committed tip at this snapshot's offset.
+    pub fn is_confirmed_by_log(&self, segments: &SegmentDirectory) -> Result<bool, StorageError> {
+        let end = self.index.committed_end;
+        match segments.find_intact_record(Extent {
+            offset: LogOffset { byte: end.byte - 1, ..end },
+            length: 1,
+        }) {
+            Err(error) if error.is_archive_damage() => Ok(false),
+            record => Ok(record?.is_some_and(|it| it.extent.get_end() == end && self.is_tip(it))),
+        }
+    }
+
+    fn is_tip(&self, record: RawRecord) -> bool {
+        let (tip, stored) = (self.state.tip(), StoredBlock::decode(record.body));
+        record.kind == RecordKind::Block
+            && stored.map(|stored| stored.block.header).is_ok_and(|header| {
+                let ends_epoch = tip.height == Height(0) && header.checkpoint == tip.checkpoint;
+                ends_epoch || header.compute_digest() == tip.digest
+            })
     }
 
     /// With the epoch proofs, for the archive.

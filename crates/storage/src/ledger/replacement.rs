@@ -168,15 +168,22 @@ impl Ledger {
 
     /// Copies the blocks that segment `index` has at their indexed offsets, and queues the others.
     fn create_replacement(&self, index: u32) -> Result<SegmentReplacement, StorageError> {
+        let received_rows = (index >= self.get_checkable_end().segment).then(BTreeSet::new);
+        let row_indexes = self.find_segment_rows(index)?;
+        let rows: Vec<BlockRow> =
+            self.get_reader().read_rows(TableId::Blocks, row_indexes.clone())?;
+        // No file matches rows that overlap.
+        if let Some(pair) = rows.windows(2).find(|it| it[0].extent.get_end() > it[1].extent.offset)
+        {
+            return Err(StorageError::StaleIndex(pair[1].extent.offset));
+        }
         tracing::warn!(index, "a segment has other records than the index says: replacing it");
         let path = self.tiers().get_path(format!("replacement-{index:010}.tmp"));
         let file = file::create_readable_file(&path)?;
-        let received_rows = (index >= self.get_checkable_end().segment).then(BTreeSet::new);
         let mut replacement =
             SegmentReplacement { path, file, missing_rows: BTreeSet::new(), received_rows };
         replacement.write_bytes(0, &self.log.segments.encode_header(index))?;
-        for row_index in self.find_segment_rows(index)? {
-            let row: BlockRow = self.get_reader().read_row(TableId::Blocks, row_index)?;
+        for (row_index, row) in row_indexes.zip(rows) {
             let bytes = self.log.read_extent(row.extent)?;
             if self.parse_block(&row, &bytes).is_some() {
                 replacement.write_bytes(row.extent.offset.byte, &bytes)?;

@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use nuvale_storage::{CopyVerifier, StorageOptions};
+use nuvale_storage::{CopyVerifier, StorageError, StorageOptions};
 use nuvale_types::{Digest, Epoch};
 use tempfile::{TempDir, tempdir};
 
@@ -12,9 +12,13 @@ use crate::harness::*;
 
 /// Two directories with one log ID and all of `history`, and a snapshot at the end of each.
 pub fn write_continuations(history: &History) -> [TempDir; 2] {
+    write_sized_continuations(history, [60_000, 50_000])
+}
+
+pub fn write_sized_continuations(history: &History, segment_lengths: [u32; 2]) -> [TempDir; 2] {
     let backup = tempdir().unwrap();
     TestNode::open(backup.path(), build_options()).commit(&history.commits[..5]);
-    [60_000, 50_000].map(|segment_bytes| {
+    segment_lengths.map(|segment_bytes| {
         let directory = copy_directory(backup.path());
         let options =
             StorageOptions { segment_bytes, snapshot_interval_bytes: 0, ..build_options() };
@@ -119,6 +123,24 @@ fn a_foreign_segment_in_place_of_the_newest_is_replaced() {
         assert!(!node.storage.has_lost_records);
         history.assert_matches(&node.storage.ledger);
     }
+}
+
+/// No file could match such rows, so each replacement would start another.
+#[test]
+fn no_segment_is_replaced_for_rows_that_overlap() {
+    let history = History::with_blocks(400);
+    let [other, own] = write_sized_continuations(&history, [180_000, 200_000]);
+    let first_page = &fs::read(other.path().join("index/blocks.table")).unwrap()[..4096];
+    overwrite_bytes(&own.path().join("index/blocks.table"), 0, first_page);
+    let expected_bytes = fs::read(get_segment_path(own.path(), 1)).unwrap();
+    let node = TestNode::open(own.path(), build_options());
+    let block = history.get_block(Epoch(0), nuvale_types::Height(120));
+    let result = node.storage.ledger.repair_block(block);
+    assert!(
+        matches!(result, Err(StorageError::StaleIndex(offset)) if offset.segment == 1),
+        "{result:?}"
+    );
+    assert!(fs::read(get_segment_path(own.path(), 1)).unwrap() == expected_bytes);
 }
 
 /// The other segment 1 starts at a later block, and no damaged bytes have space for those in between.

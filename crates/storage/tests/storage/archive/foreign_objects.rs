@@ -4,7 +4,7 @@ use nuvale_storage::CopyVerifier;
 use nuvale_types::{Digest, Epoch};
 
 use super::*;
-use crate::continuations::write_continuations;
+use crate::continuations::{write_continuations, write_sized_continuations};
 
 /// Returns the directory that has archived its segments, and the one that has only its manifest.
 fn mix_backups(tiers: &Tiers, history: &History) -> [TempDir; 2] {
@@ -71,4 +71,23 @@ fn no_segment_is_evicted_in_favor_of_an_object_of_another_backup() {
             std::collections::BTreeSet::from_iter(headers.map(|item| item.unwrap().1.height.0));
         assert!((1..).take(heights.len()).eq(heights), "{url}");
     }
+}
+
+/// The snapshot's offsets are beyond the ends of the short local segments, so no record contradicts them.
+#[test]
+fn a_start_uses_no_archived_snapshot_of_another_backup() {
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(700));
+    let [other, own] = write_sized_continuations(&history, [60_000, 4_096]);
+    let own_history = history.clone();
+    let mut node = TestNode::open(other.path(), tiers.build_options());
+    wait_until("the archiver has read the snapshot", || !other.path().join(SEGMENT).exists());
+    history.add_blocks(300);
+    super::backups::commit_missing_blocks(&mut node, &history);
+    let tags_path = tiers.get_object_path("snapshots/0000000001.snapshot.tags");
+    wait_until("the snapshot is uploaded", || tags_path.exists());
+    super::sharing::wait_for_instance_id_reads(&tiers);
+    drop(node);
+    fs::copy(other.path().join("archive.manifest"), own.path().join("archive.manifest")).unwrap();
+    fs::remove_file(own.path().join("index/snapshot")).unwrap();
+    own_history.assert_matches(&TestNode::open(own.path(), build_options()).storage.ledger);
 }
