@@ -202,8 +202,18 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
             (StreamQuery::Range { .. }, Some(_)) => {
                 self.unmatched = page.into();
                 self.resolve_entries();
+                if self.has_partly_proved_submission() {
+                    self.lookup = Some(Lookup::EntriesFromHead);
+                }
             }
         }
+    }
+
+    /// A submission commits as a whole, so only the positions of its remaining entries are missing.
+    fn has_partly_proved_submission(&self) -> bool {
+        self.in_flight
+            .front()
+            .is_some_and(|own| own.submission.first_sequence() < self.head.next_sequence)
     }
 
     /// See [`super::Writer::postpone_chains`].
@@ -266,6 +276,9 @@ impl<Recipient, Proof: Clone> Machine<Recipient, Proof> {
 
     /// A copy for a probe. Its refusal must not reach [`Machine::handle_refusal`].
     pub fn get_oldest_transmission(&self, now: Timestamp) -> Option<Transmission> {
+        if self.has_lookup() && self.has_partly_proved_submission() {
+            return None;
+        }
         let submission =
             self.in_flight.front().filter(|_| !self.has_oversized_entry(0))?.submission.clone();
         Some(Transmission { submission, is_resend: true, in_flight_bytes: 0, id: 0, sent_at: now })

@@ -338,3 +338,18 @@ fn a_range_query_is_limited_to_the_queued_entries() {
         assert_eq!(query, StreamQuery::Range { from_sequence: 0, max_count });
     }
 }
+
+#[test]
+fn a_submission_that_a_page_proves_in_part_is_not_resent() {
+    let mut world = World::new(false);
+    world.append_entries(0, 3);
+    let transmission = world.poll_transmissions(0).remove(0);
+    assert!(world.execute_submission(&transmission.submission));
+    let (machine, now) = (&mut world.writers[0].machine, world.now);
+    machine.handle_refusal(&transmission, RefusalReason::SequenceUsed, Duration::ZERO, now);
+    for entry in &world.ledger[..2] {
+        machine.handle_page(machine.get_query(now).unwrap(), vec![entry.clone()]);
+        assert!(machine.get_oldest_transmission(now).is_none());
+    }
+    assert!(world.poll_transmissions(0).is_empty());
+}
