@@ -44,6 +44,9 @@ The node writes them to the damaged bytes and restarts. Its replica is idle unti
 **An epoch's end.** No record of the next epoch names a block of the damaged one. The node requests a height beyond the end, which peers of every release answer with their last certificate of that epoch.
 It verifies that certificate, fetches its chain, and writes both. If the chain has no configuration record, the peer lags, and the node waits for a higher certificate.
 
+An independent model tester found that this failed for an epoch that a recovery had ended. A recovery block has no signature, and was accepted only with its epoch proof, which the replay had not reached.
+Its certified digest now suffices (`a_replay_keeps_the_blocks_after_a_damaged_recovery_block`).
+
 **Long ranges.** The limit of 512 MiB bounded the memory. Further blocks now wait in an unlinked file. The first ones stay in memory, so that a short repair needs no free space for them.
 
 **What remains.** The earlier behavior applies above 2²⁰ blocks, and if the records do not fit: the peer may have ended the epoch later (C3), or mixed segments lack blocks without any damaged bytes.

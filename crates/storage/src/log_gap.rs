@@ -10,7 +10,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use nuvale_execution::{FullBlock, LogRecord};
-use nuvale_types::{BlockRef, Certificate, Committee, ControlRecord, Digest, Epoch, Height};
+use nuvale_types::{
+    Batch, Block, BlockRef, Certificate, Committee, ControlRecord, Digest, Epoch, Height,
+};
 
 use self::received_records::{ReceivedRecord, ReceivedRecords};
 use crate::log::{Log, RECORD_HEADER_BYTES, RecordContent};
@@ -145,6 +147,20 @@ impl LogGap {
             let content = RecordContent::Record(LogRecord::Certificate(certificate.clone()));
             self.certificate = Some(ChainRecord::Received(ReceivedRecord::InMemory(content)));
         }
+    }
+
+    /// C5: a recovery block has no signature, and the replay has not reached its proof. Its certified digest
+    /// and its configuration record determine all of it.
+    pub fn is_next_recovery_block(&self, block: &FullBlock) -> bool {
+        let (header, [batch]) = (block.block.header, &block.batches[..]) else { return false };
+        let [ControlRecord::Configuration(record)] = &batch.header().control_records[..] else {
+            return false;
+        };
+        let expected_batch = Batch::from_recovery_record(header.epoch, record.clone());
+        header.is_recovery()
+            && (header.height, header.compute_digest()) == self.next_block
+            && *block.block == Block::from_recovery_header(header, &expected_batch)
+            && block.check_batch_list().is_ok()
     }
 
     /// Takes a peer's `block`, whose signatures are valid. Returns false if it is not a missing one.

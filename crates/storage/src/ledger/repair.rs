@@ -78,7 +78,9 @@ impl Ledger {
             }
         }
         let Some(row_index) = self.find_row_index(header.epoch, header.height) else {
-            let gap = self.log_gap.as_ref().filter(|_| self.verify_block(block).is_ok());
+            let gap = self.log_gap.as_ref().filter(|gap| {
+                self.verify_block(block).is_ok() || gap.lock().is_next_recovery_block(block)
+            });
             return gap.map_or(Ok(false), |gap| gap.lock().accept_block(block, &self.log));
         };
         if self.block_summaries.lock().is_awaited(row_index) {

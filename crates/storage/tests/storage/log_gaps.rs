@@ -103,6 +103,25 @@ fn a_replay_keeps_the_blocks_after_the_damaged_end_of_an_epoch() {
     }
 }
 
+#[test]
+fn a_replay_keeps_the_blocks_after_a_damaged_recovery_block() {
+    let mut history = History::with_blocks(5);
+    let commit = crate::times::commit_recovery(&mut history.builder);
+    let mut altered = nuvale_execution::FullBlock::clone(&commit.blocks[0].full_block);
+    history.commits.push(commit);
+    history.add_blocks(5);
+    let directory = write_damaged_log(&history, &[6]);
+    let node = open_node(directory.path());
+    // The header's digest does not cover the signature.
+    std::sync::Arc::make_mut(&mut altered.block).proposal_signature =
+        history.get_block(Epoch(0), Height(1)).block.proposal_signature;
+    assert!(!node.storage.ledger.repair_block(&altered).unwrap());
+    assert_eq!(node.repair_from(&history), 1);
+    node.storage.ledger.close_log_gaps().unwrap();
+    drop(node);
+    assert_eq!(open_node(directory.path()).get_size(), history.builder.state.frontier().size());
+}
+
 /// The peer has committed one more block in the epoch, for which the damaged bytes have no space.
 #[test]
 fn known_issue_a_replay_keeps_the_blocks_after_an_epoch_that_peers_have_ended_later() {

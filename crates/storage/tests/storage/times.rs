@@ -146,7 +146,7 @@ fn no_later_header_adds_an_entry_to_a_range_that_the_tip_has_ended() {
 }
 
 /// Ends the epoch of `builder` with a recovery block, which adds one leaf.
-fn commit_recovery(builder: &mut ChainBuilder) -> Commit {
+pub fn commit_recovery(builder: &mut ChainBuilder) -> Commit {
     let committee = builder.state.committee().clone();
     let signed = sign_configuration_record(&committee, committee.configuration().clone());
     let record = Arc::new(ConfigurationRecord { signatures: Vec::new(), ..signed });
