@@ -8,6 +8,8 @@
 
 **Fix:** The extension prints those warnings on stderr. It does not use `logging`, because no Rust thread may run Python code. Consecutive failures warn once.
 
+**What failed:** In a program that had started without stderr, another tester found the warning in its file of receipts. Such a program now gets none (`test_a_process_without_stderr_gets_no_warning_in_its_files`).
+
 **Cost:** The wheel includes `tracing-subscriber`.
 
 **Test:** `test_a_failed_save_of_the_epochs_warns_once`.

@@ -4,9 +4,16 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 
-pub fn enable_epoch_file_warnings() {
+use pyo3::prelude::*;
+
+pub fn enable_epoch_file_warnings(py: Python<'_>) -> PyResult<()> {
+    // In a process that has started without stderr, descriptor 2 may be any of its files.
+    if py.import("sys")?.getattr("__stderr__")?.is_none() {
+        return Ok(());
+    }
     let builder = tracing_subscriber::fmt().with_env_filter("nuvale_client::cluster=warn");
     builder.with_ansi(false).log_internal_errors(false).with_writer(open_stderr).try_init().ok();
+    Ok(())
 }
 
 /// Avoids the lock of [`io::Stderr`], which a thread that a fork has lost may hold.

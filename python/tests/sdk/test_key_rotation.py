@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import sys
 
 import nuvale
 
@@ -70,3 +71,20 @@ def test_a_failed_save_of_the_epochs_warns_once(cluster: LocalCluster, tmp_path,
         (cluster.directory / "change.json").unlink()
         writer.append(b"entry")
     assert capfd.readouterr().err.count("cannot save the epoch proofs") == 1
+
+
+def test_a_process_without_stderr_gets_no_warning_in_its_files(cluster, tmp_path) -> None:
+    (tmp_path / "bank").mkdir()
+    shutil.copy(cluster.cluster_file, tmp_path / "bank")
+    cluster.change_configuration("--revoke", "member:3")
+    program = """if True:
+        output = open("output", "w")
+        assert output.fileno() == 2
+        import nuvale, shutil, sys
+        ledger = nuvale.Cluster("bank/cluster.toml")
+        shutil.rmtree("bank")
+        nuvale.Client(ledger, sys.argv[1], timeout=60).open_stream().append(b"entry")
+    """
+    command = [sys.executable, "-c", program, cluster.get_key_file()]
+    run_command("sh", "-c", 'exec "$@" 2>&-', "sh", *command, cwd=tmp_path)
+    assert (tmp_path / "output").read_text() == ""
