@@ -8,8 +8,9 @@
 
 **Fix:** For each file that is not local, the reader compares the manifest's URL, and continues with the archive that it names.
 
-**What failed:** The first version always switched, so an audit without access to the new server exited 2 although the old one had every object. Another tester found that. The reader now probes the new URL once, and otherwise uses it only for files that the old one lacks.
+**What failed:** Another tester found that an audit without access to the new server now exits 2, although the old one has every object. A fallback to the old archive after a failed probe fixed that.
+A third tester showed that a short outage then bound the audit to an archive that was being deleted, which gave a false `damaged`. A refusal is the smaller defect, so the fallback was removed, and the refusal is a known issue.
 
 **Cost:** One read of the manifest per read of an archived segment. It is not measured.
 
-**Test:** `a_reader_follows_an_archive_that_is_set_up_and_then_moved` and `a_reader_keeps_its_archive_if_it_cannot_reach_the_new_one`.
+**Test:** `a_reader_follows_an_archive_that_is_set_up_and_then_moved`.

@@ -34,8 +34,6 @@ pub(crate) struct Tiers {
     recorded_url: Option<String>,
     /// Replaces `archive` once the other process has recorded another URL.
     successor: OnceLock<Box<Self>>,
-    /// Whether this successor was unreachable at first, so that it serves only what its predecessor lacks.
-    is_fallback: bool,
 }
 
 impl Tiers {
@@ -49,7 +47,6 @@ impl Tiers {
             is_shared: false,
             recorded_url: None,
             successor: OnceLock::new(),
-            is_fallback: false,
         }
     }
 
@@ -102,14 +99,9 @@ impl Tiers {
 
     /// The archive, if `file` was uploaded to it.
     pub fn find_archive(&self, file: FileId) -> Option<&Arc<Archive>> {
-        let own = self.archive.as_ref().inspect(|_| self.disk.io.record_lookups(1));
-        let own = own.filter(|archive| archive.contains(file));
-        match self.successor.get() {
-            Some(successor) if own.is_none() || !successor.is_fallback => {
-                successor.find_archive(file)
-            }
-            _ => own,
-        }
+        let archive = self.get_newest().archive.as_ref()?;
+        self.disk.io.record_lookups(1);
+        archive.contains(file).then_some(archive)
     }
 
     /// Like [`Tiers::find_archive`] for a file that is not local, which another process may have evicted.
@@ -123,12 +115,8 @@ impl Tiers {
             && let Some(manifest) = Manifest::read(directory, self.part)?
         {
             if newest.recorded_url.as_ref() != Some(&manifest.url) {
-                let archive = Archive::open_for_reading(&manifest)?;
-                let is_fallback = newest.archive.is_some() && !archive.has_prefix();
-                let tiers = Self {
-                    is_fallback,
-                    ..Self::new(Some(directory), self.disk.clone(), Some(archive))
-                };
+                let archive = Some(Archive::open_for_reading(&manifest)?);
+                let tiers = Self::new(Some(directory), self.disk.clone(), archive);
                 let tiers = tiers.with_part(self.part).into_shared(Some(&manifest));
                 if newest.successor.set(tiers.into()).is_err() {
                     return self.refresh_and_find_archive(file);

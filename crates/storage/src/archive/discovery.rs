@@ -64,24 +64,22 @@ impl Archive {
         other_urls: &[String],
     ) -> Result<Arc<Self>, ArchiveError> {
         let recorded = Self::open_for_reading(manifest)?;
-        if other_urls.is_empty() || recorded.has_prefix() {
+        let has_prefix = |archive: &Arc<Self>| {
+            let owned = archive.clone();
+            let request = async move { owned.check_prefix_exists().await };
+            archive.bucket.spawn_request(request).wait_for_result().is_ok()
+        };
+        if other_urls.is_empty() || has_prefix(&recorded) {
             return Ok(recorded);
         }
         for url in other_urls {
             let url = split_prefix_url(url).map_or(url.as_str(), |(parent_url, _)| parent_url);
             let moved = Self::open_for_reading(&Manifest { url: url.into(), ..manifest.clone() });
-            if let Some(moved) = moved.ok().filter(Self::has_prefix) {
+            if let Some(moved) = moved.ok().filter(has_prefix) {
                 return Ok(moved);
             }
         }
         Ok(recorded)
-    }
-
-    /// False also if the store does not answer.
-    pub fn has_prefix(self: &Arc<Self>) -> bool {
-        let owned = self.clone();
-        let request = async move { owned.check_prefix_exists().await };
-        self.bucket.spawn_request(request).wait_for_result().is_ok()
     }
 
     /// The same copy without its segments from `segment_end` on.
