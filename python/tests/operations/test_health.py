@@ -129,6 +129,7 @@ def test_node_far_behind(stopped_cluster: LocalCluster, page: Page) -> None:
         with cluster.run_load(node_id=1, entry_bytes=20_000):
             metrics = wait_until(get_metrics_if_lagging, "the cause is `lagging`")
             assert metrics["nuvale_lag_seconds",] > 5
+            assert metrics["nuvale_ready",] == 0
             # The lag decreases at each commit, so the cause is stable only far above 5 s.
             wait_until(
                 lambda: cluster.get_metrics(0)["nuvale_lag_seconds",] > 10, "the lag exceeds 10 s"
