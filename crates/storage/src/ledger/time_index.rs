@@ -82,6 +82,14 @@ impl TimeIndex {
         });
     }
 
+    /// Like [`TimeIndex::find_gap`], in the epochs that [`Ledger::find_block_time_ms`] needs.
+    fn find_recent_gap(mut self, mut last_heights: Vec<u64>) -> Option<(Epoch, Range<u64>)> {
+        let previous_epoch = last_heights.split_last()?.1.iter().rposition(|it| *it > 0)?;
+        last_heights[..previous_epoch].fill(0);
+        self.truncate_runs(&last_heights);
+        self.find_gap(&last_heights)
+    }
+
     /// The first block that no run covers. `last_heights` has one item per epoch.
     fn find_gap(&self, last_heights: &[u64]) -> Option<(Epoch, Range<u64>)> {
         let mut runs = self.0.iter().peekable();
@@ -219,7 +227,10 @@ fn fill_gaps(ledger: &Ledger, stop: &StopSignal, duration: Duration) -> Result<(
             continue;
         }
         let Some((epoch, heights)) = gap else { return stop.sleep(remaining) };
-        let headers = ledger.read_headers(epoch, heights)?;
+        let headers = ledger.read_headers(epoch, heights).or_else(|error| {
+            let later_gap = index.find_recent_gap(last_heights).filter(|gap| gap.0 > epoch);
+            later_gap.map_or(Err(error), |(epoch, heights)| ledger.read_headers(epoch, heights))
+        })?;
         headers.iter().for_each(|header| ledger.time_index.lock().insert_header(header));
         stop.sleep(Duration::ZERO)?;
     }

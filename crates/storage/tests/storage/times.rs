@@ -10,7 +10,8 @@ use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
 use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
 
 use crate::harness::{
-    History, TestNode, build_genesis, build_options, build_records, build_stream, wait_until,
+    History, TestNode, build_genesis, build_options, build_records, build_stream, flip_bit,
+    get_segment_path, read_records, wait_until,
 };
 use crate::join::build_snapshot;
 
@@ -247,4 +248,16 @@ fn the_block_time_is_unknown_without_the_last_header_before_a_recovery() {
     assert_eq!([first_time_ms, node.storage.ledger.find_block_time_ms()], [None, None]);
     node.storage.history[0].append_commits(&history.commits).unwrap();
     wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(90));
+}
+
+#[test]
+fn an_unreadable_header_of_an_old_epoch_does_not_hide_the_block_time() {
+    let ((history, _), directory) = (build_history(0..250), tempfile::tempdir().unwrap());
+    history.write_to(directory.path(), history.commits.len());
+    fs::remove_file(directory.path().join("index/times")).unwrap();
+    let offset = read_records(directory.path())[0].extent.offset;
+    flip_bit(&get_segment_path(directory.path(), offset.segment), u64::from(offset.byte) + 40);
+    let node = TestNode::open(directory.path(), build_options());
+    wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(249));
+    node.storage.ledger.get_reader().find_positions(0..1, u64::MAX).unwrap_err();
 }
