@@ -245,11 +245,6 @@ impl Comparison {
             self.totals.checkpoint = block.execution.checkpoint;
             show_progress(Progress { totals: self.totals, fraction: self.copies[0].fraction });
         }
-        if let Some(copy) = self.copies.iter().find(|copy| !copy.gaps.is_empty()) {
-            let positions = Vec::from_iter(copy.gaps.iter().map(|(_, it)| format!("{it:?}")));
-            let (name, positions) = (copy.name.clone(), positions.join(", "));
-            return Err(AuditError::MissingEntries { name, positions }.into());
-        }
         // An archive lacks the newest segments, and its node may be long gone, so a longer copy
         // shows no defect of it.
         let longest_size = self.get_longest_copy().get_size();
@@ -270,8 +265,22 @@ impl Comparison {
                 }
                 Err(Finding::new(FindingKind::Truncated, size, description).into())
             }
-            _ => Ok(()),
+            _ => Ok(self.check_gaps()?),
         }
+    }
+
+    /// Fails if a copy has a gap with entries. No report follows, so missing segments come first.
+    fn check_gaps(&self) -> Result<(), AuditError> {
+        let Some(copy) = self.copies.iter().find(|copy| !copy.gaps.is_empty()) else {
+            return Ok(());
+        };
+        let mut summaries = self.copies.iter().map(LedgerCopy::summarize);
+        if let Some(summary) = summaries.find(|it| it.lacks_later_segments && !it.is_archive) {
+            return Err(AuditError::MissingSegments { name: summary.name });
+        }
+        let positions = Vec::from_iter(copy.gaps.iter().map(|(_, it)| format!("{it:?}")));
+        let (name, positions) = (copy.name.clone(), positions.join(", "));
+        Err(AuditError::MissingEntries { name, positions, size: copy.get_size() })
     }
 
     fn skip_gap_before(&mut self, slot: Slot) {

@@ -24,10 +24,10 @@ pub enum AuditError {
     )]
     MissingSegments { name: String },
     #[error(
-        "{name} lacks positions {positions}, and has no defect elsewhere: its node has not yet fetched this part \
-         of the history, or a recovery has lost it"
+        "{name} lacks positions {positions}, and its other entries below {size} are valid: its node has \
+         not yet fetched this part of the history, or a recovery has lost it"
     )]
-    MissingEntries { name: String, positions: String },
+    MissingEntries { name: String, positions: String, size: u64 },
     #[error("the audit checkpoint is invalid: {0}")]
     InvalidCheckpoint(VerifyError),
     #[error("the receipts have more than {limit} {what}: supply the newest receipt of each bank")]

@@ -104,6 +104,8 @@ async fn the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes() {
 #[tokio::test]
 async fn the_audit_of_a_data_directory_verifies_the_entries_after_lost_ones() {
     let mut cluster = recover_with_lost_history().await;
+    // The entry then needs the vote of node 0.
+    cluster.kill_nodes(&[NodeId(1)]).unwrap();
     let receipts = cluster.append_lines(0, "after the recovery").await;
     fs::write(cluster.resolve_path("receipt.jsonl"), receipts[0].to_string()).unwrap();
     cluster.stop_nodes(&[NodeId(0)]).await.unwrap();
@@ -118,6 +120,11 @@ async fn the_audit_of_a_data_directory_verifies_the_entries_after_lost_ones() {
     let segment_file = cluster.resolve_path("nodes/0/data/log/joined-0000000000.segment");
     let mut bytes = fs::read(&segment_file).unwrap();
     let offset = memchr::memmem::find(&bytes, KEPT_PAYLOAD.as_bytes()).unwrap();
+    let end = memchr::memmem::find(&bytes, b"after the recovery").unwrap();
+    fs::write(&segment_file, &bytes[..end]).unwrap();
+    cluster.invoke_as_operator(audit).expect_error(3, "its log continues in segments").await;
+    let with_receipt = cluster.invoke_as_operator(&format!("{audit} --receipts receipt.jsonl"));
+    with_receipt.expect_error(1, "(truncated)").await;
     bytes[offset] ^= 1;
     fs::write(segment_file, bytes).unwrap();
     let audit = cluster.invoke_as_operator(&format!("{audit} --json"));
