@@ -40,6 +40,7 @@ so the first has verified the remaining copies.
 
 An independent model tester then removed a crashed holder with the `submit` of 0.5.0, which had relied on the nodes' rule. Health also no longer warned of it. A node now remembers, until its restart, which peers
 have sent it lost blocks, and needs their refusal. After a restart, only the new `submit` protects that holder, so the upgrade starts with the operators' tools.
+Another tester got the same result from a short outage of the holder's archive, because a failed read is sent as a refusal. A separate answer would change the peer protocol, and was not attempted.
 
 Searching without the probe was rejected: it would transfer the blocks between two gaps again at each search, and then fail to confirm their snapshot.
 
