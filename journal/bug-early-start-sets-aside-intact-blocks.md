@@ -13,7 +13,8 @@ same block, and a snapshot needs a quorum (J2). The node logs that it waits.
 
 **Cost.** None in availability, by the argument above.
 
-**A whole quorum** with the same gap still moved its later blocks if the holder started over 10 s later. A node now also waits while a voter is absent and every connected peer reports damage and no more entries than its own.
+**A whole quorum** with the same gap still moved its later blocks if the holder started over 10 s later. A node now also waits while a voter is absent and every connected peer reports damage and has not passed the gap.
+At first it compared their sizes with its own. A model tester saw that fail in 6 of 108 runs, in which a peer's replay ended one entry later.
 A false report only ends that wait, as before. Excluding each such peer from the quorum was rejected: a remaining peer may have the block uncommitted, and need this node to commit it.
 
 **What remains.** If running peers lack the block, the node moves its later blocks and joins, because they may need its vote. `a_node_whose_running_peers_lack_a_damaged_block_keeps_the_later_blocks` is expected to fail.

@@ -49,7 +49,7 @@ fn is_quorum_connected(committee: &Committee, node_id: NodeId, connected_ids: &[
     reachable.count() >= committee.quorums().quorum
 }
 
-/// Whether a voter is not connected, and all others have damage and no more entries than this node. Their
+/// Whether a voter is not connected, and all others have damage and have not passed the gap. Their
 /// replays then lack the same blocks, so giving up would move the later blocks of every running copy.
 fn is_absent_voter_needed(
     ledger: &Ledger,
@@ -58,6 +58,8 @@ fn is_absent_voter_needed(
     node_id: NodeId,
 ) -> bool {
     let size = ledger.get_certificate().map_or(0, |certificate| certificate.checkpoint().size);
+    // A peer may have logged more certificates before the same damaged block.
+    let size = size.max(ledger.get_gap_end_size().saturating_sub(1));
     let (connected_ids, reports) =
         (peers.list_connected(), peers.list_health_reports(PROGRESS_TIMEOUT));
     let lacks_blocks = |report: HealthReport| {

@@ -47,6 +47,8 @@ pub(crate) struct LogGap {
     certificate: Option<ChainRecord>,
     /// Of the highest block that is known to be committed.
     last_height: Height,
+    /// The size of the ledger after that block.
+    pub last_size: u64,
     /// The blocks that are not in `chain`.
     candidates: HashMap<(Height, Digest), ChainBlock>,
     /// Highest first.
@@ -76,6 +78,7 @@ impl LogGap {
             includes_epoch_end: false,
             certificate: None,
             last_height: tip_height,
+            last_size: 0,
             candidates: HashMap::new(),
             chain: Vec::new(),
             next_block: (tip_height, Digest::ZERO),
@@ -104,6 +107,7 @@ impl LogGap {
         self.candidates.extend(chain.map(|(height, block)| ((height, block.digest), block)));
         self.missing_heights = (self.tip_height.0 + 1..=last.height.0).map(Height).collect();
         self.candidates.keys().for_each(|(height, _)| _ = self.missing_heights.remove(height));
+        self.last_size = last.checkpoint.size;
         (self.last_height, self.next_block) = (last.height, (last.height, last.digest));
         self.extend_chain();
         Some(())

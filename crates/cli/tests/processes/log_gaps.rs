@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nuvale_storage::{LogItem, LogReader, RecordKind};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 use serde_json::Value;
@@ -20,9 +21,24 @@ fn damage_block(cluster: &TestCluster, node_id: NodeId) {
     fs::write(segment_file, bytes).unwrap();
 }
 
+/// The replay of `node_id` then ends with fewer entries than that of a peer with the same damaged block.
+fn damage_earlier_certificates(cluster: &TestCluster, node_id: NodeId) {
+    let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+    let segment_file = data_directory.join("log/0000000000.segment");
+    let mut bytes = fs::read(&segment_file).unwrap();
+    for item in LogReader::open(&data_directory).unwrap().scan_segment(0) {
+        let LogItem::Record(record) = item.unwrap() else { break };
+        if record.kind == RecordKind::Certificate {
+            bytes[record.extent.get_end().byte as usize - 1] ^= 1;
+        }
+    }
+    fs::write(segment_file, bytes).unwrap();
+}
+
 async fn start_filled_cluster() -> (TestCluster, Vec<Value>) {
     let cluster = TestCluster::start(4).await;
-    let mut receipts = cluster.append_lines(0, DAMAGED_PAYLOAD).await;
+    let mut receipts = cluster.append_lines(0, "in an earlier block").await;
+    receipts.extend(cluster.append_lines(0, DAMAGED_PAYLOAD).await);
     for _ in 0..3 {
         receipts.extend(cluster.append_lines(0, "in a later block").await);
     }
@@ -59,6 +75,7 @@ pub fn has_logged(cluster: &TestCluster, node_id: NodeId, text: &str) -> bool {
 /// The other nodes start after the stall timeout.
 async fn check_later_blocks_are_kept(damaged_ids: &[NodeId]) {
     let (mut cluster, receipts) = create_damaged_cluster(damaged_ids).await;
+    damage_earlier_certificates(&cluster, damaged_ids[0]);
     damaged_ids.iter().for_each(|node_id| cluster.start_node(*node_id).unwrap());
     let has_any_logged =
         |cluster: &TestCluster, text| damaged_ids.iter().any(|id| has_logged(cluster, *id, text));

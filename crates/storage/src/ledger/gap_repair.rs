@@ -26,6 +26,11 @@ impl Ledger {
         is_awaiting_blocks.then(|| iter_gaps().map(|gap| gap.lock().get_received_bytes()).sum())
     }
 
+    /// The size of the ledger after the highest known block of the last part's gap, or 0 without one.
+    pub fn get_gap_end_size(&self) -> u64 {
+        self.log_gap.as_ref().map_or(0, |gap| gap.lock().last_size)
+    }
+
     /// Offers a peer's unverified `certificate` to each gap that includes the end of an epoch.
     pub fn accept_gap_certificate(&self, certificate: &Arc<Certificate>) {
         let gaps = self.iter_stores().filter_map(|store| store.log_gap.as_ref());
