@@ -1,7 +1,7 @@
 use nuvale_flow::peer::Backlog;
 
 use super::*;
-use crate::fixtures::build_environment;
+use crate::fixtures::{build_environment, report_outcome};
 
 const FAULTY_PEER: NodeId = NodeId(1);
 const SILENT_PEER: NodeId = NodeId(2);
@@ -107,15 +107,17 @@ fn a_long_wait_does_not_delay_the_probes_for_the_next_request() {
     }
 }
 
-/// A backlog stops in the middle of a frame. Returns when its sender is asked for an offered batch, if
-/// the link delivers replies to probes from `link_stall_ms` on.
-fn measure_request_after_stall_ms(link_stall_ms: usize) -> usize {
+/// A backlog stops, at the end of a frame if `is_drained`. Returns when its sender is asked for an
+/// offered batch, if the link delivers replies to probes from `link_stall_ms` on.
+fn measure_request_after_stall_ms(link_stall_ms: usize, is_drained: bool) -> usize {
     let (mut requests, mut environment) = (BatchRequests::default(), build_environment(NodeId(0)));
     for _ in 0..1000 {
         environment.advance_time(Duration::from_millis(1));
         let backlog = Backlog { received_bytes: 1000, is_drained: false };
         requests.link.record_backlog(HONEST_PEER, backlog, environment.now());
     }
+    let backlog = Backlog { received_bytes: 1000, is_drained };
+    requests.link.record_backlog(HONEST_PEER, backlog, environment.now());
     requests.queue_offer(HONEST_PEER, Digest::ZERO);
     let is_requested_at = |time_ms: &usize| {
         environment.advance_time(Duration::from_millis(1));
@@ -137,10 +139,18 @@ fn measure_request_after_stall_ms(link_stall_ms: usize) -> usize {
 
 #[test]
 fn a_stall_of_a_slow_link_causes_no_request() {
-    assert_eq!([150, 1000, usize::MAX].map(measure_request_after_stall_ms), [165, 1015, 2000]);
+    assert_eq!(
+        [150, 1000, usize::MAX].map(|it| measure_request_after_stall_ms(it, false)),
+        [165, 1015, 2000]
+    );
 }
 
 #[test]
 fn a_stalled_sender_does_not_pass_for_a_stalled_link() {
-    assert_eq!(measure_request_after_stall_ms(0), 100);
+    assert_eq!(measure_request_after_stall_ms(0, false), 100);
+}
+
+#[test]
+fn known_issue_a_stall_between_two_frames_causes_no_request() {
+    report_outcome(measure_request_after_stall_ms(1000, true) > 1000);
 }
