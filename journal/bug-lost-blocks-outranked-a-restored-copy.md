@@ -49,4 +49,4 @@ Searching without the probe was rejected: it would transfer the blocks between t
 **Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks`, `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
 `a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks`, `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`,
 `a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder`, `a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`,
-`running_nodes_copy_the_later_lost_blocks_of_a_restored_log`, and the expected failure `running_nodes_copy_restored_blocks_between_two_gaps`.
+`running_nodes_copy_the_later_lost_blocks_of_a_restored_log`, and the expected failures `running_nodes_copy_restored_blocks_between_two_gaps` and `known_issues::restored_blocks`.

@@ -170,15 +170,15 @@ async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
     cluster.wait_until_active(TIMEOUT).await.unwrap();
 }
 
-/// The others fetch only a first page of the restored log.
-#[tokio::test]
-async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
+/// Returns while nodes 0, 1 and 5 fetch the lost blocks from node 4 at `bytes_per_second`.
+pub async fn start_lost_block_transfer(bytes_per_second: u64) -> TestCluster {
     let mut cluster = recover_with_lost_history().await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     for node_id in [0, 1, 5].map(NodeId) {
         cluster.stop_nodes(&[node_id]).await.unwrap();
         let settings_file = cluster.get_directory().get_settings_file(node_id);
-        fs::write(settings_file, "[join]\nhistory_bytes_per_second = 1000").unwrap();
+        let settings = format!("[join]\nhistory_bytes_per_second = {bytes_per_second}");
+        fs::write(settings_file, settings).unwrap();
         cluster.start_and_wait().await;
     }
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
@@ -192,6 +192,13 @@ async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
         nodes.filter(|node| node["missing_entry_count"].as_u64() > Some(0)).count() == 3
     })
     .await;
+    cluster
+}
+
+/// The others fetch only a first page of the restored log.
+#[tokio::test]
+async fn copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks() {
+    let mut cluster = start_lost_block_transfer(1000).await;
     assert_selection_by_time(&cluster).await;
     cluster.invoke_as_operator("status --verify").expect_error(1, "erase no disk").await;
 
@@ -359,7 +366,7 @@ async fn a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down() {
     cluster.wait_for_log(NodeId(6), "positions=300..1800").await;
 }
 
-async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
+pub async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
     wait_until("the nodes lack only lost blocks", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
         let is_complete = |node: &&serde_json::Value| {
