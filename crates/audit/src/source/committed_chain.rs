@@ -89,18 +89,28 @@ pub(super) fn find_hidden_gap(
     }
     // A start that has lost the first blocks logs them again, after a few of their descendants.
     let Some(next_headers) = list_intact_headers(joined, 1)? else { return Ok(None) };
-    if next_headers.iter().any(follows_commit) || joined.has_lost_first_block()? {
+    if next_headers.iter().any(follows_commit) {
         return Ok(Some(false));
     }
     let parents: BTreeSet<_> =
         first_headers.iter().chain(&next_headers).map(|it| it.parent).collect();
+    let mut last_digests = BTreeSet::new();
     for index in earlier.get_segment_range()?.rev() {
         let Some(headers) = list_intact_headers(earlier, index)? else { return Ok(None) };
         if headers.iter().any(|header| parents.contains(&header.compute_digest())) {
             return Ok(Some(false));
         }
+        last_digests.extend(headers.iter().map(Header::compute_digest));
         if headers.iter().any(|header| Some(header.compute_digest()) == committed_digest) {
             break;
+        }
+    }
+    if joined.has_lost_first_block()? {
+        for index in 2..joined.get_segment_range()?.end {
+            let Some(headers) = list_intact_headers(joined, index)? else { return Ok(None) };
+            if headers.iter().any(|it| follows_commit(it) || last_digests.contains(&it.parent)) {
+                return Ok(Some(false));
+            }
         }
     }
     Ok(Some(true))

@@ -176,6 +176,13 @@ impl DataDirectory {
         fs::rename(directory.get_path(), prefix_path).unwrap();
     }
 
+    pub fn add_joined_part(&self, joined: &Self) {
+        for entry in fs::read_dir(joined.get_path().join("log")).unwrap().map(Result::unwrap) {
+            let name = format!("log/joined-{}", entry.file_name().display());
+            fs::copy(entry.path(), self.get_path().join(name)).unwrap();
+        }
+    }
+
     pub fn get_path(&self) -> PathBuf {
         self.directory.path().join("data")
     }

@@ -126,10 +126,7 @@ fn discarded_blocks_do_not_hide_the_gap_before_a_joined_part() {
         let mut records = prefix.clone().add_blocks(label, 2).build_records();
         records.truncate(records.len() - usize::from(!is_committed));
         let directory = DataDirectory::write(&chain.genesis, records);
-        for entry in std::fs::read_dir(joined.get_path().join("log")).unwrap().map(Result::unwrap) {
-            let name = format!("log/joined-{}", entry.file_name().display());
-            std::fs::copy(entry.path(), directory.get_path().join(name)).unwrap();
-        }
+        directory.add_joined_part(&joined);
         let ledger_id = chain.genesis.ledger_id();
         let source = nuvale_audit::DirectorySource::open(&directory.get_path(), ledger_id);
         source.map(|_| run_audit(directory.prepare_audit()))
@@ -138,4 +135,38 @@ fn discarded_blocks_do_not_hide_the_gap_before_a_joined_part() {
     assert!(open_after_tail("forked", true).unwrap().outcome.is_err());
     let result = open_after_tail("discarded", false);
     assert!(matches!(result, Err(nuvale_storage::StorageError::MissingHistory)), "{result:?}");
+}
+
+#[test]
+fn padding_before_a_joined_part_leaves_a_gap_unless_its_first_blocks_are_logged_again() {
+    let prefix = Chain::with_blocks(build_genesis(), 20);
+    let chain = prefix.clone().add_blocks("entry", 50);
+    let open_with_joined_records = |records: &[LogRecord]| {
+        let certificate = prefix.build_records().pop().unwrap();
+        let joined = DataDirectory::write(&chain.genesis, [&[certificate], records].concat());
+        convert_first_record_to_padding(&joined);
+        let mut earlier_records = prefix.clone().add_blocks("discarded", 2).build_records();
+        earlier_records.pop();
+        let directory = DataDirectory::write(&chain.genesis, earlier_records);
+        directory.add_joined_part(&joined);
+        nuvale_audit::DirectorySource::open(&directory.get_path(), chain.genesis.ledger_id()).err()
+    };
+    let records = chain.build_records();
+    let error = open_with_joined_records(&[&records[22..60], &records[20..]].concat());
+    assert!(error.is_none(), "{error:?}");
+    let error = open_with_joined_records(&records[22..]);
+    assert!(matches!(error, Some(nuvale_storage::StorageError::MissingHistory)), "{error:?}");
+}
+
+/// Simulates the repair of a damaged record that is no committed block. The body stays.
+fn convert_first_record_to_padding(directory: &DataDirectory) {
+    let mut bytes = std::fs::read(directory.get_segment_path(0)).unwrap();
+    let log_id = nuvale_storage::LogReader::open(&directory.get_path()).unwrap().log_id();
+    let offset = nuvale_storage::LogOffset::START;
+    let header = &mut bytes[offset.byte as usize..][..16];
+    header[0] = nuvale_storage::RecordKind::Padding as u8;
+    let location = nuvale_types::encoding::encode(&(log_id, offset));
+    let checksum = crc_fast::crc32_iscsi(&[&location[..], &header[..12]].concat());
+    header[12..].copy_from_slice(&checksum.to_le_bytes());
+    std::fs::write(directory.get_segment_path(0), bytes).unwrap();
 }
