@@ -1,0 +1,11 @@
+# Short entries that conflict with long ones time out
+
+**Found by:** an independent model tester of [the limit on a query's bytes](bug-repeat-of-long-entries-fails-on-slow-link.md).
+
+**How it showed:** A stream held 60 entries of 60 kB. At 1 Mbit/s, 60 other entries of 200 bytes under the same sequence numbers timed out on every attempt, and got no conflict. Release 0.5.0 fails likewise.
+
+**Cause, from reading:** `get_range_query` assumes that the committed entries are as long as the queued ones, so it requests all 60.
+
+**Not fixed, and not attempted:** A query that times out could shorten the next one, as `PageCountLimit` does for readers.
+
+**Test:** the expected failure `known_issue_short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link`, with a simulated link.
