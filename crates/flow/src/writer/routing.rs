@@ -27,8 +27,6 @@ const HEDGE_DEBT_BYTES: Range<usize> = 64 << 10..320 << 10;
 const TIME_PER_DEBT_BYTE: Duration = Duration::from_micros(8);
 /// A single one may be the standby's luck when an outage ends.
 const WINS_PER_MOVE: u32 = 2;
-/// A writer leaves its node once the latency of consecutive late receipts has grown by this many hedge delays.
-const MAX_LATENCY_GROWTH_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Call {
@@ -72,10 +70,6 @@ pub(super) struct Routing {
     /// As of the last health check.
     hedge_delay: Duration,
     hedge_debt_bytes: usize,
-    /// Of the current call's last receipt.
-    last_latency: Duration,
-    /// The increase since a receipt was last within the hedge delay.
-    latency_growth: Duration,
     /// Replaces the preferred node.
     suggested_node: Option<NodeId>,
     /// The suggested or preferred node, as of the last health check.
@@ -86,18 +80,6 @@ pub(super) struct Routing {
 }
 
 impl Routing {
-    /// Returns whether the node commits more slowly than the writer sends. Each of its receipts ends a stall,
-    /// so no standby wins. An outage delays one receipt, and thus counts for at most one hedge delay.
-    fn record_latency(&mut self, latency: Duration) -> bool {
-        let previous = std::mem::replace(&mut self.last_latency, latency);
-        self.latency_growth = match latency > self.hedge_delay {
-            true => (self.latency_growth + latency.min(previous + self.hedge_delay))
-                .saturating_sub(previous),
-            false => Duration::ZERO,
-        };
-        self.latency_growth >= MAX_LATENCY_GROWTH_FACTOR * self.hedge_delay
-    }
-
     pub fn find_current_call(&mut self, call_id: CallId) -> Option<&mut Call> {
         self.call.as_mut().filter(|call| call.id == call_id)
     }
@@ -138,7 +120,7 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
     /// Makes `call` carry the submissions, and returns the one that did.
     fn switch_call(&mut self, call: Option<Call>, now: Timestamp) -> Option<Call> {
         let routing = &mut self.routing;
-        (routing.stall, routing.last_latency, routing.latency_growth) = Default::default();
+        routing.stall = None;
         routing.return_time =
             now + RETURN_BACKOFF.draw_delay(routing.return_count, &mut self.random);
         self.node_id = call.map_or(self.node_id, |call| call.node_id);
@@ -328,12 +310,9 @@ impl<Recipient, Proof: Clone> Writer<Recipient, Proof> {
         let latency = (now + self.machine.pacing.suggested_interval)
             .saturating_sub(transmission.sent_at + backlog_time);
         let sequence = Some(transmission.submission.first_sequence());
-        // Long submissions queue on a slow link that the quorum needs, where a move would add their copies.
-        let is_falling_behind = self.routing.record_latency(latency)
-            && transmission.submission.encoded().len() < HEDGE_DEBT_BYTES.start;
         if latency > self.routing.hedge_delay / 2
             && !self.rotation.is_pinned()
-            && (self.get_health().record_receipt(self.node_id, latency, now) || is_falling_behind)
+            && self.get_health().record_receipt(self.node_id, latency, now)
         {
             self.leave_slow_node(now);
         } else if self

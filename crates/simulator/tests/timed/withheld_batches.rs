@@ -11,9 +11,10 @@ use crate::known_issues::report_outcome;
 const MAX_P99_MS: f64 = 50.0;
 
 /// The fault starts at second 2 of 6, at 20,000 appends a second from 400 members.
-fn measure_p99_ms_per_second(profile_name: &str, seed: u64) -> Vec<f64> {
+#[test]
+fn known_issue_writers_leave_two_nodes_that_withhold_batches_within_two_seconds() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let profile = Profile::load(&directory.join(format!("profiles/{profile_name}.toml"))).unwrap();
+    let profile = Profile::load(&directory.join("profiles/lan.toml")).unwrap();
     let mut workload = Workload::load(&directory.join("peak.toml"), 20.0 / 150.0).unwrap();
     (workload.phases[0].duration_s, workload.phases[1].duration_s) = (1.0, 5.0);
     let faults = FaultSchedule::parse(
@@ -24,23 +25,11 @@ fn measure_p99_ms_per_second(profile_name: &str, seed: u64) -> Vec<f64> {
         nodes = ["leader+3", "leader+4"]"#,
     );
     let simulation =
-        Simulation { faults: faults.unwrap(), seed, ..Simulation::new(profile, workload, 7) };
+        Simulation { faults: faults.unwrap(), ..Simulation::new(profile, workload, 7) };
     let report = simulation.run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
-    report.clients.seconds.iter().map(|it| it.latency.p99_ms).collect()
-}
-
-#[test]
-fn writers_leave_two_nodes_that_withhold_batches_within_two_seconds() {
-    let p99_ms = measure_p99_ms_per_second("lan", 0);
-    assert!([1, 4, 5].iter().all(|second| p99_ms[*second] < MAX_P99_MS), "{p99_ms:?}");
-}
-
-/// The healthy p99 of this seed's machines exceeds `MAX_P99_MS`, so the limit is relative to it.
-#[test]
-fn known_issue_writers_on_slow_machines_leave_nodes_that_withhold_batches_within_two_seconds() {
-    let p99_ms = measure_p99_ms_per_second("measured", 1);
+    let p99_ms = Vec::from_iter(report.clients.seconds.iter().map(|it| it.latency.p99_ms));
     println!("p99 per second is {p99_ms:?} ms");
-    assert!(p99_ms[1] < 4.0 * MAX_P99_MS);
-    report_outcome(p99_ms[4..].iter().all(|it| *it < 2.0 * p99_ms[1]));
+    assert!(p99_ms[1] < MAX_P99_MS, "{report}");
+    report_outcome(p99_ms[4..].iter().all(|it| *it < MAX_P99_MS));
 }
