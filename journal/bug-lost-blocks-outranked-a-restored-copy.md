@@ -34,6 +34,8 @@ that crashes during the transfer could be removed.
 - That protects a holder that crashes during the transfer, so nodes no longer need or store the refusal of every node. A node that is down no longer keeps new copies incomplete. The check before a wipe already needs every node.
 - Each 5 s, a node asks its peers for one byte of the last block of a lost gap with entries. If one serves it, the search of J6 runs.
   An independent model tester saw the copies count as complete during its verification, which can take days. Its first commit now ends that.
+  Another tester then damaged one block of the backup, and each repeat of the failed verification made all nodes unready. Only a commit beyond those of earlier attempts now counts, as
+  `a_copy_stays_complete_while_it_repeats_a_failed_verification` shows. So after a holder's crash during a verification, the copies count as complete until a repeat passes that point.
 
 A node that is down with a restored backup looks like one that is down without. So after an accepted loss, replacing a dead node takes a second `submit` with `--min-history-copies 0`. The refusal comes after the challenge,
 so the first has verified the remaining copies.

@@ -1,5 +1,6 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -49,6 +50,8 @@ struct PartFetch<'writer> {
     /// The last block of which each peer has sent data, unless it has refused one since.
     served_blocks: BTreeMap<NodeId, (Epoch, Height)>,
     end_probe: GapEndProbe,
+    /// The highest block that the verification of a snapshot has reached.
+    max_verified_block: Cell<Option<(Epoch, u64)>>,
 }
 
 impl PartFetch<'_> {
@@ -60,6 +63,14 @@ impl PartFetch<'_> {
     fn record_served_block(&mut self) {
         self.served_at = Some(Instant::now());
         mark_gap_served(self.writer);
+    }
+
+    /// Ignores the repeat of a failed verification, which would make the node unready at each search.
+    fn record_verified_block(&self, block: (Epoch, u64)) {
+        if self.max_verified_block.get() < Some(block) {
+            self.max_verified_block.set(Some(block));
+            mark_gap_served(self.writer);
+        }
     }
 }
 
@@ -272,7 +283,7 @@ impl Backfill {
                 continue;
             }
             let Some(snapshot) =
-                search.find_snapshot(gap, writer.target(), || mark_gap_served(writer))
+                search.find_snapshot(gap, writer.target(), |it| fetch.record_verified_block(it))
             else {
                 continue;
             };
@@ -307,5 +318,6 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         served_at: None,
         served_blocks: BTreeMap::new(),
         end_probe: GapEndProbe::default(),
+        max_verified_block: Cell::new(None),
     }))
 }

@@ -29,12 +29,12 @@ pub struct SnapshotSearch<'search> {
 
 impl SnapshotSearch<'_> {
     /// Returns the lowest of the peers' snapshots in `gap` from which their blocks give `target`.
-    /// Calls `on_commit` for each received commit.
+    /// Calls `on_commit` with the next block after each page of commits.
     pub fn find_snapshot(
         &self,
         gap: Gap,
         target: SnapshotId,
-        on_commit: impl Fn(),
+        on_commit: impl Fn((Epoch, u64)),
     ) -> Option<JoinSnapshot> {
         let peers = self.client.peers.list_connected().into_iter();
         let mut snapshots: Vec<_> = peers
@@ -123,7 +123,7 @@ impl SnapshotSearch<'_> {
         &self,
         snapshot: &JoinSnapshot,
         target: SnapshotId,
-        on_commit: impl Fn(),
+        on_commit: impl Fn((Epoch, u64)),
     ) -> bool {
         let (client, size) = (self.client, snapshot.state().frontier().size());
         tracing::info!(size, "verifying a peer's snapshot that follows unavailable blocks");
@@ -143,7 +143,7 @@ impl SnapshotSearch<'_> {
                     Ok(commits) if commits.is_empty() => {}
                     Ok(_) => {
                         progressed_at = Instant::now();
-                        on_commit();
+                        on_commit(fetcher.get_next_block());
                     }
                     Err(_) => return false,
                 }

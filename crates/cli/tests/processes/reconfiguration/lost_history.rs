@@ -253,6 +253,39 @@ async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
     cluster.run_as_operator("status --verify").await;
 }
 
+/// Every verification of the restored log stalls at its damaged block.
+#[tokio::test]
+async fn a_copy_stays_complete_while_it_repeats_a_failed_verification() {
+    let mut cluster = TestCluster::start(4).await;
+    join_after_appends(&mut cluster).await;
+    let mut cluster = lose_history(cluster).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    let restart_node = async |cluster: &mut TestCluster, node_id, settings: &str| {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+        fs::write(cluster.get_log_file(node_id), "").unwrap();
+        cluster.start_and_wait().await;
+    };
+    for node_id in [0, 1, 5].map(NodeId) {
+        restart_node(&mut cluster, node_id, "[join]\nhistory_bytes_per_second = 1000").await;
+    }
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    let segment_path = cluster.resolve_path("nodes/4/data/log/joined-0000000000.segment");
+    let offset = memchr::memmem::rfind(&fs::read(&segment_path).unwrap(), &[b'x'; 100]).unwrap();
+    let segment_file = fs::File::options().write(true).open(segment_path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&segment_file, b"altered", offset as u64 - 7_000_000)
+        .unwrap();
+    let node_id = NodeId(0);
+    restart_node(&mut cluster, node_id, "").await;
+    wait_until("a whole repeat of the verification leaves the copy complete", async || {
+        let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+        let attempts = log.split("verifying a peer's snapshot");
+        let was_incomplete = Vec::from_iter(attempts.map(|it| it.contains("serves lost blocks")));
+        was_incomplete.windows(3).any(|it| it[0] && !it[1])
+    })
+    .await;
+}
+
 /// Node 4 gets a log that has positions 300 to 599, and neither end of the loss. Node 6 is a standby.
 pub async fn restore_later_lost_blocks() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
