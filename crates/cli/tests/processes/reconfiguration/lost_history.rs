@@ -277,11 +277,16 @@ async fn a_copy_stays_complete_while_it_repeats_a_failed_verification() {
         .unwrap();
     let node_id = NodeId(0);
     restart_node(&mut cluster, node_id, "").await;
-    wait_until("a whole repeat of the verification leaves the copy complete", async || {
+    let is_repeat_complete = || {
         let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
-        let attempts = log.split("verifying a peer's snapshot");
-        let was_incomplete = Vec::from_iter(attempts.map(|it| it.contains("serves lost blocks")));
-        was_incomplete.windows(3).any(|it| it[0] && !it[1])
+        let later_lines = log.rsplit_once("the copy is incomplete until it has them").unzip().1;
+        later_lines.is_some_and(|it| it.contains("verifying a peer's snapshot"))
+    };
+    wait_until("a repeat of the verification leaves the copy complete", async || {
+        let was_complete = is_repeat_complete();
+        // The repeat receives its first commits meanwhile.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        was_complete && is_repeat_complete()
     })
     .await;
 }
