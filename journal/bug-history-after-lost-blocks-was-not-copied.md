@@ -34,3 +34,4 @@ Without a signed loss, one voter [could then prevent the search](bug-one-voter-p
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, `a_slow_transfer_after_a_recovery_adds_no_part`, the unit test
 `a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 those in `damaged_history.rs`, and the expected failure `the_first_blocks_after_one_that_is_damaged_on_every_survivor_are_copied`.
+`the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable` is expected to fail too, and passes without its simulated repair.
