@@ -77,7 +77,7 @@ async fn blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_lo
 #[ignore = "needs an earlier release in NUVALE_PREVIOUS_RELEASE, as .ci/upgrade builds it"]
 async fn an_earlier_enclave_refuses_the_counter_and_leaves_it_unchanged() {
     let (previous, version) = find_previous_release().await;
-    if ["0.4.0", "0.5.0"].contains(&version.as_str()) {
+    if ["0.4.0", "0.5.0", "0.6.0"].contains(&version.as_str()) {
         return eprintln!("SKIPPED: release {version} has the current format of the counter file");
     }
     let mut cluster = TestCluster::start(4).await;
