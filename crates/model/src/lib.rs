@@ -9,7 +9,7 @@
 //! - A broken enclave has no state: it votes for every block and reports any block.
 //! - Nodes with the same kind of host and the same last vote are interchangeable.
 //!
-//! [`rejoin`] has the models of R1 to R4.
+//! [`rejoin`] has the models of R1 to R4, and [`vote_writes`] that of the writes before a vote (S3).
 
 mod leader_change;
 mod model;
@@ -17,6 +17,7 @@ mod normal_case;
 pub mod rejoin;
 mod scope;
 mod state;
+pub mod vote_writes;
 
 pub use leader_change::{Report, Selection};
 pub use model::{Action, BASE_EXTENDS_COMMITS, NO_FORK};

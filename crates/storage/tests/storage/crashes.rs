@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use nuvale_execution::{CommittedState, LogRecord, Recovered, Replay};
-use nuvale_storage::{LogItem, LogOffset, StorageError, StorageOptions};
+use nuvale_storage::{LogItem, LogOffset, LogReader, StorageError, StorageOptions};
 use nuvale_types::{Signature, VoteProof};
 use tempfile::tempdir;
 
@@ -92,9 +92,46 @@ fn snapshot_keeps_a_commit_whose_certificate_was_never_logged() {
     history.assert_matches(&TestNode::open(directory.path(), build_options()).storage.ledger);
 }
 
+/// The contents of `log.end` while it recorded `offset`.
+struct EndFile {
+    offset: LogOffset,
+    bytes: Vec<u8>,
+}
+
+/// Waits until `log.end` records the current end of the log.
+fn capture_end_file(directory: &Path, node: &TestNode) -> EndFile {
+    let offset = node.storage.ledger.get_log_end();
+    wait_until("log.end has the durable end", || {
+        LogReader::open(directory).unwrap().find_recorded_end().unwrap() == Some(offset)
+    });
+    EndFile { offset, bytes: fs::read(directory.join("log.end")).unwrap() }
+}
+
+/// A crash leaves the `log.end` of an earlier write. `None` deletes the file.
+fn restore_end_file(directory: &Path, end_file: Option<&EndFile>) {
+    match end_file {
+        Some(end_file) => fs::write(directory.join("log.end"), &end_file.bytes).unwrap(),
+        None => remove_clean_stop_record(directory),
+    }
+}
+
+/// Commits `history` in writes of `commits_per_write`. Returns `log.end` as it was before each write.
+fn commit_and_capture_end_files(
+    directory: &Path,
+    mut node: TestNode,
+    history: &History,
+    commits_per_write: usize,
+) -> Vec<EndFile> {
+    let capture_and_commit = |commits| {
+        let end_file = capture_end_file(directory, &node);
+        node.commit(commits);
+        end_file
+    };
+    history.commits.chunks(commits_per_write).map(capture_and_commit).collect()
+}
+
 /// Leaves the log of `directory` as it was when it ended at `end`, with zeros after that.
 fn cut_log(directory: &Path, end: LogOffset) {
-    remove_clean_stop_record(directory);
     for index in end.segment.. {
         let Ok(mut bytes) = fs::read(get_segment_path(directory, index)) else { return };
         let kept_bytes = if index == end.segment { end.byte } else { LogOffset::START.byte };
@@ -109,10 +146,9 @@ fn crash_before_or_within_any_record_recovers_the_records_before_it() {
     history.end_epoch();
     history.add_blocks(3);
     let original = tempdir().unwrap();
-    let mut node =
+    let node =
         TestNode::open(original.path(), StorageOptions { segment_bytes: 8192, ..build_options() });
-    history.commits.chunks(1).for_each(|commit| node.commit(commit));
-    drop(node);
+    let end_files = commit_and_capture_end_files(original.path(), node, &history, 1);
 
     let records = read_records(original.path());
     assert!(records.last().unwrap().extent.offset.segment > 0);
@@ -120,8 +156,13 @@ fn crash_before_or_within_any_record_recovers_the_records_before_it() {
         let offset = record.extent.offset;
         let expected =
             replay_records(records[..index].iter().filter_map(|record| record.decode().unwrap()));
-        for written_bytes in [0, 9, record.extent.length / 2] {
+        let newest_end_file = end_files.iter().rfind(|it| it.offset <= offset).unwrap();
+        let cases = [None, end_files.first(), Some(newest_end_file)]
+            .into_iter()
+            .flat_map(|end_file| [0, 9, record.extent.length / 2].map(|length| (end_file, length)));
+        for (end_file, written_bytes) in cases {
             let directory = copy_directory(original.path());
+            restore_end_file(directory.path(), end_file);
             cut_log(directory.path(), LogOffset { byte: offset.byte + written_bytes, ..offset });
             let is_torn = matches!(scan_log(directory.path()).last(), Some(LogItem::TornTail(_)));
             assert_eq!(is_torn, written_bytes > 0);
@@ -136,23 +177,25 @@ fn crash_before_or_within_any_record_recovers_the_records_before_it() {
 #[test]
 fn valid_records_after_a_hole_in_the_last_write_never_reappear() {
     let history = History::with_blocks(8);
-    let directory = tempdir().unwrap();
-    let mut node = TestNode::open(directory.path(), build_options());
-    history.commits.chunks(4).for_each(|commits| node.commit(commits));
-    drop(node);
-    remove_clean_stop_record(directory.path());
-    let hole = read_records(directory.path())[8].extent.offset;
-    overwrite_bytes(&get_segment_path(directory.path(), 0), hole.byte.into(), &[0; 512]);
-    assert!(
-        matches!(scan_log(directory.path())[8..], [LogItem::TornTail(offset)] if offset == hole)
-    );
+    let original = tempdir().unwrap();
+    let node = TestNode::open(original.path(), build_options());
+    let end_files = commit_and_capture_end_files(original.path(), node, &history, 4);
+    for end_file in end_files.iter().map(Some).chain([None]) {
+        let directory = copy_directory(original.path());
+        restore_end_file(directory.path(), end_file);
+        let hole = read_records(directory.path())[8].extent.offset;
+        overwrite_bytes(&get_segment_path(directory.path(), 0), hole.byte.into(), &[0; 512]);
+        assert!(
+            matches!(scan_log(directory.path())[8..], [LogItem::TornTail(offset)] if offset == hole)
+        );
 
-    let mut node = TestNode::open(directory.path(), build_options());
-    assert!(!node.storage.has_lost_records);
-    assert_eq!(node.get_missing(&history).len(), 4);
-    // The same block again ends exactly where the discarded records started.
-    node.commit(&history.commits[4..5]);
-    assert_eq!(read_records(directory.path()).len(), 10);
+        let mut node = TestNode::open(directory.path(), build_options());
+        assert!(!node.storage.has_lost_records);
+        assert_eq!(node.get_missing(&history).len(), 4);
+        // The same block again ends exactly where the discarded records started.
+        node.commit(&history.commits[4..5]);
+        assert_eq!(read_records(directory.path()).len(), 10);
+    }
 }
 
 #[test]

@@ -289,7 +289,7 @@ pub fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
     directory.join(format!("log/{index:010}.segment"))
 }
 
-/// After a crash, nothing records where the log ended.
+/// Deletes `log.end`, which a backup or an earlier release's log can lack. A crash leaves a stale one.
 pub fn remove_clean_stop_record(directory: &Path) {
     fs::remove_file(directory.join("log.end")).ok();
 }

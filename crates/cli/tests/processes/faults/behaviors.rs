@@ -3,9 +3,10 @@
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
-use super::pinned_view::PinnedView;
+use super::pinned_view::{ViewMode, inject_fault};
 use super::recorded_load::{LoadShape, RecordedLoad};
 use super::{get_successor, set_behavior, start_cluster, wait_until_replaced};
+use crate::known_issues::report_expected_failure;
 use crate::support::TestCluster;
 
 /// Nodes are selected by how many views after the current leader they lead.
@@ -52,23 +53,28 @@ async fn check_recovery(cluster: &mut TestCluster, expected: &ExpectedEvidence) 
     }
 }
 
-async fn check_faults(faults: &[(u16, &str)]) {
+async fn check_faults(faults: &[(u16, &str)], view_mode: ViewMode) {
     let mut cluster = start_cluster(CommitRule::Hybrid, 8).await;
     let load = RecordedLoad::start(&cluster, LoadShape::LIGHT).await;
-    let mut pinned = PinnedView::create(&cluster).await;
-    let leader = pinned.leader_id;
+    let mut pinned = view_mode.pin_view(&cluster).await;
+    let leader = match &pinned {
+        Some(pinned) => pinned.leader_id,
+        None => cluster.find_leader().await.unwrap(),
+    };
     let faults: Vec<_> =
         faults.iter().map(|&(rank, behavior)| (get_successor(leader, rank), behavior)).collect();
     // The leader is listed first and breaks last, so that its fault meets the other one.
     for &(node_id, behavior) in faults.iter().rev() {
-        pinned.set_fault(&cluster, node_id, behavior).await;
+        inject_fault(&cluster, pinned.as_mut(), node_id, behavior).await;
     }
-    let expected = predict_evidence(leader, &faults);
-    if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
-        let append = cluster.append_lines(0, "in both branches");
-        tokio::join!(append, pinned.release_after_equivocation(&cluster));
-    } else {
-        pinned.release_timeouts(&cluster).await;
+    let mut expected = predict_evidence(leader, &faults);
+    if let Some(pinned) = pinned {
+        if expected.required.contains(&(leader, EvidenceKind::ConflictingProposals)) {
+            let append = cluster.append_lines(0, "in both branches");
+            tokio::join!(append, pinned.release_after_equivocation(&cluster));
+        } else {
+            pinned.release_timeouts(&cluster).await;
+        }
     }
     if faults.iter().all(|(_, behavior)| *behavior == "hide-votes") {
         // Nodes report only in a leader change.
@@ -79,9 +85,14 @@ async fn check_faults(faults: &[(u16, &str)]) {
     // The load may have ended before the faults began. `censor` omits the entries of member 0.
     cluster.append_lines(0, "during the fault").await;
     load.finish_and_check(&cluster).await;
+    let has_fault_occurred =
+        view_mode == ViewMode::Pinned || expected.retain_formed_evidence(&cluster).await;
     // A withholding leader harms nobody unless clients send to it. Whether the default delay is slow
     // depends on this machine's speed, so `slow_leaders` checks that replacement with a longer one.
-    if faults[0].0 == leader && !["withhold-batches", "slow-leader"].contains(&faults[0].1) {
+    if has_fault_occurred
+        && faults[0].0 == leader
+        && !["withhold-batches", "slow-leader"].contains(&faults[0].1)
+    {
         wait_until_replaced(&cluster, leader).await;
     }
     let lines = expected.wait_for_evidence(&cluster).await;
@@ -95,18 +106,22 @@ async fn check_faults(faults: &[(u16, &str)]) {
         cluster.start_and_wait().await;
         expected.wait_for_evidence(&cluster).await;
     }
+    if view_mode == ViewMode::Unpinned {
+        report_expected_failure(has_fault_occurred);
+    }
 }
 
 macro_rules! define_tests {
-    ($($name:ident: $faults:expr;)*) => {$(
+    ($view_mode:expr; $($name:ident: $faults:expr;)*) => {$(
         #[tokio::test]
         async fn $name() {
-            check_faults(&$faults).await;
+            check_faults(&$faults, $view_mode).await;
         }
     )*};
 }
 
 define_tests! {
+    ViewMode::Pinned;
     leader_equivocates: [(LEADER, "equivocate")];
     follower_equivocates: [(FOLLOWER, "equivocate")];
     leader_hides_votes: [(LEADER, "hide-votes")];
@@ -123,4 +138,12 @@ define_tests! {
     equivocating_leader_is_succeeded_by_a_vote_hider: [(LEADER, "equivocate"), (NEXT_LEADER, "hide-votes")];
     two_followers_equivocate: [(FOLLOWER, "equivocate"), (OTHER_FOLLOWER, "equivocate")];
     censor_is_succeeded_by_a_forger: [(LEADER, "censor"), (NEXT_LEADER, "forge-entries")];
+}
+
+// The other tests release the timeouts as soon as their faults are set.
+define_tests! {
+    ViewMode::Unpinned;
+    unpinned_leader_equivocates: [(LEADER, "equivocate")];
+    unpinned_leader_and_follower_collude: [(LEADER, "equivocate,hide-votes"), (FOLLOWER, "equivocate,hide-votes")];
+    unpinned_equivocating_leader_is_succeeded_by_a_vote_hider: [(LEADER, "equivocate"), (NEXT_LEADER, "hide-votes")];
 }

@@ -1,5 +1,7 @@
 //! The same equivocation forks an `enclave-only` ledger, and only names the leader of a hybrid one.
 
+mod unpinned;
+
 use futures::future::{join_all, try_join_all};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
@@ -46,11 +48,15 @@ async fn append_in_both_halves(
         appends.await.unwrap();
         pinned.release_timeouts(cluster).await;
     }
+    (leader, fetch_both_receipts(cluster, leader).await)
+}
+
+async fn fetch_both_receipts(cluster: &TestCluster, leader: NodeId) -> Vec<Value> {
     let fetch_receipt = |(member_id, node_id)| {
         let arguments = format!("receipt --node {node_id} --timeout 60s --stream 0 --sequence 0");
         cluster.invoke_as_member(member_id, &arguments).read_json()
     };
-    (leader, join_all(routes.map(fetch_receipt)).await.concat())
+    join_all(list_routes(cluster, leader).map(fetch_receipt)).await.concat()
 }
 
 /// The leaf hashes that a client of one node of each half reads, once it has `size` of them.
@@ -76,7 +82,10 @@ async fn start_forked_cluster() -> (TestCluster, NodeId, Vec<Value>) {
 #[tokio::test]
 async fn enclave_only_clients_see_different_entries_at_one_position() {
     let (cluster, leader, _) = start_forked_cluster().await;
-    let ledgers = read_both_halves(&cluster, leader, 3).await;
+    assert_forked(&read_both_halves(&cluster, leader, 3).await);
+}
+
+fn assert_forked(ledgers: &[Vec<Value>]) {
     assert_eq!(ledgers[0][0], ledgers[1][0]);
     assert_ne!(ledgers[0][1], ledgers[1][1]);
 }
@@ -85,7 +94,11 @@ async fn enclave_only_clients_see_different_entries_at_one_position() {
 async fn the_audit_finds_the_fork_of_an_enclave_only_ledger() {
     let (cluster, leader, receipts) = start_forked_cluster().await;
     read_both_halves(&cluster, leader, 3).await;
-    let [left, right] = list_routes(&cluster, leader).map(|(_, node_id)| node_id);
+    check_fork_audits(&cluster, leader, &receipts).await;
+}
+
+async fn check_fork_audits(cluster: &TestCluster, leader: NodeId, receipts: &[Value]) {
+    let [left, right] = list_routes(cluster, leader).map(|(_, node_id)| node_id);
     let evidence_file = cluster.get_directory().path().join("evidence.jsonl");
     let audit = |options: &str| {
         cluster

@@ -1,11 +1,14 @@
 //! P5: what the nodes must hold after a fault.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use nuvale_types::{Evidence, EvidenceKind, NodeId};
 use serde_json::Value;
 
 use crate::support::{TestCluster, wait_until};
+
+const UNPINNED_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ExpectedEvidence {
     pub faulty_nodes: BTreeSet<NodeId>,
@@ -35,6 +38,24 @@ impl ExpectedEvidence {
 
     pub fn list_honest_nodes(&self, cluster: &TestCluster) -> Vec<NodeId> {
         cluster.list_nodes().into_iter().filter(|id| !self.faulty_nodes.contains(id)).collect()
+    }
+
+    /// Drops from `required` what no honest node has within [`UNPINNED_EVIDENCE_TIMEOUT`], because
+    /// an unpinned view can end before any node sees the conflict. Returns whether nothing is dropped.
+    pub async fn retain_formed_evidence(&mut self, cluster: &TestCluster) -> bool {
+        let deadline = Instant::now() + UNPINNED_EVIDENCE_TIMEOUT;
+        let mut formed = BTreeSet::new();
+        while Instant::now() < deadline {
+            for node_id in self.list_honest_nodes(cluster) {
+                formed.extend(summarize_evidence(&read_evidence(cluster, node_id).await));
+                if formed.is_superset(&self.required) {
+                    return true;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        self.required.retain(|evidence| formed.contains(evidence));
+        false
     }
 
     /// Waits until each honest node has the required evidence, and returns what the last one has.

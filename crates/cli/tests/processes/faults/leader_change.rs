@@ -12,9 +12,10 @@ use nuvale_client::{CommittedEntry, StreamWriter};
 use nuvale_types::{CommitRule, EvidenceKind, NodeId};
 
 use super::evidence::{ExpectedEvidence, check_offline_verification};
-use super::pinned_view::PinnedView;
+use super::pinned_view::{ViewMode, inject_fault};
 use super::recorded_load::{LoadShape, RecordedLoad};
-use super::{get_successor, open_writer, start_tuned_cluster};
+use super::{find_view_and_leader, get_successor, open_writer, start_tuned_cluster};
+use crate::known_issues::report_expected_failure;
 use crate::support::{TestCluster, wait_until};
 
 const MIN_UNCOMMITTED_ENTRY_COUNT: u64 = 7500;
@@ -66,7 +67,7 @@ async fn wait_for_uncommitted_entries(cluster: &TestCluster, node_ids: &[NodeId]
     .await;
 }
 
-async fn run_scenario(scenario: Scenario) {
+async fn run_scenario(scenario: Scenario, view_mode: ViewMode) {
     let cluster =
         start_tuned_cluster(CommitRule::Hybrid, scenario.member_count, scenario.view_timeout_ms)
             .await;
@@ -74,21 +75,24 @@ async fn run_scenario(scenario: Scenario) {
     if !scenario.is_load_concurrent {
         load.wait_until_sent().await;
     }
-    let mut pinned = PinnedView::create(&cluster).await;
-    let faulty_view = pinned.view;
-    let [leader, vote_hider, honest_node] =
-        [0, 2, 3].map(|rank| get_successor(pinned.leader_id, rank));
+    let mut pinned = view_mode.pin_view(&cluster).await;
+    let (faulty_view, leader_id) = match &pinned {
+        Some(pinned) => (pinned.view, pinned.leader_id),
+        None => find_view_and_leader(&cluster).await,
+    };
+    let [leader, vote_hider, honest_node] = [0, 2, 3].map(|rank| get_successor(leader_id, rank));
     let member_ids = 0..scenario.burst.member_count;
     let writers = join_all(member_ids.map(|id| open_writer(&cluster, id, honest_node))).await;
-    let expected = ExpectedEvidence::from_required(&[
+    let mut expected = ExpectedEvidence::from_required(&[
         (leader, EvidenceKind::ConflictingProposals),
         (vote_hider, EvidenceKind::HiddenVote),
     ]);
     let honest_ids = expected.list_honest_nodes(&cluster);
 
-    pinned.set_fault(&cluster, vote_hider, "hide-votes").await;
-    pinned.set_fault(&cluster, leader, "slow-leader,equivocate").await;
+    inject_fault(&cluster, pinned.as_mut(), vote_hider, "hide-votes").await;
+    inject_fault(&cluster, pinned.as_mut(), leader, "slow-leader,equivocate").await;
     let (burst, ()) = tokio::join!(append_burst(&writers, scenario.burst), async {
+        let Some(pinned) = pinned else { return };
         wait_for_uncommitted_entries(&cluster, &honest_ids).await;
         pinned.release_after_equivocation(&cluster).await;
     });
@@ -99,60 +103,93 @@ async fn run_scenario(scenario: Scenario) {
     assert_eq!(positions.len(), writers.len() * scenario.burst.entries_per_member);
     assert!(burst.iter().all(|entry| entry.certificate().header.view > faulty_view));
 
-    check_offline_verification(&cluster, &expected.wait_for_evidence(&cluster).await).await;
+    let has_fault_occurred =
+        view_mode == ViewMode::Pinned || expected.retain_formed_evidence(&cluster).await;
+    let lines = expected.wait_for_evidence(&cluster).await;
+    if !lines.is_empty() {
+        check_offline_verification(&cluster, &lines).await;
+    }
     let count = find_highest_uncommitted_count(&cluster, &honest_ids);
     eprintln!("the leader changed with {count} uncommitted entries");
-    assert!(count >= MIN_UNCOMMITTED_ENTRY_COUNT, "only {count} entries were uncommitted");
+    let has_backlog = count >= MIN_UNCOMMITTED_ENTRY_COUNT;
+    match view_mode {
+        ViewMode::Pinned => assert!(has_backlog, "only {count} entries were uncommitted"),
+        ViewMode::Unpinned => report_expected_failure(has_fault_occurred && has_backlog),
+    }
 }
+
+const BURST_UNDER_LOAD: Scenario = Scenario {
+    member_count: 8,
+    load: LoadShape::LIGHT,
+    view_timeout_ms: Some(750),
+    burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
+    is_load_concurrent: true,
+};
+
+const BURST_OF_SHORT_ENTRIES: Scenario = Scenario {
+    member_count: 8,
+    load: LoadShape::LIGHT,
+    view_timeout_ms: None,
+    // Short, so that all reach the leader within its delay on a machine with 2 cores.
+    burst: Burst { member_count: 4, entries_per_member: 2000, entry_bytes: 4 },
+    is_load_concurrent: false,
+};
+
+const BURST_OF_REAL_ENTRIES: Scenario = Scenario {
+    member_count: 8,
+    load: LoadShape::LIGHT,
+    view_timeout_ms: None,
+    burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
+    is_load_concurrent: false,
+};
+
+const PEAK_LOAD: Scenario = Scenario {
+    member_count: 400,
+    load: LoadShape { rate: 150_000, duration_s: 8, ..LoadShape::LIGHT },
+    view_timeout_ms: None,
+    burst: Burst { member_count: 8, entries_per_member: 1, entry_bytes: 200 },
+    is_load_concurrent: true,
+};
 
 #[tokio::test]
 async fn committed_prefix_is_rebuilt_after_a_burst_under_load() {
-    run_scenario(Scenario {
-        member_count: 8,
-        load: LoadShape::LIGHT,
-        view_timeout_ms: Some(750),
-        burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
-        is_load_concurrent: true,
-    })
-    .await;
+    run_scenario(BURST_UNDER_LOAD, ViewMode::Pinned).await;
+}
+
+#[tokio::test]
+async fn unpinned_committed_prefix_is_rebuilt_after_a_burst_under_load() {
+    run_scenario(BURST_UNDER_LOAD, ViewMode::Unpinned).await;
 }
 
 #[tokio::test]
 async fn committed_prefix_is_rebuilt_after_a_burst_at_the_default_timers() {
-    let load = LoadShape::LIGHT;
-    run_scenario(Scenario {
-        member_count: 8,
-        load,
-        view_timeout_ms: None,
-        // Short, so that all reach the leader within its delay on a machine with 2 cores.
-        burst: Burst { member_count: 4, entries_per_member: 2000, entry_bytes: 4 },
-        is_load_concurrent: false,
-    })
-    .await;
+    run_scenario(BURST_OF_SHORT_ENTRIES, ViewMode::Pinned).await;
+}
+
+#[tokio::test]
+async fn unpinned_committed_prefix_is_rebuilt_after_a_burst_at_the_default_timers() {
+    run_scenario(BURST_OF_SHORT_ENTRIES, ViewMode::Unpinned).await;
 }
 
 #[tokio::test]
 async fn committed_prefix_is_rebuilt_after_a_burst_of_real_entries_at_the_default_timers() {
-    run_scenario(Scenario {
-        member_count: 8,
-        load: LoadShape::LIGHT,
-        view_timeout_ms: None,
-        burst: Burst { member_count: 8, entries_per_member: 1000, entry_bytes: 200 },
-        is_load_concurrent: false,
-    })
-    .await;
+    run_scenario(BURST_OF_REAL_ENTRIES, ViewMode::Pinned).await;
+}
+
+#[tokio::test]
+async fn unpinned_committed_prefix_is_rebuilt_after_a_burst_of_real_entries_at_the_default_timers()
+{
+    run_scenario(BURST_OF_REAL_ENTRIES, ViewMode::Unpinned).await;
 }
 
 #[tokio::test]
 #[ignore = "needs a release build and about 16 cores"]
 async fn committed_prefix_is_rebuilt_at_peak_load() {
-    let load = LoadShape { rate: 150_000, duration_s: 8, ..LoadShape::LIGHT };
-    run_scenario(Scenario {
-        member_count: 400,
-        load,
-        view_timeout_ms: None,
-        burst: Burst { member_count: 8, entries_per_member: 1, entry_bytes: 200 },
-        is_load_concurrent: true,
-    })
-    .await;
+    run_scenario(PEAK_LOAD, ViewMode::Pinned).await;
+}
+
+#[tokio::test]
+#[ignore = "needs a release build and about 16 cores"]
+async fn unpinned_committed_prefix_is_rebuilt_at_peak_load() {
+    run_scenario(PEAK_LOAD, ViewMode::Unpinned).await;
 }

@@ -9,9 +9,9 @@ mod pinned_view;
 pub mod recorded_load;
 mod slow_leaders;
 
-use nuvale_client::{ClientOptions, StreamWriter};
+use nuvale_client::{ClientOptions, StreamWriter, find_newest_status};
 use nuvale_testkit::local_cluster::ClusterSpecification;
-use nuvale_types::{CommitRule, MemberId, NodeId, StreamId};
+use nuvale_types::{CommitRule, MemberId, NodeId, StreamId, View};
 
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -71,6 +71,13 @@ async fn open_writer(cluster: &TestCluster, member_id: u32, node_id: NodeId) -> 
 async fn set_behavior(cluster: &TestCluster, node_id: NodeId, behavior: &str) {
     let fault = cluster.invoke_in_directory(&format!("fault --node {node_id} {behavior}"));
     fault.run().await.expect_exit_code(0);
+}
+
+/// The newest view that a node reports, and its leader.
+async fn find_view_and_leader(cluster: &TestCluster) -> (View, NodeId) {
+    let reports = cluster.get_operator_client().get_status().await;
+    let status = find_newest_status(&reports).unwrap();
+    (status.view, status.leader_id)
 }
 
 async fn wait_until_replaced(cluster: &TestCluster, leader: NodeId) {

@@ -6,6 +6,22 @@ use nuvale_types::{NodeId, View};
 
 use crate::support::{TestCluster, wait_until};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ViewMode {
+    Pinned,
+    /// The view can end before the fault occurs, which is an expected failure.
+    Unpinned,
+}
+
+impl ViewMode {
+    pub async fn pin_view(self, cluster: &TestCluster) -> Option<PinnedView> {
+        match self {
+            Self::Pinned => Some(PinnedView::create(cluster).await),
+            Self::Unpinned => None,
+        }
+    }
+}
+
 pub struct PinnedView {
     pub view: View,
     pub leader_id: NodeId,
@@ -54,5 +70,18 @@ impl PinnedView {
     pub async fn release_after_equivocation(self, cluster: &TestCluster) {
         cluster.wait_for_log(self.leader_id, "sent conflicting proposals").await;
         self.release_timeouts(cluster).await;
+    }
+}
+
+/// Without `pinned`, the fault races the nodes' timeouts and certificate fetches.
+pub async fn inject_fault(
+    cluster: &TestCluster,
+    pinned: Option<&mut PinnedView>,
+    node_id: NodeId,
+    behavior: &str,
+) {
+    match pinned {
+        Some(pinned) => pinned.set_fault(cluster, node_id, behavior).await,
+        None => super::set_behavior(cluster, node_id, behavior).await,
     }
 }

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use super::disaster::{destroy_site, format_export, generate_replacements, install_plan};
 use super::false_reports::write_report;
 use crate::faults::recorded_load::{LoadShape, format_workload, get_committed_size};
+use crate::known_issues::report_expected_failure;
 use crate::support::{Load, TIMEOUT, TestCluster, get_numbers, wait_until};
 
 /// `Load` leaves this member idle.
@@ -97,7 +98,17 @@ async fn a_new_node_votes_before_it_has_the_history_and_refuses_to_answer_for_it
         let unpinned = cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --timeout 60s"));
         assert_eq!(unpinned.read_json().await[0]["position"], last);
     };
-    futures::future::join_all(commands.iter().map(check_command)).await;
+    // On a loaded machine, this timeout can precede the node's first response.
+    let is_refused_within_2_s = async |command: &String| {
+        let pinned =
+            cluster.invoke_as_member(OLD_MEMBER, &format!("{command} --node 7 --timeout 2s"));
+        pinned.run().await.expect_exit_code(3).stderr.contains("not yet fetched this part")
+    };
+    let (_, timely_refusals) = tokio::join!(
+        futures::future::join_all(commands.iter().map(check_command)),
+        futures::future::join_all(commands.iter().map(is_refused_within_2_s)),
+    );
+    report_expected_failure(!timely_refusals.contains(&false));
     let (member_id, stream_id) = (MemberId(OLD_MEMBER), StreamId(0));
     let key_file = cluster.get_directory().get_member_key_file(member_id);
     let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };

@@ -73,6 +73,16 @@ fn a_missing_object_counts_without_a_read_or_the_scrubber() {
 }
 
 #[test]
+fn listings_during_uploads_and_evictions_report_no_damage() {
+    let tiers = Tiers::new();
+    let mut node = tiers.open(tiers.change_options(|it| it.min_listing_pause = it.retry_interval));
+    commit_and_archive(&mut node, &tiers);
+    HISTORY.assert_matches(&node.storage.ledger);
+    let status = get_status(&node);
+    assert_eq!((status.damaged_file_count, status.restored_file_total), (0, 0));
+}
+
+#[test]
 fn a_verification_finds_an_altered_object_that_nothing_has_read() {
     let tiers = Tiers::with_history();
     let node = tiers.open(tiers.build_options());
