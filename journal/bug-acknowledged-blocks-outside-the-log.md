@@ -26,3 +26,5 @@ protocol is now 5.
 **Tests,** in `crates/cli/tests/processes`: `no_entry_is_acknowledged_before_it_is_in_the_logs`,
 `intact_logs_recover_a_ledger_whose_nodes_have_all_lost_their_counters`, `a_dirty_log_stays_incomplete_after_a_crash_and_the_loss_of_the_counter`,
 and with release 0.3.0 `blocks_that_only_counter_files_have_reach_the_audit_a_report_and_the_log`.
+
+**See also:** [The audit omitted the blocks that only a counter file had](bug-audit-omitted-blocks-of-the-counter-file.md).

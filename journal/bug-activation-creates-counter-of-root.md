@@ -8,4 +8,6 @@
 
 **Fix.** Before it replaces the keys, it gives the new file and directories to the owner of the directory in which it created them.
 
+**Cost.** Not measured.
+
 **Test.** `a_counter_that_root_creates_belongs_to_the_owner_of_the_state_directory`.

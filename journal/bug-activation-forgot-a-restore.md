@@ -10,9 +10,10 @@
 
 **Rejected.** Inheriting the old counter's lost state: a recovery gives new keys to nodes with lost counters, and its epoch could never commit.
 
-**A defect of the first fix.** Another independent model tester restored a node during a rotation and let it vote. Its unused keys still got lost state, and appends stopped with one other node of four down.
-A vote now removes the file: the node's rejoin record has then committed in an epoch with the old keys, so the next ones cannot have voted.
+**See also:** [Keys that had never signed got lost state after a restore](bug-unused-next-keys-got-lost-state.md).
 
 **What remains.** A wipe between the start and the activation deletes the declaration, as it does before the start.
+
+**Cost.** Not measured.
 
 **Tests.** `a_start_with_the_old_keys_does_not_hide_a_restore_from_the_activation` and `a_vote_with_the_old_keys_after_a_restore_shows_that_the_next_keys_are_unused`.

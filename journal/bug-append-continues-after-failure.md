@@ -17,8 +17,4 @@ than the first.
 
 **Test:** `a_chain_appends_nothing_after_an_entry_that_timed_out`.
 
-## After a lowered `max_entry_bytes`
-
-An independent model tester of the clients found another path. A running `append` checks its input against the limit of its start. The writer
-rejected a line by the newer limit, and the following lines committed. The command now stops reading at any entry that the writer rejects at once.
-It costs nothing. The test is `test_a_running_command_stops_at_an_entry_above_a_lowered_limit`.
+**See also:** [`append` continued after an entry above a lowered limit](bug-append-continued-after-an-oversized-entry.md).

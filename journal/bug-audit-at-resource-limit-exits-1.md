@@ -8,4 +8,6 @@
 
 **Fix.** Every command but `node` and `enclave` exits 3 in place of 1 if a cause of its error is `EAGAIN`, `EMFILE`, `ENFILE` or `ENOMEM`. A named file that cannot be opened still gives 2.
 
+**Cost.** Not measured.
+
 **Test.** `an_audit_that_lacks_descriptors_or_threads_gives_no_verdict`.

@@ -12,6 +12,4 @@
 
 **Test:** `a_joined_part_is_continuous_if_its_damaged_first_block_is_logged_again_segments_later`.
 
-**A regression:** With such padding, the audit no longer looked for a gap [behind discarded blocks](bug-discarded-blocks-hid-missing-history.md). Another tester damaged a first record that was a certificate, and
-the audit called the repaired node `invalid`. That check now searches the whole part too, which reads it once more.
-`padding_before_a_joined_part_leaves_a_gap_unless_its_first_blocks_are_logged_again` shows it, with a simulated repair.
+**See also:** [A repaired certificate hid a gap from the audit](bug-repaired-certificate-hid-a-gap-from-the-audit.md).

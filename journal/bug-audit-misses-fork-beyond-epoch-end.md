@@ -18,14 +18,7 @@ Retrying from genesis after an error would have doubled every timeout, and the n
 **Test.** `a_fork_beyond_the_saved_end_of_an_epoch_is_a_finding`, `a_node_that_ends_before_the_epoch_of_the_earlier_audit_is_a_finding`,
 `a_receipt_beyond_the_end_of_its_epoch_is_a_fork_although_the_copy_is_shorter`, `the_known_end_of_an_epoch_binds_only_a_copy_that_reaches_it`.
 
-## An epoch that ends before its saved end
-
-**Found by** an independent model tester of this fix, which had turned exit code 3 into 0 for running nodes.
-
-A saved end bound only a copy that reached its size. A rolled-back cluster that had ended the epoch earlier, and was still shorter, passed. The block that seals an
-epoch is now also compared with that epoch's saved end, and a resumed audit that starts after a different end begins again at genesis.
-
-**Test.** `an_epoch_that_ends_before_its_known_end_is_a_fork`.
+**See also:** [The audit passed an epoch that ended before its saved end](bug-audit-passed-an-epoch-that-ended-early.md).
 
 A receipt of that side's next epoch, without epoch proofs, was called invalid. The audit now reads the copies' epochs for it, as for an unknown epoch
 (`a_receipt_of_an_epoch_that_starts_before_its_saved_start_shows_a_fork`).

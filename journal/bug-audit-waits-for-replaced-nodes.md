@@ -8,4 +8,6 @@
 
 **Fix.** It ends once the audit's target is certified in a later epoch, whose proofs extend the saved ones.
 
+**Cost.** Not measured.
+
 **Test.** `an_audit_does_not_wait_for_the_removed_voters_of_its_saved_epoch`.

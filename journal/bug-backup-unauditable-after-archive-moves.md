@@ -12,5 +12,4 @@
 
 **Test.** `a_backup_is_audited_after_its_archive_has_moved`.
 
-**Empty directories.** An independent model tester of this fix moved the files and left their directories. The old URL then seemed to have the prefix, and the audit
-called an intact backup `damaged`. A directory now has a prefix only if there is a file below it. The test is `a_prefix_with_only_empty_directories_is_no_archive`.
+**See also:** [Empty directories counted as an archive](bug-empty-directories-counted-as-an-archive.md).

@@ -22,3 +22,5 @@ Deleting `index/` automatically would be less code. It sets aside everything aft
 That first limit left adjacent blocks damaged for good. But a block's offset matters only to intact rows: damaged ones are derived again from wherever it is written. So the node now searches for the last intact
 submission up to the block's checkpoint, without the table of positions. If the block has that submission, its row gives the offset. Otherwise no intact row refers to the block, and it takes the first range that fits.
 The leaves are read only if two submissions of the block have one member, sequence number, entry count and length. The test has two more faults.
+
+**See also:** [An archived segment that was lost with its part of the blocks table was never restored](bug-lost-segment-and-table-were-never-restored.md).

@@ -22,6 +22,4 @@ replaces the hook at its end, never exited. The node now installs it, and the te
 **Test.** `no_inverted_bit_in_a_page_header_aborts_a_start_or_a_merge`. Besides, 2,036 random single-bit changes, each followed by a
 start and a merge, gave no abort and no failed transaction.
 
-**A second abort.** Another independent model tester then found bits that make a branch page its own child. redb's insertion recursed until
-the stack overflowed, which is no panic. Its lookups limit their depth, so a merge now looks up each key before it writes it.
-`a_page_that_is_its_own_child_counts_as_damage` shows that. Such a cycle in one of redb's own trees is not covered, and was not reproduced.
+**See also:** [A cyclic page of the statement store overflowed the stack](bug-cyclic-statement-page-overflowed-the-stack.md).

@@ -15,11 +15,6 @@ Skipping the comparison for fetched blocks would also end the stall. It would le
 
 **Test.** `a_node_votes_again_after_the_repair_of_the_tip_of_its_snapshot` in `crates/cli/tests/processes/storage.rs`.
 
-## The logged block did not stay pending
+**See also:** [A start discarded a logged block that awaited its ancestor's repair](bug-start-discarded-a-pending-block.md).
 
-An independent model tester of the core found that five nodes still stalled after such a repair, until another restart. The start took every replayed block that it could not
-validate for one of a losing fork, so it was neither validated nor fetched again. Only a block that does not continue the committed tip is discarded now.
-`a_replayed_block_that_continues_the_tip_is_not_discarded` shows that.
-
-An independent model tester of consensus saw, from reading, that a commit of another fork then dropped such a pending block, although a report may need it (V2).
-A commit now keeps it with the other discarded blocks. `replayed_blocks_that_lose_to_a_fork_while_pending_still_prove_their_votes` shows that. It was not reproduced on processes.
+**See also:** [A commit dropped a pending block that a report could need](bug-commit-dropped-a-pending-voted-block.md).

@@ -10,7 +10,7 @@
 Any other counter, or a deleted directory, ends the enclave, because another one may have run. Exiting in every case would stop the ledger when one cleanup hits three nodes.
 A lookup by path would take a lazy unmount for a deletion, and leave the real counter outdated. A directory that is moved away, and a file that is overwritten in place, still show only at the next start.
 
-**What failed:** Another tester broke the first version twice. The counter from `init` has no secret, so it counted as another's and ended the enclave. A renamed file counted as deleted, and was outdated when it was moved back. It now gets a second link.
+**See also:** [Replacing or moving a running enclave's counter stopped appends](bug-counter-rewrite-stopped-appends.md).
 
 **Cost:** Two `stat` calls per vote. They are not measured separately.
 

@@ -8,4 +8,6 @@
 
 **Fix.** It says first what it reads, and names `--skip-archive`. The wait is unchanged.
 
+**Cost.** Not measured.
+
 **Test.** `an_export_names_its_remedy_before_it_waits_for_a_hung_archive`.

@@ -8,4 +8,6 @@
 
 **Fix.** Those system errors give exit code 1. A file of received proofs that does not verify from genesis is renamed. One that verifies and conflicts with the known epochs still stops the node, because it shows a fork.
 
+**Cost.** Not measured.
+
 **Tests.** `a_read_error_at_the_start_of_a_node_is_no_usage_error` and `a_node_starts_although_its_received_epoch_proofs_are_damaged`.

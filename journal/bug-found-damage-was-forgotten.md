@@ -25,3 +25,5 @@ every local file if the list is damaged. Repairs are read back. Listed files and
 `damage_counts_after_a_restart_with_an_empty_damaged_or_earlier_list`, `damage_beyond_the_capacity_of_the_queue_is_repaired`, `damaged_certificate_fails_the_read_and_is_repaired` and
 `repair_fails_while_the_log_directory_is_missing`. In `disk_faults.rs`: `repair_of_one_block_on_an_unreadable_page_leads_to_that_of_its_neighbors` and
 `block_that_stays_unreadable_after_its_write_is_not_repaired`.
+
+**See also:** [A power loss, or a start during an archive outage, forgot found damage](bug-power-loss-forgot-found-damage.md).

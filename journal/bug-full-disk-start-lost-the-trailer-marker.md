@@ -11,4 +11,6 @@ needs space, because it zeroes the rest of a page.
 
 **Limit.** After a torn write, a start on a full btrfs still waits for space, because those bytes must be erased.
 
+**Cost.** Not measured.
+
 **Tests.** `the_first_write_creates_the_marker_that_a_start_on_a_full_disk_could_not`, and `test_a_node_serves_reads_after_each_restart_on_a_full_btrfs`.

@@ -16,9 +16,6 @@ Evicting the oldest proofs at the limit would let three large requests evict eac
 
 **Test:** `test_a_bulk_request_succeeds_if_it_is_repeated_unchanged`. A proxy simulates the slow link.
 
-**A regression:** An independent model tester of this fix made the gateway retain 570 MB with 4,000 requests that conflicted after one entry. Each saved entry kept the proof of its whole page.
-The gateway now saves nothing after a 4xx, keeps at most 64 prefixes, and drops those that are 10 minutes old. `test_rejected_requests_retain_no_memory` shows it.
+**See also:** [The gateway retained memory after conflicting bulk requests](bug-gateway-retained-memory-after-conflicts.md).
 
-**A second regression:** Another tester completed 64 failed requests at a later `first_sequence`. Their obsolete prefixes then displaced the shorter one of the only unfinished request.
-Above 64 prefixes, the gateway now drops the oldest except the longest. `the_prefix_limit_evicts_the_oldest_prefix_except_the_longest` shows it.
-Obsolete prefixes that total 100,000 entries can still displace a shorter one for 10 minutes.
+**See also:** [Obsolete prefixes blocked the repeat of a bulk request](bug-obsolete-prefixes-blocked-bulk-repeat.md).

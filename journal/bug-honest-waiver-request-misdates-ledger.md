@@ -16,3 +16,5 @@ A committed block without that link arrives by transfer.
 
 **Tests.** `long_outages::a_node_reports_a_vote_that_its_enclave_answered_late` in the simulator fails on any waiver request.
 `a_certificate_exempts_only_its_own_chain_from_the_logging_rules` shows the second case, which was not tried on real processes.
+
+**See also:** [A block of a losing fork bypassed the logging rules](bug-losing-fork-bypassed-the-logging-rules.md).

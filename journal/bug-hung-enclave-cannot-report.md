@@ -24,6 +24,4 @@ is the newest. So no prefix drops it. S7 only adds records and delays requests: 
 
 **Test.** `long_outages::a_node_reports_a_vote_that_its_enclave_answered_late` in the simulator.
 
-**Related.** After 16,384 queued votes a node stops voting in that view and asks for a new one. The answer to an older vote cancelled that request, so the
-node stayed silent until the next leader change. A design review found this. Only a vote of a later view cancels it now, which
-`a_vote_from_before_an_overflow_of_the_queue_does_not_end_the_request_for_a_new_view` shows.
+**See also:** [An old vote cancelled a node's request for a new view](bug-old-vote-cancelled-a-view-request.md).

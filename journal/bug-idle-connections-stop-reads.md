@@ -21,3 +21,5 @@ was closed pays a handshake for its next call. Each such connection has a timer 
 
 **Tests.** `idle_connections_return_their_share_of_the_memory`, `reads_continue_while_other_keys_hold_all_memory_beyond_the_reserve`,
 `a_nested_budget_leaves_the_rest_to_other_accounts`.
+
+**See also:** [Idle SDK clients filled three nodes, and quorum reads failed](bug-idle-sdk-clients-stopped-quorum-reads.md).

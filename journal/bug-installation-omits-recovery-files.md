@@ -8,4 +8,6 @@
 
 **Fix.** It copies them, and only the node's user can read the blocks.
 
+**Cost.** Not measured.
+
 **Test.** `test_installation_includes_the_files_of_a_recovery_plan`.

@@ -15,5 +15,4 @@ A short page can be proved against the client's old checkpoint, and a page's cer
 
 **Tests:** `a_list_shortens_a_page_that_the_link_cannot_carry_within_the_timeout` and `a_read_with_shortened_pages_reaches_the_end_of_the_ledger`, on a simulated link.
 
-**A remainder:** A tester of this fix saw `list` fail at 0.5 Mbit/s if the stream's last entry had 60 kB, because every voter sent it. After such a timeout, a client now takes the ledger's size from a quorum,
-the stream's length from `max_faulty + 1` nodes, and the entry from one. `the_end_of_a_stream_needs_only_one_copy_of_its_last_entry` shows it.
+**See also:** [A list timed out on a slow link if its stream's last entry was long](bug-list-timed-out-on-long-last-entry.md).

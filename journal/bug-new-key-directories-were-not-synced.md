@@ -8,7 +8,7 @@
 
 **Fix:** `create_directories` syncs the parent of each directory that it creates, for keys, counters and certificates. `node.toml` is created like a key.
 
-**What failed:** Another tester found that the first version failed below a directory without read permission. It now syncs the file system there (`test_a_key_is_created_below_an_unreadable_directory`).
+**See also:** [`keygen` failed once below a directory without read permission](bug-keygen-failed-below-unreadable-directory.md).
 
 **Cost:** One sync per new directory.
 

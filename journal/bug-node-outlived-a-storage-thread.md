@@ -10,4 +10,6 @@
 
 **Rejected.** Restarting the thread, because a panic may leave shared state half updated, and a start derives all of it again.
 
+**Cost.** Not measured.
+
 **Test.** `a_panic_is_reported_before_its_worker_is_dropped`. No known input makes a worker panic, so no process test covers the node's exit.

@@ -8,4 +8,6 @@
 
 **Fix.** After a failed read it fills the gaps of those epochs. Selections by time still fail until the header is repaired.
 
+**Cost.** Not measured.
+
 **Test.** `an_unreadable_header_of_an_old_epoch_does_not_hide_the_block_time`, on one node's storage.

@@ -5,6 +5,6 @@
   became complete, and audits and selections by time failed.
 - **Cause.** Reports and the plan compared only positions, and those blocks have none. Catch-up and the fetch of history need every block.
 - **Fix.** A report also lists its missing blocks, and `plan` refuses without `--accept-lost-history` if no remaining node holds one.
-- **What remains.** After `--accept-lost-history`, audits and selections by time fail: see `bug-history-after-lost-blocks-was-not-copied.md`.
+- **What remains.** After `--accept-lost-history`, audits and selections by time needed [a later fix](bug-accepted-loss-left-no-node-ready.md).
 - **Cost.** Earlier releases cannot read the report of a node that lacks blocks.
-- **Tests.** `a_plan_names_lost_blocks_without_entries`, and the expected failure `later_entries_can_be_selected_by_time_after_a_recovery_that_lost_history`.
+- **Tests.** `a_plan_names_lost_blocks_without_entries`, and `a_search_by_time_fails_only_within_lost_blocks`.

@@ -8,7 +8,7 @@
 
 **Fix:** The extension prints those warnings on stderr. It does not use `logging`, because no Rust thread may run Python code. Consecutive failures warn once.
 
-**What failed:** In a program that had started without stderr, another tester found the warning in its file of receipts. Such a program now gets none (`test_a_process_without_stderr_gets_no_warning_in_its_files`).
+**See also:** [Without stderr, Python wrote a warning into the application's file](bug-python-warning-corrupted-a-file.md).
 
 **Cost:** The wheel includes `tracing-subscriber`.
 

@@ -20,3 +20,5 @@ remembers, and it cannot know those of another machine. [The rest](bug-pinned-no
 and `--node` are unchanged.
 
 **Test:** `a_lagging_node_does_not_end_a_read`.
+
+**See also:** [A second gateway omitted the member's acknowledged append](bug-second-gateway-omitted-an-append.md).

@@ -1,8 +1,6 @@
 # A recent time range needed the archive
 
-**Found by** an independent model tester of the core, twice.
-
-## The search read archived headers
+**Found by** an independent model tester of the core.
 
 **Symptom.** With unreachable archives, `list`, `export` and `read` with `--since` a moment ago exited 3 after a restart, or once the cache had lost the old headers.
 
@@ -14,16 +12,4 @@
 
 **Test.** `a_search_for_a_recent_time_needs_no_archive`.
 
-## A crash lost the index of evicted blocks
-
-**Symptom.** Nodes that were killed together with their archives refused every time range until the archives returned.
-
-**Cause.** `index/times` was saved every 10 s, and eviction did not wait for that. The start then needed the headers of evicted segments.
-
-**Fix.** Each round of eviction saves the index before it deletes a file.
-
-**Cost.** One small durable write per round, on the evictor's thread. If that write fails, as on a full disk, eviction continues.
-
-**What remains.** From reading: headers that the index has yet to read, as of a history that is being fetched, can still be evicted first.
-
-**Test.** `the_time_index_needs_no_archive_after_a_crash`.
+**See also:** [A crash lost the time index of evicted blocks](bug-crash-lost-the-time-index-of-evicted-blocks.md).

@@ -8,4 +8,6 @@
 
 **Fix:** Without a runtime, the checkpoint stays unlinked, and the next verified response starts the task.
 
+**Cost:** Not measured.
+
 **Test:** `a_certificate_is_recorded_outside_a_runtime`.

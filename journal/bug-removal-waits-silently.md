@@ -9,4 +9,6 @@
 **Fix.** The client logs each node's verified bytes at once and then every 10 s, and the manual of `--timeout` has the exception. A limit on the whole
 read was rejected: no large ledger could then remove a node within the longest timeout of 24 hours.
 
+**Cost.** Not measured.
+
 **Test.** `altered_bytes_that_nothing_has_read_permit_no_wipe_and_no_removal` checks the message.

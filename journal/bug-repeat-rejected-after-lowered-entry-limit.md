@@ -13,9 +13,7 @@ cannot commit again, so it ends with its original position or with a conflict.
 **What remains:** A lagging node can still cause the rejection if the client is pinned to it, or if no quorum answers within 1 s. Rust's `append`,
 which cannot wait, knows only the length from when it opened the stream, if it knew the lower limit then.
 
-**A second cause**, found by another tester: a gateway's open writer had that stale length too, so it answered 413 to the repeat of an entry that another gateway had
-committed. A request with an entry above the current limit now opens a new writer, and is not pipelined.
-Test: `test_a_gateway_accepts_the_repeat_of_another_writers_entry_above_a_lowered_limit`.
+**See also:** [A gateway refused the repeat of another writer's entry above a lowered limit](bug-gateway-refused-a-repeat-above-a-lowered-limit.md).
 
 **A third cause**, found by the same tester: the length came from the one node that the stream ID selects, so a partitioned node made every repeat fail.
 An unpinned client now also asks a quorum.

@@ -7,4 +7,6 @@ apply a buffered request afterward. A peer that had restarted never withdrew it,
 
 **Fix.** A request counts only if its socket is the link's current one, under the lock that replaces it.
 
+**Cost.** Not measured.
+
 **Test.** `only_the_current_connection_pauses_live_traffic`.

@@ -10,6 +10,8 @@
 
 **Rejected.** Always deleting it, or ignoring it beside a fresh counter, is unsafe: a machine's snapshot can hold a next key or a fresh counter that has signed since.
 
+**Cost.** Not measured.
+
 **Test.** `an_activation_removes_only_a_restore_marker_that_is_older_than_the_next_key` and `an_activation_finds_the_restore_marker_of_the_systemd_layout`.
 
-The same tester saw that `recovery export --ignore-counter` accepted a log beside that file. Every export now refuses it (`a_restore_marker_applies_to_one_start`).
+**See also:** [An export without the counter ignored a declared restore](bug-export-ignored-the-restore-marker.md).

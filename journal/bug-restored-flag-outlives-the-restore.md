@@ -8,4 +8,5 @@
   before that repeats the declaration. `recovery export` treats the file as a restored counter.
 - **Rejected.** The node cannot ignore a repeated `--restored`: a machine snapshot also restores any record that the flag was used. The unit cannot delete the
   setting, because it does not know when the enclave has recorded the loss.
+- **Cost.** Not measured.
 - **Test.** `a_restore_marker_applies_to_one_start`.

@@ -14,4 +14,6 @@ it signs only after its rejoin record has committed, and its log then has every 
 
 A model reviewer also saw that a placeholder turned off the scrubber, although the last part of the history scrubs all earlier ones. It now keeps the configured rate there.
 
+**Cost.** Not measured.
+
 **Tests.** `a_deferred_replay_does_not_wait_for_entries_that_never_committed` and `a_placeholder_in_the_history_has_the_scrubber_of_the_history`.

@@ -12,4 +12,6 @@ unknown header for a record of another chain, and checked everything.
 **Failed attempt.** The first guess was that the comparison of headers misses commits of fast justifications. A fix for that changed nothing: a justification always has
 exactly a quorum of votes.
 
+**Cost.** Not measured.
+
 **Test.** `an_archive_that_ends_with_the_certificate_of_a_later_block_resumes_its_own_audit`.

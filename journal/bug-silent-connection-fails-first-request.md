@@ -15,5 +15,4 @@ A pinned writer discards silent connections once its calls have not opened for a
 
 **Tests:** `a_pinned_writer_replaces_a_silent_grpc_connection` and `a_pinned_client_repeats_each_request_of_a_silent_connection`.
 
-**A regression:** An independent model tester of this fix saw pinned reads of a slow archive fail. The node refused the second copy at its limit of slow reads, and that cancelled the first.
-Now only a permanent refusal does. `a_failed_repetition_does_not_cancel_a_slow_request` shows it.
+**See also:** [The repetition of a pinned read cancelled its first attempt](bug-repeated-pinned-read-cancelled-first-attempt.md).

@@ -7,4 +7,6 @@ The node would have caught up block by block, which takes days.
 
 **Fix.** The limit grows by one head for each stream that any epoch has allowed. A transfer still cannot carry an item of over 4 GiB.
 
+**Cost.** Not measured.
+
 **Test.** `the_limit_on_a_snapshot_covers_every_allowed_stream`, which checks only the limit.

@@ -6,4 +6,6 @@
 
 **Fix.** `status` names each pair of ready nodes that both report the other as disconnected, and the runbook says what to check.
 
+**Cost.** Not measured.
+
 **Test.** `broken_links_between_ready_nodes_are_named`, on simulated statuses. It was not run on real nodes.

@@ -18,8 +18,4 @@ the client could still not see the new epoch commit.
 **Test.** `a_change_that_retires_the_submitters_key_is_not_reported_as_refused`, in
 `crates/cli/tests/processes/reconfiguration/retirement.rs`.
 
-## With a pinned node
-
-An independent model tester of the operators' tools noted that `submit --node N` can exit 2 after a change that removes N. That reproduced in 8 of 8 repeats from a machine
-with earlier epochs: the request for the epochs learned of the removal, and failed as unknown node. Now any failure but a fork counts as a success if the known epochs
-have the change, and a failed check fetches the epochs first. The test is `a_repeated_submission_succeeds_although_the_change_removed_its_pinned_node`.
+**See also:** [`submit` failed after a change that removed its pinned node](bug-submit-failed-after-removing-its-pinned-node.md).

@@ -35,3 +35,5 @@ The old limit at every instant is an expected failure.
 **Cost:** about 70 s in the Python tests, which wait for two timeouts of 30 s.
 
 The test of two nodes that withhold batches ran a script from outside the project. It is now a timed simulation, where p99 is 1.1 s in the third second of the fault.
+
+**See also:** [A node lags at times after its link has been slower than the appends](bug-node-lags-after-its-link-recovers.md).

@@ -27,3 +27,5 @@ No command can refuse `rm`. A node of release 0.4.0 passes a removal's challenge
 **Wiping in turn,** on four real nodes with 1,500 entries, once each. With the runbook's check before each wipe, and with readiness alone, all entries remained. Without any check, and with the history's
 transfer throttled, no node had the first entries afterward. Only the operator can prevent that.
 Readiness alone does not show unread damage: `a_wipe_while_all_nodes_are_ready_leaves_an_intact_copy_of_an_unread_entry` is expected to fail.
+
+**See also:** [Wiping the nodes in turn lost the history](bug-rolling-wipe-lost-the-history.md).

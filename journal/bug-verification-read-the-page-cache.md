@@ -12,7 +12,4 @@
 
 **Test.** `test_verification_finds_damage_below_the_page_cache`.
 
-## Commits that were only in memory
-
-The same tester found that a node with a full disk passed a removal's challenge, because a pass ended at the log's durable end. A pass now first waits until
-everything that has committed is durable, and fails after 8 s. **Test:** `a_copy_is_not_verified_while_its_log_lacks_committed_entries`.
+**See also:** [A verification passed a copy whose last commits were only in memory](bug-verification-passed-commits-in-memory.md).
