@@ -14,7 +14,7 @@ and fails if they disagree. A challenge skips lost positions.
 down, and readiness permits wiping it.
 
 **What remains.** An audit exits 3 at the gap, which is right, but it verifies nothing after it. That needs the snapshot after the gap, which the client API does not serve. Entries before the gap
-have no proof where that needs a lost hash. A gap that ends at no join snapshot [is not covered](bug-history-after-lost-blocks-was-not-copied.md). If times decreased within lost blocks of version 0.1.0, nothing shows it.
+have no proof where that needs a lost hash. A gap that ends at no join snapshot needed [a later fix](bug-blocks-next-to-a-loss-were-not-copied.md). If times decreased within lost blocks of version 0.1.0, nothing shows it.
 
 **Cost.** One more signature per operator, and earlier releases cannot read a plan that has lost blocks.
 

@@ -20,12 +20,8 @@ and keep the connection.
 **Cost.** Those blocks are transferred twice, and each node restarts once. New nodes may do that at the same time, which pauses appends as a restart does.
 Earlier releases ignore the added part. Two stalled parts can buffer a transfer each.
 
-**What remains.**
-1. *A gap that ends at no join snapshot*, as when a block is damaged on every survivor. Since 0.6.0, a node that cannot read the last lost block derives a snapshot from its tables: the frontier from the tree,
-   and the heads from the submissions. J6 transfers and confirms it unchanged. A snapshot has its last 192 blocks, so it is that far after the loss, or at the next epoch's start. Those blocks are not copied, and
-   the gap exceeds the signed loss, so no node becomes ready. That needs a snapshot format without blocks, and survivors that stop counting lost blocks as damage. Neither was attempted. A destroyed archive may also have held the tables.
-2. *Blocks between two gaps.* No trusted snapshot confirms their stream heads.
-3. *Audits.* See [the accepted loss](bug-accepted-loss-left-no-node-ready.md), which also repairs readiness and selections by time.
+**What remained.** Release 0.6.0 derived a snapshot 192 blocks after a loss that ends at no join. [A later fix](bug-blocks-next-to-a-loss-were-not-copied.md) copies those blocks too, and those between two gaps.
+For audits, see [the accepted loss](bug-accepted-loss-left-no-node-ready.md).
 
 **Two defects of the first fix.** A model reviewer saw a needless restart: any stall of 5 s before a recovery block started the search, so a slow transfer added a part. The search now needs a
 signed loss at the stalled block, or the answer of every other voter that it lacks that block. From reading, a faulty peer could also use up the 8 parts with true snapshots just below the target.
@@ -33,5 +29,4 @@ A snapshot at the end of a signed loss is now exempt from that limit, and each g
 Without a signed loss, one voter [could then prevent the search](bug-one-voter-prevents-the-search.md).
 
 **Tests.** `the_history_after_lost_blocks_is_copied_to_new_and_wiped_nodes`, `a_slow_transfer_after_a_recovery_adds_no_part`, the unit test
-`a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and for 1 those in `damaged_history.rs`, and the expected failure `the_first_blocks_after_one_that_is_damaged_on_every_survivor_are_copied`.
-`the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable` is expected to fail too, and passes without its simulated repair.
+`a_peer_that_has_used_up_the_parts_does_not_end_the_search`, and those in `damaged_history.rs`.

@@ -34,8 +34,8 @@ that crashes during the transfer could be removed.
 - That protects a holder that crashes during the transfer, so nodes no longer need or store the refusal of every node. A node that is down no longer keeps new copies incomplete. The check before a wipe already needs every node.
 - Each 5 s, a node asks its peers for one byte of the last block of a lost gap with entries. If one serves it, the search of J6 runs.
   An independent model tester saw the copies count as complete during its verification, which can take days. Its first commit now ends that.
-  Another tester then damaged one block of the backup, and each repeat of the failed verification made all nodes unready. Only a commit beyond those of earlier attempts now counts, as
-  `a_copy_stays_complete_while_it_repeats_a_failed_verification` shows. So after a holder's crash during a verification, the copies count as complete until a repeat passes that point.
+  Another tester then damaged one block of the backup, and each repeat of the failed verification made all nodes unready. Only a commit beyond those of earlier attempts now counts.
+  So after a holder's crash during a verification, the copies count as complete until a repeat passes that point.
 
 A node that is down with a restored backup looks like one that is down without. So after an accepted loss, replacing a dead node takes a second `submit` with `--min-history-copies 0`. The refusal comes after the challenge,
 so the first has verified the remaining copies.
@@ -46,9 +46,9 @@ Another tester got the same result from a short outage of the holder's archive, 
 
 Searching without the probe was rejected: it would transfer the blocks between two gaps again at each search, and then fail to confirm their snapshot.
 
-**What remains.** Those blocks are not copied. No later snapshot confirms the stream heads before them, so one faulty peer could make a node miscount a stream's entries.
+Release 0.7.0 [copies those blocks](bug-blocks-next-to-a-loss-were-not-copied.md), and [remembers a stopped holder](bug-stopped-holder-was-forgotten.md).
 
 **Tests.** `copies_are_incomplete_while_a_restored_backup_has_their_lost_blocks`, `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed`,
 `a_node_that_restarts_during_a_removal_is_compared_with_the_holder_of_lost_blocks`, `the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down`,
 `a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder`, `a_copy_stays_complete_after_a_partial_backup_while_a_node_is_down`,
-`running_nodes_copy_the_later_lost_blocks_of_a_restored_log`, and the expected failures `running_nodes_copy_restored_blocks_between_two_gaps` and `known_issues::restored_blocks`.
+and `running_nodes_copy_the_later_lost_blocks_of_a_restored_log`.

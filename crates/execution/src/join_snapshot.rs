@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nuvale_types::encoding::{decode, encode};
+use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use nuvale_types::{Block, BlockRef, Committee, Digest, Domain, Epoch, Height, VerifyError};
 
 use crate::{
     CommittedState, RECENT_BLOCK_COUNT, Recovered, StreamTable, check_justification_kind,
     verify_block_signatures,
 };
+
+/// No signature covers the tip of a snapshot without blocks, so this prevents overflows of its height.
+const MAX_HEIGHT: u64 = 1 << 48;
 
 /// Names a committed state. It is equal on all nodes that have committed the same block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -39,7 +42,8 @@ impl CommittedState {
 pub struct JoinSnapshot {
     /// Without a certificate, because nodes hold none for most blocks.
     state: CommittedState,
-    /// The tip and its ancestors, lowest first: `RECENT_BLOCK_COUNT`, or all of the epoch.
+    /// The tip and its ancestors, lowest first: `RECENT_BLOCK_COUNT`, or all of the epoch. A snapshot of
+    /// [`JoinSnapshot::from_state`] has none.
     blocks: Vec<Arc<Block>>,
 }
 
@@ -51,6 +55,16 @@ impl JoinSnapshot {
         Some(Self { state: state.apply_uncertified(&[]), blocks: chain[start..].to_vec() })
     }
 
+    /// J6: a snapshot whose last blocks are lost. Only a part of the history can continue it.
+    pub fn from_state(state: CommittedState) -> Self {
+        Self { state: state.apply_uncertified(&[]), blocks: Vec::new() }
+    }
+
+    /// Whether it has the blocks that a voter needs (S2).
+    pub fn has_recent_blocks(&self) -> bool {
+        self.blocks.len() == count_blocks(&self.state)
+    }
+
     pub fn state(&self) -> &CommittedState {
         &self.state
     }
@@ -58,7 +72,8 @@ impl JoinSnapshot {
     /// The blocks against which the next ones are validated (S2), lowest first. A block whose parent
     /// is absent is left out, because nothing shows which justification it needs.
     pub fn get_recent_blocks(&self) -> &[Arc<Block>] {
-        &self.blocks[usize::from(self.state.tip.height.0 > RECENT_BLOCK_COUNT)..]
+        let start = usize::from(self.state.tip.height.0 > RECENT_BLOCK_COUNT);
+        self.blocks.get(start..).unwrap_or_default()
     }
 
     /// Completes `recovered`, the replay of a log that continues this snapshot.
@@ -72,7 +87,27 @@ impl JoinSnapshot {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(self.state.encode(), &self.blocks))
+        let mut bytes = encode(&(self.state.encode(), &self.blocks));
+        if !self.has_recent_blocks() {
+            encode_into(&mut bytes, &self.state.tip);
+        }
+        bytes
+    }
+
+    /// Like [`JoinSnapshot::decode`], and accepts one of [`JoinSnapshot::from_state`], whose tip only the
+    /// next block confirms.
+    pub fn decode_for_history(genesis: Committee, bytes: &[u8]) -> Result<Self, VerifyError> {
+        let mut remaining = bytes;
+        let (state, blocks): (Vec<u8>, Vec<Arc<Block>>) = decode_prefix(&mut remaining)?;
+        if !blocks.is_empty() || remaining.is_empty() {
+            return Self::decode(genesis, bytes);
+        }
+        let tip: BlockRef = decode(remaining)?;
+        let state = CommittedState::decode_with_tip(genesis, Vec::new(), &state, Some(tip))?;
+        if state.certificate().is_some() || tip.height == Height(0) || tip.height.0 > MAX_HEIGHT {
+            return Err(VerifyError::InvalidBlock("a snapshot without blocks has an invalid tip"));
+        }
+        Ok(Self { state, blocks })
     }
 
     /// Verifies everything that [`CommittedState::compute_snapshot_id`] does not cover. The caller

@@ -191,6 +191,16 @@ pub fn amend_summary(summary: &str, unreachable_ids: &[NodeId]) -> String {
     }
 }
 
+/// J7: corrects a `summary` that asks for no action, although `node_ids` lack entries that another node has.
+pub fn add_avoidable_losses(summary: String, node_ids: &[NodeId]) -> String {
+    match summary.strip_suffix(&describe_action(&[])).zip(format_nodes(node_ids)) {
+        Some((start, nodes)) => {
+            format!("{start}Another node has entries that are lost on {nodes}, so erase no disk.")
+        }
+        None => summary,
+    }
+}
+
 /// Names `links` before the runbooks of `summary`, because no node's readiness shows them.
 pub fn add_broken_links(mut summary: String, links: &[(NodeId, NodeId)]) -> String {
     if let Some(index) = summary.rfind("Runbook: ").filter(|_| !links.is_empty()) {

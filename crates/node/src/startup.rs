@@ -368,6 +368,7 @@ impl Wiring {
             self.peers.clone(),
             recorder,
             losses.clone(),
+            !deferred_replays.is_empty(),
         );
         let repairer = Repairer {
             client: repair_client,

@@ -22,6 +22,8 @@ pub enum PageCertificates {
     /// Also those that the log has between the blocks. They give the peer's later receipts the time
     /// of their entries, and cost further reads.
     Logged,
+    /// Like `Logged`, for a page that starts before a lost block, whose object may have held certificates.
+    Undamaged,
     /// The peer repairs its log and knows the digests, so the blocks need not be committed here.
     Unneeded,
 }
@@ -89,17 +91,33 @@ impl StoredBlocks {
             return Ok(self.build_fragment(request, cached));
         }
         let (height, count) = (Height(request.first_index), request.get_item_count() as u64);
-        let mut stored =
-            self.ledger.read_limited_blocks(epoch, height, count, request.get_max_bytes())?;
+        let read_blocks =
+            |count| self.ledger.read_limited_blocks(epoch, height, count, request.get_max_bytes());
+        // The damaged object may hold only later blocks of the page.
+        let mut stored = match read_blocks(count) {
+            Err(error) if error.is_archive_damage() && count > 1 => read_blocks(1),
+            result => result,
+        }?;
         if stored.blocks.is_empty() && selection == PageCertificates::Unneeded {
             stored.blocks.extend(self.ledger.read_block_after_epoch_end(epoch, height)?);
         }
         let mut certificates = Vec::new();
-        for stored in stored.blocks.iter().filter(|_| selection == PageCertificates::Logged) {
-            let logged = self.ledger.get_reader().read_certificates_after(&stored.block.header);
-            certificates.extend(logged?);
+        let has_logged =
+            matches!(selection, PageCertificates::Logged | PageCertificates::Undamaged);
+        for index in (0..stored.blocks.len()).filter(|_| has_logged) {
+            let header = &stored.blocks[index].block.header;
+            match self.ledger.get_reader().read_certificates_after(header) {
+                Err(error) if error.is_archive_damage() && index > 0 => {
+                    stored.blocks.truncate(index);
+                    stored.certificate = None;
+                    break;
+                }
+                Err(error)
+                    if error.is_archive_damage() && selection == PageCertificates::Undamaged => {}
+                logged => certificates.extend(logged?),
+            }
         }
-        if let Some(last) = stored.blocks.last().filter(|_| selection == PageCertificates::Logged) {
+        if let Some(last) = stored.blocks.last().filter(|_| has_logged) {
             certificates.extend(self.ledger.find_history_end_certificate(&last.block.header));
         }
         certificates.extend(stored.certificate);

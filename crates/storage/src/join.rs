@@ -204,6 +204,11 @@ impl HistoryWriter {
         matches!(self.next_part, LogPart::Inserted { .. })
     }
 
+    /// The same for the snapshot that this part continues.
+    pub fn is_part_inserted(&self) -> bool {
+        matches!(self.part, LogPart::Inserted { .. })
+    }
+
     /// Of the part's last committed block.
     pub fn get_epoch_and_height(&self) -> (Epoch, Height) {
         self.store.ledger_writer.get_epoch_and_height()

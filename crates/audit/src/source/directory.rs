@@ -69,7 +69,7 @@ impl DirectorySource {
         let genesis = epochs.get_committee(Epoch(0)).expect("a chain starts at genesis");
         let mut gap_ends = Vec::new();
         for (bytes, source) in &self.parts_after_gaps {
-            let snapshot = JoinSnapshot::decode(Committee::clone(genesis), bytes);
+            let snapshot = JoinSnapshot::decode_for_history(Committee::clone(genesis), bytes);
             let state = snapshot.map_err(|_| StorageError::MissingHistory)?.state().clone();
             gap_ends.push((state, source.clone()));
         }

@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{anyhow, ensure};
 use futures::future::join_all;
 use nuvale_client::{Client, NodeReport, NodeState, NodeStatus};
-use nuvale_health::{add_broken_links, amend_summary, is_no_action_summary};
+use nuvale_health::{add_avoidable_losses, add_broken_links, amend_summary, is_no_action_summary};
 use nuvale_types::{Epoch, NodeId, View};
 use serde::Serialize;
 
@@ -133,6 +133,8 @@ fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummar
     let median = statuses.get(median_index);
     let unreachable = reports.iter().filter(|report| report.status.is_err());
     let unreachable_ids = Vec::from_iter(unreachable.map(|report| report.node_id));
+    let incomplete = reports.iter().filter(|it| it.describe_avoidable_loss(reports).is_some());
+    let incomplete_ids = Vec::from_iter(incomplete.map(|report| report.node_id));
     ClusterSummary {
         leader_id: newest.map(|status| status.leader_id),
         view: newest.map(|status| status.view),
@@ -143,6 +145,7 @@ fn summarize_cluster(reports: &[NodeReport], max_faulty: usize) -> ClusterSummar
         ),
         summary: select_summary(&statuses, median_index, max_faulty)
             .map(|summary| amend_summary(summary, &unreachable_ids))
+            .map(|summary| add_avoidable_losses(summary, &incomplete_ids))
             .map(|summary| add_broken_links(summary, &list_broken_links(reports))),
         tolerated_failure_count: median.and_then(|status| status.tolerated_failure_count),
         complete_node_count: median.and_then(|status| status.complete_node_count),

@@ -72,10 +72,8 @@ impl AcceptedLosses {
         self.losses.lock().clone()
     }
 
-    pub fn find_last_lost_block(&self) -> Option<(Epoch, Height)> {
-        let (epoch, end) =
-            self.losses.lock().values().flat_map(|it| &it.blocks).map(|it| it.end).max()?;
-        Some((epoch, Height(end.0.saturating_sub(1))))
+    pub fn count_ranges(&self) -> usize {
+        self.losses.lock().values().map(|loss| loss.blocks.len()).sum()
     }
 
     pub fn contains_block(&self, block: (Epoch, Height)) -> bool {

@@ -1,28 +1,29 @@
 //! J4: fetches the history that precedes the snapshot, while the node votes.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply, PageContent};
+use nuvale_consensus::{BlockPage, HistoryFetcher, Input, JoinReply, PageContent, SnapshotReply};
 use nuvale_storage::{HistoryWriter, Ledger};
 use nuvale_types::{Epoch, Height, NodeId};
 use prometheus_client::metrics::counter::Counter;
 
 use super::AcceptedLosses;
-use super::gap::{Gap, Refusals};
+use super::gap::{Gap, MAX_STALL_DURATION, Refusals, STALL_TIMEOUT};
 use super::gap_end_probe::GapEndProbe;
+use super::gap_query::GapQuery;
+use super::lost_block_sources::LostBlockSources;
 use super::lost_blocks::SnapshotSearch;
-use super::service::{JoinClient, ReceivedReply};
+use super::service::{HISTORY_GAPS_DIGEST, JoinClient, ReceivedReply};
 use crate::events::EventSender;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// A part that gains no commit for this long no longer delays the later parts.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// J6: the interval between searches starts at `STALL_TIMEOUT`, and doubles up to this.
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -43,12 +44,13 @@ struct PartFetch<'writer> {
     writer: &'writer mut HistoryWriter,
     fetcher: HistoryFetcher,
     progressed_at: Instant,
-    /// The connected peers whose last answer since `progressed_at` is that they lack the next block.
-    refusing_ids: BTreeSet<NodeId>,
+    /// The connected peers whose last answer since `progressed_at` is that they lack the next block,
+    /// with the time of the first such answer.
+    refusal_times: BTreeMap<NodeId, Instant>,
     /// When a peer last sent data of the next block.
     served_at: Option<Instant>,
-    /// The last block of which each peer has sent data, unless it has refused one since.
-    served_blocks: BTreeMap<NodeId, (Epoch, Height)>,
+    /// The highest [`Gap::last_lost_block`] that a search has found.
+    last_lost_block: Cell<Option<(Epoch, Height)>>,
     end_probe: GapEndProbe,
     /// The highest block that the verification of a snapshot has reached.
     max_verified_block: Cell<Option<(Epoch, u64)>>,
@@ -57,6 +59,24 @@ struct PartFetch<'writer> {
 impl PartFetch<'_> {
     fn is_stalled(&self) -> bool {
         self.writer.is_gap_accepted() || self.progressed_at.elapsed() >= STALL_TIMEOUT
+    }
+
+    /// The first block that no peer has sent.
+    fn get_next_block(&self) -> (Epoch, Height) {
+        let (epoch, height) = self.fetcher.get_next_block();
+        (epoch, Height(height))
+    }
+
+    /// J7: whether `node_id`, which lacks the positions `gaps`, can add no entry to this part.
+    fn is_source_exhausted(&self, node_id: NodeId, gaps: &[Range<u64>]) -> bool {
+        let positions = self.writer.get_size()..self.writer.target().size;
+        let skip_gap = |position, gap: &Range<u64>| {
+            if gap.contains(&position) { gap.end } else { position }
+        };
+        gaps.iter().rev().fold(positions.start, skip_gap) >= positions.end
+            || !self.end_probe.is_served_by(node_id)
+                && (self.refusal_times.get(&node_id))
+                    .is_some_and(|time| time.elapsed() >= MAX_STALL_DURATION)
     }
 
     /// J7: the blocks exist, so the copy is incomplete without them.
@@ -100,8 +120,15 @@ impl Backfill {
         let inserted_count = writers.iter().filter(|it| it.is_target_inserted()).count();
         let (mut waiting, mut fetches) = (writers.iter_mut(), Vec::new());
         let (mut search_interval, mut next_search_time) = (STALL_TIMEOUT, Instant::now());
+        let epochs = self.ledger.get_epochs();
+        let configuration = epochs.current().configuration();
+        let mut sources =
+            LostBlockSources::load_file(&self.data_directory, configuration, self.node_id);
         loop {
-            fetches.iter().for_each(|fetch| self.accept_lost_gap(fetch, inserted_count));
+            let are_sources_connected = self.check_sources(&fetches, &sources);
+            fetches.iter().for_each(|fetch| {
+                self.accept_lost_gap(fetch, are_sources_connected, inserted_count)
+            });
             if fetches.iter().all(PartFetch::is_stalled) {
                 if let Some(writer) = waiting.next() {
                     fetches.extend(start_fetch(writer)?);
@@ -110,10 +137,13 @@ impl Backfill {
                 if fetches.is_empty() {
                     return Ok(());
                 }
+                sources.remove_sources(|node_id, gaps| {
+                    fetches.iter().all(|fetch| fetch.is_source_exhausted(node_id, gaps))
+                });
                 if fetches.iter().any(|it| !it.writer.is_gap_accepted() || it.end_probe.is_served())
                     && Instant::now() >= next_search_time
                 {
-                    if self.insert_part(&fetches, inserted_count, search_interval)? {
+                    if self.insert_part(&fetches, &mut sources, inserted_count, search_interval)? {
                         self.needs_restart.store(true, Ordering::SeqCst);
                         self.events.send_input(Input::Shutdown);
                         return Ok(());
@@ -123,61 +153,89 @@ impl Backfill {
                 }
             }
             self.send_requests(&mut fetches);
-            if let Some(ReceivedReply { sender, reply, .. }) = self.client.wait_for_reply()
-                && let JoinReply::History { epoch, page } = reply
-            {
-                // A fetcher ignores a page that it has not requested.
-                let pages = std::iter::repeat_n(page, fetches.len());
-                for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
-                    if self.store_page(&mut fetch, sender, epoch, page)? {
-                        fetches.push(fetch);
+            sources.send_requests(&self.client);
+            let Some(ReceivedReply { sender, reply, .. }) = self.client.wait_for_reply() else {
+                continue;
+            };
+            match reply {
+                JoinReply::History { epoch, page } => {
+                    sources.record_page(&self.losses, sender, epoch, &page);
+                    // A fetcher ignores a page that it has not requested.
+                    let pages = std::iter::repeat_n(page, fetches.len());
+                    for (mut fetch, page) in std::mem::take(&mut fetches).into_iter().zip(pages) {
+                        if self.store_page(&mut fetch, sender, epoch, page)? {
+                            fetches.push(fetch);
+                        }
                     }
                 }
+                JoinReply::Snapshot(SnapshotReply::Page { digest: HISTORY_GAPS_DIGEST, page }) => {
+                    sources.handle_page(sender, &page)
+                }
+                JoinReply::Snapshot(SnapshotReply::Page { digest, page }) => fetches
+                    .iter_mut()
+                    .for_each(|it| it.end_probe.handle_page(sender, digest, &page)),
+                _ => {}
             }
         }
     }
 
-    fn describe_gap(&self, fetch: &PartFetch<'_>, inserted_part_count: usize) -> Gap {
+    /// J7: makes the copy incomplete, and returns false, if a configured source is not connected.
+    fn check_sources(&self, fetches: &[PartFetch<'_>], sources: &LostBlockSources) -> bool {
+        let (epochs, peers) = (self.ledger.get_epochs(), self.client.peers.list_connected());
+        let node_ids = epochs.current().configuration().iter_all_nodes().map(|node| node.id);
+        let mut absent_ids = node_ids.filter(|id| *id != self.node_id && !peers.contains(id));
+        let Some(node_id) = absent_ids.find(|id| sources.contains_node(*id)) else { return true };
+        for fetch in fetches {
+            if fetch.writer.set_gap_refused(false) {
+                tracing::warn!(%node_id, "the copy is incomplete while a source of lost blocks is down");
+            }
+        }
+        false
+    }
+
+    fn describe_gap(&self, fetch: &PartFetch<'_>, inserted_count: usize) -> Gap {
         let (epochs, last_block) = (self.ledger.get_epochs(), fetch.writer.get_epoch_and_height());
         let (configuration, quorum) =
             (epochs.current().configuration(), epochs.current().quorums().quorum);
-        let lacks_block = |id| id == self.node_id || fetch.refusing_ids.contains(&id);
+        let lacks_block = |id| id == self.node_id || fetch.refusal_times.contains_key(&id);
         let voter_count = configuration.nodes.iter().filter(|voter| lacks_block(voter.id)).count();
         // A peer at its limit of reads refuses too.
         let is_served = fetch.served_at.is_some_and(|time| time.elapsed() < STALL_TIMEOUT);
-        // A source of lost blocks that is down may have the next one too.
-        let has_source = configuration.iter_all_nodes().any(|node| {
-            fetch
-                .served_blocks
-                .get(&node.id)
-                .is_some_and(|block| self.losses.contains_block(*block))
-        });
         let refusals = if !fetch.is_stalled() || is_served || voter_count < quorum {
             Refusals::Few
-        } else if has_source || !self.client.peers.list_connected().into_iter().all(lacks_block) {
+        } else if !self.client.peers.list_connected().into_iter().all(lacks_block) {
             Refusals::Quorum
         } else {
             Refusals::Connected
         };
+        // The lost blocks may have held the certificates of the last blocks before them.
+        let next_block = Some(fetch.get_next_block()).filter(|it| self.losses.contains_block(*it));
+        let lost_block =
+            next_block.max(fetch.last_lost_block.get()).map_or(last_block, |it| it.max(last_block));
         Gap {
             last_block,
             size: fetch.writer.get_size(),
-            last_lost_block: self.losses.skip_lost_blocks(last_block),
+            last_lost_block: self.losses.skip_lost_blocks(lost_block),
             refusals,
             stall_duration: fetch.progressed_at.elapsed(),
-            inserted_part_count,
+            inserted_part_count: inserted_count.saturating_sub(self.losses.count_ranges()),
         }
     }
 
     /// J7. The transfer continues, because a restored backup may have the blocks.
-    fn accept_lost_gap(&self, fetch: &PartFetch<'_>, inserted_count: usize) {
+    fn accept_lost_gap(
+        &self,
+        fetch: &PartFetch<'_>,
+        are_sources_connected: bool,
+        inserted_count: usize,
+    ) {
         let (writer, target) = (&fetch.writer, fetch.writer.target());
         let gap = self.describe_gap(fetch, inserted_count);
         if !gap.is_lost_until(target) {
             return;
         }
         writer.accept_gap();
-        if gap.is_refused() && !writer.set_gap_refused(true) {
+        if are_sources_connected && gap.is_refused() && !writer.set_gap_refused(true) {
             let positions = writer.get_size()..target.size;
             tracing::warn!(?positions, "the copy counts as complete without lost blocks");
         }
@@ -196,13 +254,14 @@ impl Backfill {
                 fetch.progressed_at = Instant::now();
             }
             let (now, peers) = (client.clock.read_time(), client.peers.list_connected());
-            fetch.refusing_ids.retain(|node_id| peers.contains(node_id));
+            fetch.refusal_times.retain(|node_id, _| peers.contains(node_id));
             for (peer, request) in fetch.fetcher.poll_requests(now, &peers, bytes_per_second) {
                 client.send_request(peer, request);
             }
             let (writer, target) = (&fetch.writer, fetch.writer.target());
             if writer.is_gap_accepted() && writer.get_size() < target.size {
-                fetch.end_probe.send_requests(client, &self.ledger.get_epochs(), target);
+                let query = GapQuery { first_block: fetch.get_next_block(), end_size: target.size };
+                fetch.end_probe.send_requests(client, query);
             }
         }
     }
@@ -215,24 +274,22 @@ impl Backfill {
         epoch: Epoch,
         page: BlockPage,
     ) -> anyhow::Result<bool> {
-        fetch.end_probe.handle_page(sender, epoch, &page);
         if (epoch, page.page.request.first_index) == fetch.fetcher.get_next_block() {
             match page.page.content {
                 PageContent::Unavailable => {
-                    fetch.refusing_ids.insert(sender);
-                    fetch.served_blocks.remove(&sender);
+                    fetch.refusal_times.entry(sender).or_insert_with(Instant::now);
                 }
                 _ => {
-                    let height = Height(page.page.request.first_index);
-                    fetch.served_blocks.insert(sender, (epoch, height));
-                    fetch.refusing_ids.remove(&sender);
+                    fetch.refusal_times.remove(&sender);
                     fetch.record_served_block();
                 }
             }
         }
         let result = fetch.fetcher.handle_page(self.client.clock.read_time(), sender, epoch, page);
         // J6: one faulty peer may have sent that snapshot, and must not stop this node.
-        if result.is_err() && fetch.writer.is_target_inserted() {
+        if result.is_err() && (fetch.writer.is_target_inserted() || fetch.writer.is_part_inserted())
+        {
+            fetch.writer.set_gap_refused(false);
             tracing::error!(
                 "the history does not give the snapshot that a peer has sent after lost blocks, so \
                  this copy stays incomplete: empty the data directory"
@@ -245,7 +302,7 @@ impl Backfill {
             let block = &executed.full_block;
             let bytes = borsh::object_length(&block.block)? + block.get_batch_bytes();
             self.fetched_bytes.inc_by(bytes as u64);
-            fetch.refusing_ids.clear();
+            fetch.refusal_times.clear();
             fetch.record_served_block();
             fetch.progressed_at = Instant::now();
         }
@@ -259,17 +316,25 @@ impl Backfill {
     fn insert_part(
         &self,
         stalled: &[PartFetch<'_>],
+        sources: &mut LostBlockSources,
         inserted_count: usize,
         timeout: Duration,
     ) -> anyhow::Result<bool> {
         let (epochs, bytes_per_second) = (self.ledger.get_epochs(), self.bytes_per_second);
-        let search =
-            SnapshotSearch { client: &self.client, epochs: &epochs, bytes_per_second, timeout };
+        let search = SnapshotSearch {
+            client: &self.client,
+            epochs: &epochs,
+            losses: &self.losses,
+            check_sources: &|sources| _ = self.check_sources(stalled, sources),
+            bytes_per_second,
+            timeout,
+        };
         if stalled.iter().any(|it| search.has_recovery_since(it.writer.get_epoch_and_height().0)) {
-            search.fetch_losses(&self.losses);
+            search.fetch_losses();
         }
-        for fetch @ PartFetch { writer, .. } in stalled {
-            let gap = self.describe_gap(fetch, inserted_count);
+        for fetch in stalled {
+            let target = fetch.writer.target();
+            let mut gap = self.describe_gap(fetch, inserted_count);
             if !gap.needs_search() {
                 tracing::info!(
                     size = gap.size,
@@ -279,15 +344,15 @@ impl Backfill {
             }
             // A peer that also has the first block needs no further part.
             let has_later_blocks = gap.is_refused() && fetch.end_probe.is_served();
-            if gap.is_lost_until(writer.target()) && !has_later_blocks {
+            if gap.is_lost_until(target) && !has_later_blocks {
                 continue;
             }
-            let Some(snapshot) =
-                search.find_snapshot(gap, writer.target(), |it| fetch.record_verified_block(it))
-            else {
-                continue;
-            };
-            match writer.insert_part(&self.data_directory, &snapshot) {
+            let on_commit = |block| fetch.record_verified_block(block);
+            let snapshot =
+                search.find_snapshot(&mut gap, fetch.get_next_block(), target, sources, on_commit);
+            fetch.last_lost_block.set(Some(gap.last_lost_block));
+            let Some(snapshot) = snapshot else { continue };
+            match fetch.writer.insert_part(&self.data_directory, &snapshot) {
                 Err(error) if error.is_out_of_space() => return Ok(false),
                 result => result?,
             }
@@ -314,9 +379,9 @@ fn start_fetch(writer: &mut HistoryWriter) -> anyhow::Result<Option<PartFetch<'_
         writer,
         fetcher,
         progressed_at: Instant::now(),
-        refusing_ids: BTreeSet::new(),
+        refusal_times: BTreeMap::new(),
         served_at: None,
-        served_blocks: BTreeMap::new(),
+        last_lost_block: Cell::new(None),
         end_probe: GapEndProbe::default(),
         max_verified_block: Cell::new(None),
     }))

@@ -8,8 +8,12 @@ use nuvale_types::{Epoch, Height};
 /// J6: bounds the restarts that a faulty peer can cause.
 const MAX_INSERTED_PARTS: usize = 8;
 
-/// J6: after a stall this long, a peer that has not refused the next block counts as faulty.
-const MAX_STALL_DURATION: Duration = Duration::from_secs(300);
+/// A part that gains no commit for this long no longer delays the later parts.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// J6: after a stall this long, a peer that has not refused the next block counts as faulty, and the block of
+/// one that has refused it throughout counts as destroyed.
+pub const MAX_STALL_DURATION: Duration = Duration::from_secs(300);
 
 /// The nodes that lack the gap's first block, this node included. Each level includes the previous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,12 +30,12 @@ pub struct Gap {
     /// The part's last block, and the ledger's size after it.
     pub last_block: (Epoch, Height),
     pub size: u64,
-    /// The blocks after `last_block` up to this one are in signed losses.
+    /// The blocks after `last_block` up to this one are in signed losses, or their certificates are.
     pub last_lost_block: (Epoch, Height),
     pub refusals: Refusals,
     /// Since the part's last commit, or the start of its transfer.
     pub stall_duration: Duration,
-    /// Of the whole log.
+    /// Of the whole log, less one for each range of lost blocks.
     pub inserted_part_count: usize,
 }
 

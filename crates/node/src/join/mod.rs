@@ -8,6 +8,8 @@ mod deferred_replay;
 mod derived_snapshots;
 mod gap;
 mod gap_end_probe;
+mod gap_query;
+mod lost_block_sources;
 mod lost_blocks;
 mod service;
 

@@ -1,6 +1,5 @@
 //! Answers the requests of peers that join or repair, and queues the replies to this node's own.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,25 +9,29 @@ use nuvale_consensus::{
     JoinReply, JoinRequest, Page, PageRequest, SnapshotProvider, SnapshotRecorder, SnapshotReply,
     SnapshotRequest,
 };
+use nuvale_execution::JoinSnapshot;
 use nuvale_flow::limits::MAX_READS_PER_PEER;
 use nuvale_flow::peer::Channel;
 use nuvale_storage::Ledger;
 use nuvale_types::encoding::encode;
-use nuvale_types::{Digest, NodeId, PublicKey};
+use nuvale_types::{Digest, Height, NodeId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::AcceptedLosses;
 use super::derived_snapshots::DerivedSnapshots;
+use super::gap_query::GapQuery;
 use crate::clock::Clock;
 use crate::peer::{Frame, JoinHandler, Peers};
 use crate::stored_blocks::{PageCertificates, StoredBlocks};
 
-/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`] and [`DerivedSnapshots`], newest first.
-/// Earlier releases answer that it is unavailable, as for any unknown digest.
+/// The items of this digest are [`Ledger::iter_snapshots_after_gaps`], for releases without [`GapQuery`].
 pub const STORED_SNAPSHOTS_DIGEST: Digest = Digest::ZERO;
 /// The only item of this digest is [`AcceptedLosses::list_losses`].
 pub const ACCEPTED_LOSSES_DIGEST: Digest = Digest([1; 32]);
+/// The only item of this digest is [`Ledger::list_history_gaps`]. It is unavailable during an outage of the
+/// archive, and while the node has not replayed its whole log.
+pub const HISTORY_GAPS_DIGEST: Digest = Digest([2; 32]);
 /// One peer's snapshot requests that may be in progress, or its replies in one queue. Further ones are dropped.
 const MAX_MESSAGES_PER_PEER: usize = MAX_READS_PER_PEER;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -64,6 +67,7 @@ pub struct JoinService {
     provider: Mutex<SnapshotProvider>,
     losses: Arc<AcceptedLosses>,
     derived_snapshots: DerivedSnapshots,
+    has_deferred_replay: bool,
     permits: PeerPermits,
     snapshot_replies: ReplyQueue,
     history_replies: ReplyQueue,
@@ -100,6 +104,7 @@ impl JoinService {
         peers: Arc<Peers>,
         recorder: Arc<Mutex<SnapshotRecorder>>,
         losses: Arc<AcceptedLosses>,
+        has_deferred_replay: bool,
     ) -> (Arc<Self>, [JoinClient; 3]) {
         let [snapshot, history, repair] = [(); 3].map(|()| {
             let (sender, replies) = crossbeam_channel::unbounded();
@@ -113,6 +118,7 @@ impl JoinService {
             recorder,
             losses,
             derived_snapshots: DerivedSnapshots::default(),
+            has_deferred_replay,
             provider: Mutex::default(),
             permits: PeerPermits::default(),
             snapshot_replies: snapshot.0,
@@ -140,7 +146,12 @@ impl JoinHandler for Arc<JoinService> {
                 let send = move |peers: &_, page| {
                     send_reply(peers, peer, &JoinReply::History { epoch, page })
                 };
-                self.stored_blocks.spawn_read(peer, epoch, request, PageCertificates::Logged, send);
+                let next_block = (epoch, Height(request.first_index.saturating_add(1)));
+                let certificates = match self.losses.contains_block(next_block) {
+                    true => PageCertificates::Undamaged,
+                    false => PageCertificates::Logged,
+                };
+                self.stored_blocks.spawn_read(peer, epoch, request, certificates, send);
             }
             JoinRequest::Repair { epoch, request } => {
                 let send = move |peers: &_, page| {
@@ -158,35 +169,18 @@ impl JoinHandler for Arc<JoinService> {
                 let Some(permit) = self.permits.try_acquire_permit(peer) else { return };
                 let service = self.clone();
                 tokio::task::spawn_blocking(move || {
-                    let (mut provider, now) = (service.provider.lock(), service.clock.read_time());
                     let reply = match request {
-                        SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, request } => {
-                            read_snapshot_page(
-                                &service.stored_blocks.ledger,
-                                &service.derived_snapshots,
-                                request,
-                            )
-                        }
-                        SnapshotRequest::Page { digest: ACCEPTED_LOSSES_DIGEST, request } => {
-                            let item = (request.first_index == 0)
-                                .then(|| encode(&service.losses.list_losses()));
-                            SnapshotReply::Page {
-                                digest: ACCEPTED_LOSSES_DIGEST,
-                                page: Page::from_items(request, item),
-                            }
+                        SnapshotRequest::Page { digest, request } if is_history_digest(digest) => {
+                            SnapshotReply::Page { digest, page: service.read_page(digest, request) }
                         }
                         _ => {
+                            let mut provider = service.provider.lock();
+                            let now = service.clock.read_time();
                             provider.handle_request(now, peer, request, || service.recorder.lock())
                         }
                     };
-                    drop((provider, permit));
+                    drop(permit);
                     send_reply(&service.peers, peer, &JoinReply::Snapshot(reply));
-                    // It may outlast the peer's timeout, so the peer's next search gets the result.
-                    if let SnapshotRequest::Page { digest: STORED_SNAPSHOTS_DIGEST, .. } = request {
-                        service
-                            .derived_snapshots
-                            .derive_snapshot(&service.stored_blocks.ledger, &service.losses);
-                    }
                 });
             }
         }
@@ -195,11 +189,12 @@ impl JoinHandler for Arc<JoinService> {
     fn queue_reply(&self, sender: NodeId, host_key: PublicKey, reply: JoinReply) {
         let queue = match reply {
             JoinReply::Repair { .. } => &self.repair_replies,
-            JoinReply::Snapshot(SnapshotReply::Page {
-                digest: STORED_SNAPSHOTS_DIGEST | ACCEPTED_LOSSES_DIGEST,
-                ..
-            })
-            | JoinReply::History { .. } => &self.history_replies,
+            JoinReply::Snapshot(SnapshotReply::Page { digest, .. })
+                if is_history_digest(digest) =>
+            {
+                &self.history_replies
+            }
+            JoinReply::History { .. } => &self.history_replies,
             JoinReply::Snapshot(_) => &self.snapshot_replies,
         };
         if let Some(permit) = queue.permits.try_acquire_permit(sender) {
@@ -209,18 +204,42 @@ impl JoinHandler for Arc<JoinService> {
     }
 }
 
-fn read_snapshot_page(
-    ledger: &Ledger,
-    derived: &DerivedSnapshots,
-    request: PageRequest,
-) -> SnapshotReply {
-    let derived = derived.list_snapshots();
-    let mut snapshots =
-        Vec::from_iter(ledger.iter_snapshots_after_gaps().chain(derived.iter().map(Arc::as_ref)));
-    snapshots.sort_by_key(|snapshot| Reverse(snapshot.state().get_epoch_and_height()));
-    let page = match snapshots.get(request.first_index as usize) {
-        Some(snapshot) => Page::from_encoded_item(request, &encode(&snapshot.encode())),
-        None => Page::from_items(request, []),
-    };
-    SnapshotReply::Page { digest: STORED_SNAPSHOTS_DIGEST, page }
+/// Whether the `history` thread requests `digest`, which then names no attested snapshot.
+fn is_history_digest(digest: Digest) -> bool {
+    [STORED_SNAPSHOTS_DIGEST, ACCEPTED_LOSSES_DIGEST, HISTORY_GAPS_DIGEST].contains(&digest)
+        || GapQuery::decode_digest(digest).is_some()
+}
+
+impl JoinService {
+    /// Answers a request for which [`is_history_digest`] holds.
+    fn read_page(&self, digest: Digest, request: PageRequest) -> Page<Vec<u8>> {
+        let ledger = &self.stored_blocks.ledger;
+        let item = match (digest, request.first_index) {
+            (STORED_SNAPSHOTS_DIGEST, index) => {
+                let mut stored =
+                    ledger.iter_snapshots_after_gaps().filter(|it| it.has_recent_blocks());
+                stored.nth(index as usize).map(JoinSnapshot::encode)
+            }
+            (ACCEPTED_LOSSES_DIGEST, 0) => Some(encode(&self.losses.list_losses())),
+            (HISTORY_GAPS_DIGEST, 0) => {
+                let may_hide_blocks = self.has_deferred_replay
+                    || ledger.has_log_gaps()
+                    || ledger.get_status().archive.is_some_and(|it| it.unreachable_since.is_some());
+                (!may_hide_blocks).then(|| encode(&ledger.list_history_gaps()))
+            }
+            (_, 0) => GapQuery::decode_digest(digest).and_then(|it| self.encode_gap_end(it)),
+            _ => None,
+        };
+        Page::from_items(request, item)
+    }
+
+    fn encode_gap_end(&self, GapQuery { first_block, end_size }: GapQuery) -> Option<Vec<u8>> {
+        let ledger = &self.stored_blocks.ledger;
+        let derived = self.derived_snapshots.derive_snapshot(ledger, &self.losses, first_block);
+        (ledger.iter_snapshots_after_gaps().chain(derived.as_deref()))
+            .filter(|snapshot| snapshot.state().get_epoch_and_height() >= first_block)
+            .min_by_key(|snapshot| snapshot.state().get_epoch_and_height())
+            .filter(|snapshot| snapshot.state().frontier().size() < end_size)
+            .map(JoinSnapshot::encode)
+    }
 }

@@ -95,9 +95,13 @@ fn read_join_snapshot(
     part: LogPart,
     genesis: &Committee,
 ) -> Result<Option<JoinSnapshot>, StorageError> {
+    let decode_snapshot = match part {
+        LogPart::Inserted { .. } => JoinSnapshot::decode_for_history,
+        _ => JoinSnapshot::decode,
+    };
     for path in &list_snapshot_paths(data_directory, part) {
         if let Some(encoded) = read_snapshot_file(path)?
-            && let Ok(snapshot) = JoinSnapshot::decode(genesis.clone(), &encoded)
+            && let Ok(snapshot) = decode_snapshot(genesis.clone(), &encoded)
         {
             return Ok(Some(snapshot));
         }

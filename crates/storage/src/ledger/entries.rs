@@ -13,6 +13,7 @@ use super::payloads::Selection;
 use super::{Ledger, LedgerReader, check_positions};
 use crate::StorageError;
 use crate::index::{Count, POSITION_STRIDE, SubmissionRow, TableId};
+use crate::layout::LogPart;
 
 /// A page of a stream has about this many archived submissions, each of which takes three requests.
 const MAX_ARCHIVED_SUBMISSIONS: u64 = 16;
@@ -241,54 +242,49 @@ impl LedgerReader<'_> {
     /// which may be archived.
     pub fn count_stream_entries(self, stream: StreamKey, size: u64) -> Result<u64, StorageError> {
         check_positions(0..size, self.ledger.index.read().size())?;
-        if let Some(history) = self.ledger.history.as_ref().filter(|it| size < it.get_size()) {
-            if history.ledger.index.read().size() < size {
-                return Err(StorageError::MissingHistory);
-            }
-            return LedgerReader { ledger: &history.ledger, ..self }
-                .count_stream_entries(stream, size);
+        let (mut ledger, mut are_heads_confirmed) = (self.ledger, true);
+        while let Some(history) = ledger.history.as_ref().filter(|it| size < it.get_size()) {
+            ledger = &history.ledger;
+            are_heads_confirmed = are_heads_confirmed && !history.has_gap()
+                || !matches!(ledger.tiers().part, LogPart::Inserted { .. });
         }
-        let nearby_rows = self.find_submission_rows(&(size..size))?;
-        let index = self.ledger.index.read();
-        let mut length = index.stream_heads.get(&stream).map_or(0, |head| head.next_sequence);
-        let mut next_row = index.streams.get(&stream).and_then(|chain| chain.get_last_row());
+        let index = ledger.index.read();
+        let length = index.stream_heads.get(&stream).map_or(0, |head| head.next_sequence);
+        let last_row = index.streams.get(&stream).and_then(|chain| chain.get_last_row());
+        // J6: between two gaps, only a stream's own entries confirm the head that one peer has sent.
+        if index.size() < size || !are_heads_confirmed && last_row.is_none() {
+            return Err(StorageError::MissingHistory);
+        }
         drop(index);
-        while let Some(Count(row_index)) = next_row.filter(|row| row.0 >= nearby_rows.start) {
-            let row: SubmissionRow = self.read_row(TableId::Submissions, row_index)?;
-            if let Some(count) = size.checked_sub(row.first_position.0) {
-                return Ok(row.get_end_sequence().min(row.first_sequence.0 + count));
+        Ok(match (LedgerReader { ledger, ..self }).find_rows_around(last_row, size)? {
+            (Some(row), _) => {
+                row.get_end_sequence().min(row.first_sequence.0 + size - row.first_position.0)
             }
-            length = row.first_sequence.0;
-            let can_jump = (nearby_rows.end..row_index).contains(&row.jump_row.0);
-            let earlier_row = if can_jump { row.jump_row } else { row.previous_row };
-            next_row = Some(earlier_row).filter(|row| row.0 < row_index);
-        }
-        Ok(length)
+            (None, next) => next.map_or(length, |row| row.first_sequence.0),
+        })
     }
 
-    /// The heads after the first `size` leaves, where a block ends. It reads only tables.
-    pub(super) fn list_stream_heads_at(
+    /// Of the stream with `last_row`, the last submission that starts before `size` if it is near, and the
+    /// first other one.
+    pub(super) fn find_rows_around(
         self,
+        last_row: Option<Count>,
         size: u64,
-    ) -> Result<Vec<(StreamKey, StreamHead)>, StorageError> {
-        if let Some(history) = self.ledger.history.as_ref().filter(|it| size < it.get_size()) {
-            return LedgerReader { ledger: &history.ledger, ..self }.list_stream_heads_at(size);
-        }
-        check_positions(0..size, self.ledger.index.read().size())?;
-        let chains = self.ledger.index.read().streams.clone();
-        let (initial_state, mut heads) = (self.ledger.get_initial_state(), Vec::new());
-        for (stream, chain) in chains {
-            let mut head = initial_state.streams().get_head(stream);
-            let is_beyond = |row: &SubmissionRow| row.first_position.0 >= size;
-            if let Some(last_row) = chain.get_last_row()
-                && let Some(row) = self.search_stream(last_row, head.next_sequence, is_beyond)?
-            {
-                let last_leaf_hash = self.read_row(LEAF_HASHES, row.get_end_position() - 1)?;
-                head = StreamHead { next_sequence: row.get_end_sequence(), last_leaf_hash };
+    ) -> Result<(Option<SubmissionRow>, Option<SubmissionRow>), StorageError> {
+        let nearby_rows = self.find_submission_rows(&(size..size))?;
+        let (mut next_row, mut later) = (last_row, None);
+        while let Some(Count(row_index)) = next_row.filter(|row| row.0 >= nearby_rows.start) {
+            let row: SubmissionRow = self.read_row(TableId::Submissions, row_index)?;
+            if row.first_position.0 < size {
+                return Ok((Some(row), later));
             }
-            heads.extend((head != StreamHead::EMPTY).then_some((stream, head)));
+            later = Some(row);
+            let can_jump = (nearby_rows.end..row_index).contains(&row.jump_row.0);
+            let earlier_row = if can_jump { row.jump_row } else { row.previous_row };
+            next_row =
+                Some(earlier_row).filter(|it| it.0 < row_index && row.first_position.0 > size);
         }
-        Ok(heads)
+        Ok((None, later))
     }
 
     /// The submissions before these rows end before `positions`, and those after them start after.
@@ -321,7 +317,7 @@ impl LedgerReader<'_> {
 
     /// The newest submission of a stream for which `is_beyond`, a monotonic predicate, is false.
     /// This log has the stream from `first_sequence` on.
-    fn search_stream(
+    pub(super) fn search_stream(
         self,
         last_row: Count,
         first_sequence: u64,

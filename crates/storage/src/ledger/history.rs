@@ -127,7 +127,7 @@ impl History {
         }
     }
 
-    fn has_gap(&self) -> bool {
+    pub(super) fn has_gap(&self) -> bool {
         self.ledger.index.read().get_epoch_and_height() < self.state().get_epoch_and_height()
     }
 
@@ -215,8 +215,11 @@ impl History {
         (max_count, max_bytes): (u64, usize),
         size: u64,
     ) -> Result<Vec<(Position, Entry)>, StorageError> {
-        let is_complete = self.count_gap_entries() == 0;
         let last_sequence = self.state().streams().get_head(stream).next_sequence - 1;
+        // J6: the heads of a part before a gap may be those of a faulty peer.
+        let is_complete = self.count_gap_entries() == 0
+            && (!self.has_gap()
+                || self.ledger.get_stream_head(stream).next_sequence == last_sequence + 1);
         let from_sequence = from_sequence.or((!is_complete).then_some(last_sequence));
         let reader = self.get_reader(reader);
         match reader.read_stream(stream, from_sequence, max_count, max_bytes, size)? {

@@ -4,6 +4,7 @@ mod archive;
 mod continuations;
 mod crashes;
 mod damage;
+mod derived_snapshots;
 mod directory;
 mod disk_faults;
 mod epoch_end;

@@ -1,13 +1,10 @@
 //! Known issues of a recovery from logs that have lost durable writes.
 
-use std::time::Duration;
-
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::expect_failure;
 use crate::reconfiguration::disaster::format_export;
-use crate::reconfiguration::lost_history::restore_later_lost_blocks;
 use crate::reconfiguration::outdated_logs::{invoke_export_without_counter, lose_last_write};
 
 /// The other survivor was down, so no report has the lost vote.
@@ -28,17 +25,6 @@ async fn a_crashed_log_without_its_last_writes_is_refused_without_its_counter() 
         let outcome = cluster.invoke_as_operator(&plan).run().await;
         assert!(matches!(outcome.exit_code, Some(0 | 1)), "{}", outcome.stderr);
         outcome.exit_code == Some(1)
-    })
-    .await;
-}
-
-/// No later block confirms the snapshot that those blocks continue.
-#[tokio::test]
-async fn running_nodes_copy_restored_blocks_between_two_gaps() {
-    expect_failure(async {
-        let cluster = restore_later_lost_blocks().await;
-        let insertion = cluster.wait_for_log(NodeId(0), "restarting to fetch the history");
-        tokio::time::timeout(Duration::from_secs(15), insertion).await.is_ok()
     })
     .await;
 }

@@ -4,8 +4,6 @@ mod epoch_changes;
 mod log_gaps;
 mod lost_writes;
 mod operations;
-mod partial_repairs;
-mod restored_blocks;
 mod storage;
 
 use std::io::Write;

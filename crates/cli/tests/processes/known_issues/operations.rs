@@ -6,7 +6,9 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::expect_failure;
-use crate::reconfiguration::damaged_history::recover_with_damaged_block;
+use crate::reconfiguration::damaged_history::{
+    recover_with_damaged_block, recover_with_lost_certificates, wait_for_lost_entry_count,
+};
 use crate::reconfiguration::equivocation::{create_forked_cluster, prepare_plan};
 use crate::reconfiguration::lost_history::{
     recover_without_signed_loss, restore_backup_without_empty_blocks,
@@ -15,21 +17,24 @@ use crate::reconfiguration::outdated_logs::plan_with_outdated_log;
 use crate::storage::{alter_unread_payload, find_unread_payload, start_with_unread_entry};
 use crate::support::TestCluster;
 
-/// The first snapshot after the damaged block follows 192 intact ones.
+/// A node stores only blocks that a certificate commits.
 #[tokio::test]
-async fn the_first_blocks_after_one_that_is_damaged_on_every_survivor_are_copied() {
+async fn intact_blocks_whose_certificates_are_lost_are_copied() {
     expect_failure(async {
-        let cluster = recover_with_damaged_block(200, false).await;
-        let read_entry = async |position: u64, node_id: u16, timeout: &str| {
-            let read =
-                format!("read --from {position} --count 1 --node {node_id} --timeout {timeout}");
-            cluster.invoke_as_auditor(&read).run().await
-        };
-        read_entry(10, 0, "60s").await.expect_exit_code(0);
-        read_entry(202, 4, "80s").await.expect_exit_code(0);
-        let exit_code = read_entry(10, 4, "2s").await.exit_code;
-        assert!(matches!(exit_code, Some(0 | 3)), "{exit_code:?}");
-        exit_code == Some(0)
+        let cluster = recover_with_lost_certificates().await;
+        wait_for_lost_entry_count(&cluster).await == 2
+    })
+    .await;
+}
+
+/// The lost block remains damage in its log.
+#[tokio::test]
+async fn a_survivor_verifies_its_copy_after_the_loss_of_its_damaged_block_is_accepted() {
+    expect_failure(async {
+        let cluster = recover_with_damaged_block(1, true).await;
+        wait_for_lost_entry_count(&cluster).await;
+        let status = cluster.invoke_as_operator("status --verify --json --node 0 --timeout 5s");
+        status.run().await.parse_lines()[0]["nodes"][0]["is_copy_verified"].as_bool().unwrap()
     })
     .await;
 }

@@ -1,18 +1,90 @@
 //! J6: the history after a block that is damaged on every survivor, where none has a stored snapshot.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use nuvale_storage::StorageOptions;
+use nuvale_client::NodeStatus;
+use nuvale_storage::{LogItem, LogReader, RecordKind, StorageOptions};
 use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::{Committee, NodeId};
 
 use super::disaster::{format_export, install_plan};
-use crate::support::TestCluster;
+use super::lost_history::{assert_selection_by_time, wait_for_complete_copies, wait_for_status};
+use crate::support::{TestCluster, decode_payload, wait_until};
 
-/// Position 0 is lost, and the entry of member 2 follows `append_count + 2` others. Nodes 4 and 5 are new.
+const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
+
+/// The bytes of the record of each block in the first segment that contains `payload`.
+fn list_block_ranges(data_directory: &Path, payload: &str) -> Vec<Range<usize>> {
+    let items = LogReader::open(data_directory).unwrap().scan_segment(0);
+    let ranges = items.filter_map(|item| match item.unwrap() {
+        LogItem::Record(it) if it.kind == RecordKind::Block => {
+            memchr::memmem::find(&it.body, payload.as_bytes())?;
+            Some(it.extent.offset.byte as usize..it.extent.get_end().byte as usize)
+        }
+        _ => None,
+    });
+    ranges.collect()
+}
+
+/// Of the last block with each of `payloads`.
+fn find_block_ranges(data_directory: &Path, payloads: [&str; 2]) -> [Range<usize>; 2] {
+    payloads.map(|payload| list_block_ranges(data_directory, payload).pop().unwrap())
+}
+
+/// The ranges of a survivor's first segment that are overwritten.
+#[derive(Default)]
+struct Damage {
+    permanent: Vec<Range<usize>>,
+    /// Written back after the export, which simulates a repair from another survivor.
+    temporary: Range<usize>,
+}
+
+/// Nodes 0 and 1 survive with the damage that `select_damage` returns for their data directories.
+/// Nodes 4 and 5 are new.
+async fn recover_with_damage(cluster: &mut TestCluster, select_damage: impl Fn(&Path) -> Damage) {
+    cluster.append_lines(0, "the last entry before the recovery").await;
+    let survivor_ids = [0, 1].map(NodeId);
+    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
+    for node_id in survivor_ids {
+        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+        // With a snapshot, a start does not replay the damaged block.
+        let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
+        let options = StorageOptions { snapshot_interval_bytes: 0, ..Default::default() };
+        drop(nuvale_storage::open(&data_directory, genesis, options, drop).unwrap());
+        let Damage { permanent, temporary } = select_damage(&data_directory);
+        let segment_file = data_directory.join("log/0000000000.segment");
+        let bytes = fs::read(&segment_file).unwrap();
+        let file = File::options().write(true).open(segment_file).unwrap();
+        for range in permanent.iter().chain([&temporary]) {
+            file.write_all_at(&vec![0xff; range.len()], range.start as u64).unwrap();
+        }
+        cluster.run_as_operator(&format_export(node_id)).await;
+        file.write_all_at(&bytes[temporary.clone()], temporary.start as u64).unwrap();
+    }
+    let edits = cluster.generate_nodes(&[4, 5]).await
+        + " --replace 2=4 --replace 3=5 --accept-lost-history";
+    install_plan(cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
+    cluster.start_and_wait().await;
+}
+
+fn select_blocks(data_directory: &Path) -> Damage {
+    Damage { permanent: list_block_ranges(data_directory, DAMAGED_PAYLOAD), ..Damage::default() }
+}
+
+/// Appends each of `payloads` in its own block, and then enough that a start replays none of them.
+async fn start_with_entries(payloads: &[&str]) -> TestCluster {
+    let cluster = TestCluster::start(4).await;
+    for payload in payloads.iter().chain(&["intact"; 200]) {
+        cluster.append_lines(0, payload).await;
+    }
+    cluster
+}
+
+/// Position 0 is lost, and the entry of member 2 follows `append_count + 2` others.
 pub async fn recover_with_damaged_block(append_count: u64, changes_epoch: bool) -> TestCluster {
-    const DAMAGED_PAYLOAD: &str = "damaged on both survivors";
     let mut cluster = TestCluster::start(4).await;
     cluster.append_lines(0, DAMAGED_PAYLOAD).await;
     cluster.append_lines(1, "the only entry of its stream").await;
@@ -23,28 +95,19 @@ pub async fn recover_with_damaged_block(append_count: u64, changes_epoch: bool) 
         cluster.change_configuration("--max-streams-per-member 77").await;
     }
     cluster.append_lines(2, "the first entry of its stream").await;
-    cluster.append_lines(0, "the last entry before the recovery").await;
-    let survivor_ids = [0, 1].map(NodeId);
-    cluster.stop_nodes(&[0, 1, 2, 3].map(NodeId)).await.unwrap();
-    for node_id in survivor_ids {
-        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
-        // With a snapshot, a start does not replay the damaged block.
-        let genesis = Committee::from_genesis(cluster.get_genesis().clone()).unwrap();
-        let options = StorageOptions { snapshot_interval_bytes: 0, ..Default::default() };
-        drop(nuvale_storage::open(&data_directory, genesis, options, drop).unwrap());
-        let segment_file = data_directory.join("log/0000000000.segment");
-        let bytes = fs::read(&segment_file).unwrap();
-        let mut windows = bytes.windows(DAMAGED_PAYLOAD.len());
-        let offset = windows.position(|it| it == DAMAGED_PAYLOAD.as_bytes()).unwrap();
-        let file = File::options().write(true).open(segment_file).unwrap();
-        file.write_all_at(b"altered", offset as u64).unwrap();
-        cluster.run_as_operator(&format_export(node_id)).await;
-    }
-    let edits = cluster.generate_nodes(&[4, 5]).await
-        + " --replace 2=4 --replace 3=5 --accept-lost-history";
-    install_plan(&cluster, &survivor_ids.map(|id| format!("{id}.report")), &edits).await;
-    cluster.start_and_wait().await;
+    recover_with_damage(&mut cluster, select_blocks).await;
     cluster
+}
+
+/// Returns the number of entries that nodes 4 and 5 lack, once both are ready.
+pub async fn wait_for_lost_entry_count(cluster: &TestCluster) -> u64 {
+    let mut max_count = 0;
+    for node_id in [4, 5].map(NodeId) {
+        let is_ready = |it: &NodeStatus| it.cause.is_none() && it.missing_entry_count.is_none();
+        max_count =
+            max_count.max(wait_for_status(cluster, node_id, is_ready).await.lost_entry_count);
+    }
+    max_count
 }
 
 async fn assert_history_is_copied(append_count: u64, changes_epoch: bool) {
@@ -64,4 +127,57 @@ async fn the_history_after_a_block_that_is_damaged_on_every_survivor_is_copied()
 #[tokio::test]
 async fn the_epoch_after_a_block_that_is_damaged_on_every_survivor_is_copied() {
     assert_history_is_copied(1, true).await;
+}
+
+#[tokio::test]
+async fn the_blocks_between_and_after_two_losses_are_copied_and_replace_the_survivors_copies() {
+    let payloads = ["before", DAMAGED_PAYLOAD, "between", "between", DAMAGED_PAYLOAD, "after"];
+    let mut cluster = start_with_entries(&payloads).await;
+    recover_with_damage(&mut cluster, select_blocks).await;
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 2);
+    for node_id in [0, 1].map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        cluster.start_and_wait().await;
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
+    wait_until("every node verifies its copy", async || {
+        cluster.invoke_as_operator("status --verify").run().await.exit_code == Some(0)
+    })
+    .await;
+    assert_eq!(cluster.read_metric(NodeId(0), "nuvale_history_lost_entries").await, 2.0);
+    let read = cluster.invoke_as_auditor("read --from 5 --count 1 --node 0 --timeout 60s");
+    assert_eq!(decode_payload(&read.read_json().await[0]), b"after");
+    assert_selection_by_time(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_history_after_a_loss_is_copied_if_the_last_lost_block_is_readable() {
+    let payloads = [DAMAGED_PAYLOAD, "damaged until the export"];
+    let mut cluster = start_with_entries(&payloads).await;
+    recover_with_damage(&mut cluster, |data_directory| {
+        let [first, last] = find_block_ranges(data_directory, payloads);
+        Damage { temporary: first.end..last.end, permanent: vec![first] }
+    })
+    .await;
+    assert_eq!(wait_for_lost_entry_count(&cluster).await, 1);
+}
+
+/// Positions 1 and 3 are lost, with every certificate of the intact positions 0 and 2.
+pub async fn recover_with_lost_certificates() -> TestCluster {
+    let pairs = [["first uncertified", "first lost"], ["second uncertified", "second lost"]];
+    let mut cluster = start_with_entries(pairs.as_flattened()).await;
+    recover_with_damage(&mut cluster, |data_directory| {
+        let ranges = pairs.map(|pair| find_block_ranges(data_directory, pair));
+        let permanent = ranges.map(|[first, last]| first.end..last.end).into();
+        Damage { permanent, ..Damage::default() }
+    })
+    .await;
+    cluster
+}
+
+#[tokio::test]
+async fn new_nodes_become_ready_although_the_certificates_before_a_loss_are_lost() {
+    let cluster = recover_with_lost_certificates().await;
+    assert!(wait_for_lost_entry_count(&cluster).await <= 4);
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use nuvale_client::NodeStatus;
 use nuvale_testkit::local_cluster::{StateBackup, StatePart};
 use nuvale_types::NodeId;
 
@@ -159,28 +160,44 @@ async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
 }
 
 /// `holder_id` gets the log of lost node 2.
-async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
+pub async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
+    install_lost_log(cluster, holder_id).await;
+    cluster.start_restored_node(holder_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+}
+
+/// Leaves `holder_id` stopped.
+async fn install_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
     cluster.stop_nodes(&[holder_id]).await.unwrap();
     let [backup, data_directory] =
         [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
     cluster.wipe_state(holder_id, &[StatePart::Data]).unwrap();
     fs::create_dir_all(&data_directory).unwrap();
     fs::rename(backup.join("log"), data_directory.join("log")).unwrap();
-    cluster.start_restored_node(holder_id).unwrap();
-    cluster.wait_until_active(TIMEOUT).await.unwrap();
+}
+
+fn write_history_rate(cluster: &TestCluster, node_id: NodeId, bytes_per_second: u64) {
+    let settings = format!("[join]\nhistory_bytes_per_second = {bytes_per_second}");
+    fs::write(cluster.get_directory().get_settings_file(node_id), settings).unwrap();
+}
+
+async fn restart_with_history_rate(
+    cluster: &mut TestCluster,
+    node_ids: &[u16],
+    bytes_per_second: u64,
+) {
+    for node_id in node_ids.iter().copied().map(NodeId) {
+        cluster.stop_nodes(&[node_id]).await.unwrap();
+        write_history_rate(cluster, node_id, bytes_per_second);
+        cluster.start_and_wait().await;
+    }
 }
 
 /// Returns while nodes 0, 1 and 5 fetch the lost blocks from node 4 at `bytes_per_second`.
 pub async fn start_lost_block_transfer(bytes_per_second: u64) -> TestCluster {
     let mut cluster = recover_with_lost_history().await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    for node_id in [0, 1, 5].map(NodeId) {
-        cluster.stop_nodes(&[node_id]).await.unwrap();
-        let settings_file = cluster.get_directory().get_settings_file(node_id);
-        let settings = format!("[join]\nhistory_bytes_per_second = {bytes_per_second}");
-        fs::write(settings_file, settings).unwrap();
-        cluster.start_and_wait().await;
-    }
+    restart_with_history_rate(&mut cluster, &[0, 1, 5], bytes_per_second).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
     restore_lost_log(&mut cluster, NodeId(4)).await;
     let read = format!("read --from {} --count 1 --node 4 --timeout 60s", LOST_ENTRY_COUNT - 1);
@@ -223,7 +240,7 @@ async fn join_after_appends(cluster: &mut TestCluster) {
 /// Appends 600 entries, which gives the ledger `size`. Returns a backup of node 2 with only the last 300.
 async fn back_up_joined_log(cluster: &mut TestCluster, size: u64) -> StateBackup {
     join_after_appends(cluster).await;
-    cluster.append_lines(0, &"x\n".repeat(300)).await;
+    cluster.append_lines(0, &(("x".repeat(60_000) + "\n").repeat(10) + &"x\n".repeat(290))).await;
     wait_until("node 2 has committed the entries", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
         status[0]["nodes"][2]["committed_size"] == size
@@ -253,9 +270,9 @@ async fn running_nodes_copy_the_later_lost_blocks_of_a_restored_log() {
     cluster.run_as_operator("status --verify").await;
 }
 
-/// Every verification of the restored log stalls at its damaged block.
+/// The verification of the restored log stalls at its damaged block.
 #[tokio::test]
-async fn a_copy_stays_complete_while_it_repeats_a_failed_verification() {
+async fn a_copy_gets_the_intact_blocks_of_a_damaged_backup_and_then_stays_complete() {
     let mut cluster = TestCluster::start(4).await;
     join_after_appends(&mut cluster).await;
     let mut cluster = lose_history(cluster).await;
@@ -277,41 +294,69 @@ async fn a_copy_stays_complete_while_it_repeats_a_failed_verification() {
         .unwrap();
     let node_id = NodeId(0);
     restart_node(&mut cluster, node_id, "").await;
-    let is_repeat_complete = || {
-        let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
-        let later_lines = log.rsplit_once("the copy is incomplete until it has them").unzip().1;
-        later_lines.is_some_and(|it| it.contains("verifying a peer's snapshot"))
-    };
-    wait_until("a repeat of the verification leaves the copy complete", async || {
-        let was_complete = is_repeat_complete();
-        // The repeat receives its first commits meanwhile.
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        was_complete && is_repeat_complete()
+    let read = "read --from 1799 --count 1 --node 0 --timeout 80s";
+    cluster.invoke_as_auditor(read).run().await.expect_exit_code(0);
+    wait_until("the copy stays complete over two probes of its gaps", async || {
+        let count_changes = || {
+            let log = fs::read_to_string(cluster.get_log_file(node_id)).unwrap();
+            log.matches("the copy ").count()
+        };
+        wait_for_complete_copies(&cluster, &[0]).await;
+        let change_count = count_changes();
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        count_changes() == change_count
     })
     .await;
 }
 
-/// Node 4 gets a log that has positions 300 to 599, and neither end of the loss. Node 6 is a standby.
-pub async fn restore_later_lost_blocks() -> TestCluster {
+/// Lost node 2 gets a log that has positions 300 to 599, and neither end of the loss.
+pub async fn install_later_lost_blocks() -> TestCluster {
     let mut cluster = TestCluster::start(4).await;
     let backup = back_up_joined_log(&mut cluster, 600).await;
-    let mut cluster = lose_history(cluster).await;
+    let cluster = lose_history(cluster).await;
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5]).await;
-    cluster.start_standby_nodes(&[6]).await;
-    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
     cluster.roll_back_state(&backup).unwrap();
-    restore_lost_log(&mut cluster, NodeId(4)).await;
-    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
-    cluster.wait_for_log(NodeId(4), "positions=0..300").await;
     cluster
 }
 
-/// Node 4 has refused the first lost block, and only its status would show that it has later ones.
+/// Node 4 gets that log, which the others are too slow to copy. Node 6 is a standby.
+pub async fn restore_later_lost_blocks() -> TestCluster {
+    let mut cluster = install_later_lost_blocks().await;
+    cluster.start_standby_nodes(&[6]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    restart_with_history_rate(&mut cluster, &[0, 1, 5, 6], 1).await;
+    restore_lost_log(&mut cluster, NodeId(4)).await;
+    wait_for_complete_copies(&cluster, &[4]).await;
+    cluster.wait_for_log(NodeId(4), "positions=0..300").await;
+    restart_with_failing_verifications(&mut cluster, &[0, 1, 5, 6]).await;
+    cluster
+}
+
+/// Gives `node_ids` a rate at which one restored entry outlasts a verification. Returns once each repeats
+/// its verification, and its copy is complete.
+async fn restart_with_failing_verifications(cluster: &mut TestCluster, node_ids: &[u16]) {
+    let count_verifications = |cluster: &TestCluster, node_id| {
+        let log = fs::read_to_string(cluster.get_log_file(NodeId(node_id))).unwrap();
+        log.rsplit_once(" starting node_id").unwrap().1.matches("verifying a peer's").count()
+    };
+    restart_with_history_rate(cluster, node_ids, 1000).await;
+    for &node_id in node_ids {
+        wait_until("the node repeats the verification", async || {
+            count_verifications(cluster, node_id) > 1
+        })
+        .await;
+    }
+    wait_for_complete_copies(cluster, node_ids).await;
+}
+
+/// Node 4 has sent no lost block, and only its status would show that it has some.
 #[tokio::test]
 async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
-    let mut cluster = restore_later_lost_blocks().await;
+    let mut cluster = install_later_lost_blocks().await;
+    cluster.start_standby_nodes(&[6]).await;
+    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
     cluster.prepare_change("--replace 4=6").await;
-    cluster.kill_nodes(&[NodeId(4)]).unwrap();
+    install_lost_log(&mut cluster, NodeId(4)).await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
     submit.expect_error(1, "node 4 may hold lost entries").await;
     cluster
@@ -336,12 +381,17 @@ async fn a_copy_that_lacks_as_many_other_entries_does_not_replace_the_holder() {
     let second_backup = back_up_joined_log(&mut cluster, 1200).await;
     let mut cluster = lose_history(cluster).await;
     cluster.start_standby_nodes(&[6]).await;
-    for (backup, holder_id) in [(first_backup, 4), (second_backup, 5)] {
-        wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
-        cluster.roll_back_state(&backup).unwrap();
-        restore_lost_log(&mut cluster, NodeId(holder_id)).await;
-    }
     wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    restart_with_history_rate(&mut cluster, &[0, 1, 5, 6], 1).await;
+    for (backup, holder_id) in [(first_backup, 4), (second_backup, 5)] {
+        cluster.roll_back_state(&backup).unwrap();
+        // This rate suffices only for the short history after the loss.
+        write_history_rate(&cluster, NodeId(holder_id), 10_000);
+        restore_lost_log(&mut cluster, NodeId(holder_id)).await;
+        wait_for_complete_copies(&cluster, &[holder_id]).await;
+        restart_with_history_rate(&mut cluster, &[holder_id], 1).await;
+    }
+    restart_with_failing_verifications(&mut cluster, &[5]).await;
     let status = cluster.invoke_as_operator("status --verify --node 5 --timeout 60s");
     status.expect_error(1, "node 5 lacks lost entries that another node has").await;
     cluster.prepare_change("--replace 4=6").await;
@@ -417,6 +467,22 @@ pub async fn wait_for_complete_copies(cluster: &TestCluster, node_ids: &[u16]) {
     .await;
 }
 
+/// Returns the first status of `node_id` for which `condition` holds.
+pub async fn wait_for_status(
+    cluster: &TestCluster,
+    node_id: NodeId,
+    condition: impl Fn(&NodeStatus) -> bool,
+) -> NodeStatus {
+    let mut status = None;
+    wait_until(&format!("node {node_id} has the expected status"), async || {
+        let mut reports = cluster.get_operator_client().get_status().await.into_iter();
+        status = reports.find(|it| it.node_id == node_id).and_then(|it| it.status.ok());
+        status.as_ref().is_some_and(&condition)
+    })
+    .await;
+    status.unwrap()
+}
+
 /// A node learns of its peers' completeness after they have reached it, and reports a risk until then.
 async fn wait_for_shared_completeness(cluster: &TestCluster) {
     wait_until("the nodes know of each other's complete copies", async || {
@@ -426,7 +492,7 @@ async fn wait_for_shared_completeness(cluster: &TestCluster) {
     .await;
 }
 
-async fn assert_selection_by_time(cluster: &TestCluster) {
+pub async fn assert_selection_by_time(cluster: &TestCluster) {
     cluster.append_lines(1, "earlier").await;
     let time = &cluster.append_lines(1, "selected").await[0]["recorded_at"];
     let read = format!("read --timeout 60s --since {}", time.as_str().unwrap());

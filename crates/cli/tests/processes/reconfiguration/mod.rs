@@ -17,6 +17,7 @@ pub mod outdated_logs;
 pub mod plans;
 mod proposals;
 mod replacement;
+mod restored_blocks;
 pub mod retirement;
 mod standby;
 mod submission;

@@ -1,0 +1,102 @@
+//! J6: the snapshots from which the history continues after lost blocks.
+
+use std::fs;
+
+use nuvale_execution::{CommittedState, JoinSnapshot};
+use nuvale_storage::{RecordKind, StorageError, install_join_snapshot};
+use nuvale_types::{Epoch, Height};
+use tempfile::tempdir;
+
+use crate::harness::*;
+use crate::join::build_snapshot;
+
+/// Damages the first `damaged_count` blocks from `first_index`, and the first page of each of `tables`.
+fn assert_derived_snapshot(
+    history: &History,
+    first_index: usize,
+    damaged_count: usize,
+    tables: &[&str],
+) {
+    let (directory, end_index) = (tempdir().unwrap(), first_index + damaged_count);
+    history.write_to(directory.path(), history.commits.len());
+    let mut records = read_records(directory.path());
+    records.retain(|record| record.kind == RecordKind::Block);
+    records[first_index..end_index].iter().for_each(|it| damage_record(directory.path(), it));
+    let mut paths = Vec::from_iter(
+        fs::read_dir(directory.path().join("index")).unwrap().map(|it| it.unwrap().path()),
+    );
+    paths.retain(|it| tables.iter().any(|name| it.to_string_lossy().contains(name)));
+    assert_eq!(paths.len(), tables.len());
+    paths.iter().for_each(|path| flip_bit(path, 100));
+    let node = TestNode::open(directory.path(), build_options());
+    let get_block = |index| {
+        let header = history.iter_blocks().nth(index).unwrap().block.header;
+        (header.epoch, header.height)
+    };
+    let ledger = &node.storage.ledger;
+    assert_eq!(ledger.find_block_after_damage(get_block(end_index), get_block(end_index)), None);
+    for expected_index in [first_index + 1, end_index, end_index + 5] {
+        let found =
+            ledger.find_block_after_damage(get_block(first_index), get_block(expected_index));
+        assert_eq!(found, Some(get_block(end_index)));
+    }
+    let bytes = ledger.derive_snapshot_before(get_block(end_index)).unwrap().encode();
+    let snapshot = JoinSnapshot::decode_for_history(build_genesis(), &bytes).unwrap();
+    let expected_id = build_snapshot(history, end_index).state().compute_snapshot_id();
+    assert_eq!(snapshot.state().compute_snapshot_id(), expected_id);
+    let can_vote = JoinSnapshot::decode(build_genesis(), &bytes).is_ok();
+    assert_eq!(can_vote, expected_id.height == Height(0));
+}
+
+#[test]
+fn a_derived_snapshot_equals_the_state_after_the_last_damaged_block() {
+    let mut history = History::with_blocks(20);
+    history.add_empty_blocks(2);
+    history.end_epoch();
+    history.add_blocks(220);
+    for (first_index, damaged_count) in [(0, 1), (3, 11), (19, 1), (20, 2), (21, 2), (21, 5)] {
+        assert_derived_snapshot(&history, first_index, damaged_count, &[]);
+    }
+}
+
+#[test]
+fn a_snapshot_is_derived_without_the_tables_of_the_lost_blocks() {
+    let mut history = History::with_blocks(1);
+    let [ended, continued] = [7, 8].map(|stream_id| build_stream(0, stream_id));
+    [ended, continued].into_iter().for_each(|stream| history.add_entries(stream, &["lost"]));
+    history.add_blocks(150);
+    history.add_entries(continued, &["intact"]);
+    history.add_blocks(220);
+    assert_derived_snapshot(&history, 0, 120, &["/submissions", "/tree-00"]);
+}
+
+/// The snapshot of a faulty peer omits a stream that has no entry between the two gaps.
+#[test]
+fn an_unconfirmed_stream_head_gives_no_answer() {
+    let (directory, omitted) = (tempdir().unwrap(), build_stream(0, 7));
+    let mut history = History::with_blocks(1);
+    history.add_entries(omitted, &["lost"]);
+    history.add_blocks(8);
+    history.add_empty_blocks(2);
+    install_join_snapshot(directory.path(), &build_snapshot(&history, 12)).unwrap();
+    let state = build_snapshot(&history, 5).state().clone();
+    let heads = state.streams().iter_heads().filter(|(stream, _)| *stream != omitted).collect();
+    let (tip, frontier) = (state.tip(), state.frontier().clone());
+    let state = CommittedState::from_parts(state.epochs(), Epoch(0), tip, frontier, heads).unwrap();
+    let node = TestNode::open(directory.path(), build_options());
+    node.storage.history[0]
+        .insert_part(directory.path(), &JoinSnapshot::from_state(state))
+        .unwrap();
+    drop(node);
+    let mut node = TestNode::open(directory.path(), build_options());
+    node.storage.history[1].append_commits(&history.commits[5..10]).unwrap();
+
+    let reader = node.storage.ledger.get_reader();
+    let (confirmed, size) = (build_stream(0, 0), history.commits[7].certificate.checkpoint().size);
+    let expected = history.get_stream_entries(confirmed).partition_point(|it| it.0.0 < size);
+    assert_eq!(reader.count_stream_entries(confirmed, size).unwrap(), expected as u64);
+    let count = reader.count_stream_entries(omitted, size);
+    assert!(matches!(count, Err(StorageError::MissingHistory)), "{count:?}");
+    let entries = reader.read_stream(omitted, Some(0), 1, 0, u64::MAX);
+    assert!(matches!(entries, Err(StorageError::MissingHistory)), "{entries:?}");
+}
