@@ -18,8 +18,4 @@ A later tester saw a gateway fail likewise at 1 to 1.5 Mbit/s, when it continued
 That did not happen with `--node`, so hedged pages probably share the link. The test does not cover that case.
 
 **A remainder:** A tester of this fix repeated one short entry that long ones followed, and the query still asked for 16. Entries after the queued ones now count as `max_entry_bytes`.
-So by default, a caller that repeats entries one at a time needs a query for every two. `a_repeat_of_a_short_entry_does_not_request_the_long_ones_after_it` shows it.
-
-**Its cost, measured:** Another tester repeated 200 short entries one at a time through a gateway, with a simulated delay of 30 ms. That took 10 to 11 s instead of 1.5 s, and 21 s with `max_entry_bytes = 131072`.
-The fix stays, because without it such a repeat can fail on every attempt. Longer queries after short entries would bring that back where long ones follow.
-The expected failure `known_issue_sequential_repeats_of_short_entries_need_few_queries` shows it.
+`a_repeat_of_a_short_entry_does_not_request_the_long_ones_after_it` shows it. That [slowed sequential repeats](bug-sequential-repeats-are-slow.md), so it now applies only to a writer's first page.

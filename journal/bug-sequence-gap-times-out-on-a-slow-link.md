@@ -6,6 +6,11 @@
 
 **Cause, from reading:** `find_head_by_length` starts after a whole timeout and takes about 3 s. `Writers::commit_entries` cancels it 1 s after the timeout.
 
-**Not fixed, and not attempted.**
+Before that, every node sends its own copy of the last entry. `list` and `append` therefore took 13 to 25 s with a timeout of 10 s.
 
-**Test:** none.
+**Fix:** A request to several nodes sets `max_payload_bytes` to 4 KiB. They replace a longer last entry with the head, and keep the certificate.
+The client accepts the head that `max_faulty + 1` nodes state, as it does for archived entries. If they differ, it reads from the last entry that so many nodes have.
+
+**Cost:** One more request while a stream of long entries grows. Nodes before 0.7.0 still send their copies.
+
+**Test:** `test_a_quorum_states_the_head_without_a_long_last_entry`.

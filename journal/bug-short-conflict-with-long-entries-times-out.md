@@ -6,6 +6,10 @@
 
 **Cause, from reading:** `get_range_query` assumes that the committed entries are as long as the queued ones, so it requests all 60.
 
-**Not fixed, and not attempted:** A query that times out could shorten the next one, as `PageCountLimit` does for readers.
+**Fix:** Only the node knows the lengths, so a writer sends its limit as `max_payload_bytes`, and the node ends the page there.
 
-**Test:** the expected failure `known_issue_short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link`, with a simulated link.
+**Rejected:** Shortening the query after a timeout comes too late, because the entries have expired by then.
+
+**Cost:** `ReadStreamRequest` has a new field. Nodes before 0.7.0 ignore it.
+
+**Test:** `test_short_entries_that_conflict_do_not_download_as_many_long_ones`. It counts the bytes of real nodes, and replaces an expected failure with mock nodes.

@@ -17,6 +17,7 @@ class Firewall(socketserver.ThreadingTCPServer):
     def __init__(self, port, node_port):
         super().__init__(("127.0.0.1", port), None)
         self.node_port, self.grpc_connections, self.silent_connections = node_port, [], []
+        self.chunk_lengths = []
 
     def finish_request(self, request, _):
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.node_port)) as node:
@@ -26,6 +27,7 @@ class Firewall(socketserver.ThreadingTCPServer):
                 for source in select.select([request, node], [], [])[0]:
                     if not (data := source.recv(1 << 16)):
                         return
+                    self.chunk_lengths.append(len(data))
                     time.sleep(len(data) / self.bytes_per_second)
                     if request not in self.silent_connections:
                         (node if source is request else request).sendall(data)

@@ -82,6 +82,8 @@ pub(crate) struct Node {
     pub active_timer: Arc<Mutex<SilenceTimer>>,
     /// Whether reads pass the node's read barrier.
     pub awaits_validated_blocks: bool,
+    /// Limits the pages of reads by stream.
+    pub max_payload_bytes: Option<usize>,
 }
 
 impl Client {
@@ -173,7 +175,14 @@ impl Client {
         let identity = committee.find_node(id).ok_or(Error::UnknownNode(id))?;
         let (rpc, timer) = self.0.connections.get_connection(identity, &self.0.key);
         let active_timer = Arc::new(Mutex::new(timer));
-        Ok(Node { client: self.clone(), id, rpc, active_timer, awaits_validated_blocks: false })
+        Ok(Node {
+            client: self.clone(),
+            id,
+            rpc,
+            active_timer,
+            awaits_validated_blocks: false,
+            max_payload_bytes: None,
+        })
     }
 
     /// Records a failed attempt of which no `Writer` or `Request` knows.

@@ -179,7 +179,7 @@ impl Node {
         }
     }
 
-    /// With the head that the node claims, if the last entry is not on its disk.
+    /// With the head that the node claims, if the last entry is not on its disk or exceeds `max_payload_bytes`.
     pub async fn read_stream_page(
         mut self,
         stream: StreamKey,
@@ -205,9 +205,15 @@ impl Node {
             requests_length: false,
             accepts_omitted_proof: known.can_link_later(),
             awaits_validated_blocks: self.awaits_validated_blocks,
+            max_payload_bytes: self.max_payload_bytes.map(|bytes| bytes as u64),
         };
         let response = self.send_read_stream(request).await?;
+        let min_size = min_size.max(known.checkpoint.size);
+        let base = known.get_proof_base(response.omits_consistency_proof);
         if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
+            if response.prefix.is_some() {
+                self.verify_prefix(response.prefix, &base, min_size).await?;
+            }
             self.check_length(stream, head.next_sequence, known_length).await?;
             let last_leaf_hash = decode(&head.last_leaf_hash)?;
             return Ok((
@@ -215,8 +221,6 @@ impl Node {
                 Some(StreamHead { next_sequence: head.next_sequence, last_leaf_hash }),
             ));
         }
-        let min_size = min_size.max(known.checkpoint.size);
-        let base = known.get_proof_base(response.omits_consistency_proof);
         let certificate = self.verify_prefix(response.prefix, &base, min_size).await?;
         let mut entries = verify_runs(stream, response.runs, &response.range_proof, certificate)?;
         let mut remaining = &mut entries[..];

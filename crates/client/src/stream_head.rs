@@ -1,9 +1,10 @@
 //! Finds where a stream continues.
 //!
 //! The last entry proves the head. A node that has that entry only in its archive, or has not fetched
-//! it yet (J4), claims the head instead, so that no append depends on old history.
+//! it yet (J4), claims the head instead, so that no append depends on old history. Nodes that are asked
+//! concurrently claim it instead of a long entry too, whose copies would fill a slow link.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::time::Duration;
 
 use nuvale_flow::StreamQuery;
@@ -16,6 +17,8 @@ use crate::{Client, Error, NodeError};
 
 /// How long a pinned client's `open_stream` waits for a quorum. Its appends do not need the answer.
 const PINNED_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest last entry that several nodes send for one request.
+const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
 struct HeadAnswer {
@@ -104,8 +107,8 @@ impl Client {
                 }
             }
         };
-        let answers = match self.read_from_quorum(|node| node.read_head(stream, 0), |_| false).await
-        {
+        let read = |node: Node| node.read_short_head(stream, 0);
+        let answers = match self.read_from_quorum(read, |_| false).await {
             Err(error) if !self.is_pinned() && self.is_transfer_timeout(&error) => {
                 let head = Box::pin(self.find_head_by_length(stream)).await;
                 self.check_fork()?;
@@ -114,12 +117,18 @@ impl Client {
             result => result?,
         };
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
-        let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
+        let required_count = answers.len().min(max_faulty + 1);
+        let mut head = select_head(&answers, required_count);
+        let mut lengths = Vec::from_iter(answers.iter().map(|answer| answer.head.next_sequence));
+        lengths.sort_unstable_by_key(|length| Reverse(*length));
+        // An honest node has this entry, so no earlier one is needed.
+        let min_sequence = lengths[required_count - 1].saturating_sub(1);
         // Too few nodes claim a later head: they are faulty, or the others are behind.
         let mut end_position = None;
-        while answers.iter().any(|answer| answer.head.next_sequence > head.next_sequence)
+        while lengths[0] > head.next_sequence
+            && let sequence = head.next_sequence.max(min_sequence)
             && let Some(last) = self
-                .find_entries(stream, head.next_sequence, u64::MAX, CertificateChoice::Newest)
+                .find_entries(stream, sequence, lengths[0] - sequence, CertificateChoice::Newest)
                 .await?
                 .last()
         {
@@ -132,7 +141,7 @@ impl Client {
         Ok(head)
     }
 
-    /// For a link that cannot carry a quorum's copies of the last entry. Only one node sends it.
+    /// For a link that cannot carry the copies of the last entry that nodes before version 0.7.0 send.
     async fn find_head_by_length(&self, stream: StreamKey) -> Option<StreamHead> {
         // That ends the transfers of the cancelled requests.
         for voter in &self.cluster().get_committee().configuration().nodes {
@@ -157,7 +166,7 @@ impl Client {
         min_size: u64,
     ) -> Result<Option<StreamHead>, Error> {
         let connected_nodes = self.0.connections.list_read_channel_nodes();
-        let read = |node: Node| node.read_head(stream, min_size);
+        let read = |node: Node| node.read_short_head(stream, min_size);
         let read_with_origin = |node: Node| async move { Ok((node.id, read(node).await?)) };
         let (origin, answer) = self.retry_for_stream(stream.stream_id, read_with_origin).await?;
         let (mut answers, mut node_ids) = (vec![answer], Vec::new());
@@ -192,6 +201,16 @@ fn select_head(answers: &[HeadAnswer], required_count: usize) -> StreamHead {
 }
 
 impl Node {
+    async fn read_short_head(
+        self,
+        stream: StreamKey,
+        min_size: u64,
+    ) -> Result<HeadAnswer, NodeError> {
+        // No other node confirms a pinned node's claim.
+        let max_payload_bytes = (!self.client.is_pinned()).then_some(MAX_COPIED_PAYLOAD_BYTES);
+        Node { max_payload_bytes, ..self }.read_head(stream, min_size).await
+    }
+
     async fn read_head(self, stream: StreamKey, min_size: u64) -> Result<HeadAnswer, NodeError> {
         let page = self.read_stream_page(
             stream,

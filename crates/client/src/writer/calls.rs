@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::background::Operation;
 use super::call::Call;
 use super::event_loop::TaskHandle;
+use crate::client::Node;
 use crate::committed::StreamProof;
 use crate::read_stream::{CertificateChoice, get_requested_count};
 use crate::{Client, NodeError};
@@ -161,8 +162,11 @@ impl Calls {
         stream: StreamKey,
         query: StreamQuery,
         choice: CertificateChoice,
+        max_page_bytes: usize,
     ) {
-        let node = self.get_call(call_id).node.clone();
+        // Only the last entry itself proves a head.
+        let max_payload_bytes = (query != StreamQuery::LastEntry).then_some(max_page_bytes);
+        let node = Node { max_payload_bytes, ..self.get_call(call_id).node.clone() };
         self.replace_silent_connections(&node.client);
         self.first_query_time.get_or_insert_with(Instant::now);
         self.get_state(call_id).query_start_time = Some(Instant::now());

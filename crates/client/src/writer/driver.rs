@@ -193,7 +193,8 @@ impl Driver {
                     true => CertificateChoice::Earliest,
                     false => CertificateChoice::Newest,
                 };
-                self.calls.start_query(call_id, self.stream, query, choice)
+                let max_page_bytes = self.page_limit.max_bytes;
+                self.calls.start_query(call_id, self.stream, query, choice, max_page_bytes)
             }
             WriterAction::Close { call_id } => self.calls.close_call(call_id),
             WriterAction::MeasureRoundTrip { node_id } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::{AppendError, Client, ClientOptions, Rejection, StreamOptions, TimeRange};
+use nuvale_client::{Client, ClientOptions, StreamOptions, TimeRange};
 use nuvale_types::{NodeId, Position};
 
 use crate::mock::{MockCluster, STREAM, build_payloads};
@@ -108,28 +108,8 @@ async fn the_end_of_a_stream_needs_only_one_copy_of_its_last_entry() {
     panic!("every request timed out");
 }
 
-/// The writer limits its query by the lengths of its own entries, so it requests every long one.
 #[tokio::test]
-async fn known_issue_short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link() {
-    let (_mock, client) = start_slow_cluster(None).await;
-    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
-    let outcome = match client.open_stream(STREAM.stream_id, options).await {
-        Ok(writer) => {
-            let appends = writer.append_many(vec![Bytes::from("short"); ENTRY_COUNT]);
-            match appends.into_iter().next().unwrap().await {
-                Err(AppendError::Rejected(Rejection::SequenceConflict { .. })) => "XPASS",
-                Err(AppendError::Unknown { .. }) => "XFAIL",
-                _ => "SETUP FAILED",
-            }
-        }
-        Err(_) => "SETUP FAILED",
-    };
-    print_outcome(outcome);
-}
-
-/// A query counts each entry after the queued ones as `max_entry_bytes`, even on a fast link.
-#[tokio::test]
-async fn known_issue_sequential_repeats_of_short_entries_need_few_queries() {
+async fn sequential_repeats_of_short_entries_need_few_queries() {
     let (mock, payloads) = (MockCluster::start().await, build_payloads("entry", 64));
     mock.lock_ledger().commit_entries(STREAM, &payloads);
     mock.lock_ledger().page_length = payloads.len();
@@ -142,11 +122,5 @@ async fn known_issue_sequential_repeats_of_short_entries_need_few_queries() {
     let node_indexes = 0..mock.genesis.nodes.len();
     let sequences =
         BTreeSet::from_iter(node_indexes.flat_map(|it| mock.list_queried_sequences(it)));
-    print_outcome(if sequences.len() <= 8 { "XPASS" } else { "XFAIL" });
-}
-
-fn print_outcome(outcome: &str) {
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+    assert!(sequences.len() <= 8, "{sequences:?}");
 }

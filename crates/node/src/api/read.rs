@@ -178,9 +178,20 @@ pub async fn read_stream(
     let from_sequence = request.from_sequence;
     let max_count = if from_sequence.is_some() { request.max_count.max(1) } else { 1 };
     let page_bytes = call.limit_page_bytes(MAX_PAGE_BYTES);
+    let visible_start = get_visible_start(&call);
+    let max_payload_bytes = request.max_payload_bytes.unwrap_or(u64::MAX);
     let prove_page = move |reader: LedgerReader<'_>, prefix: &Prefix| {
         let mut entries =
             reader.read_stream(stream, from_sequence, max_count, page_bytes, prefix.size)?;
+        let allowed_count = count_entries_within(&entries, max_payload_bytes);
+        entries.truncate(allowed_count.max(1));
+        let needs_head = allowed_count == 0 && from_sequence.is_none() && request.accepts_head;
+        let omitted_entry =
+            entries.pop_if(|(position, _)| needs_head && *position >= visible_start);
+        let head = omitted_entry.map(|(_, entry)| proto::StreamHead {
+            next_sequence: entry.sequence + 1,
+            last_leaf_hash: encode_hashes(&[entry.compute_leaf_hash()]),
+        });
         let groups = match request.with_earliest_certificates {
             true => certify_entries(reader, &mut entries)?,
             false => Vec::new(),
@@ -194,12 +205,11 @@ pub async fn read_stream(
             runs,
             range_proof,
             groups,
-            head: None,
+            head,
             length: None,
             omits_consistency_proof: prefix.known_size != freshness.known_size,
         })
     };
-    let visible_start = get_visible_start(&call);
     // A head does not show whether its stream is of a former member with the same ID.
     let may_claim_head = request.accepts_head && visible_start == Position(0);
     let read = move |reader: LedgerReader<'_>| {
@@ -240,6 +250,14 @@ async fn read_stream_length(
     let count_entries = move |reader: LedgerReader<'_>| reader.count_stream_entries(stream, size);
     let length = Some(call.read_ledger(size_of::<u64>(), count_entries).await?);
     Ok(proto::ReadStreamResponse { length, ..Default::default() })
+}
+
+fn count_entries_within(entries: &[(Position, Entry)], max_payload_bytes: u64) -> usize {
+    let payload_lengths = entries.iter().map(|(_, entry)| entry.payload.len() as u64);
+    let subtract_length = |remaining_bytes: &mut u64, length| {
+        remaining_bytes.checked_sub(length).map(|bytes| *remaining_bytes = bytes)
+    };
+    payload_lengths.scan(max_payload_bytes, subtract_length).count()
 }
 
 /// Shortens `entries` to those that the result covers.
