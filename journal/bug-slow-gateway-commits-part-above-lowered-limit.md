@@ -20,6 +20,4 @@ A bulk request on a silent connection waits half of the timeout. `append --first
 **A regression:** An independent model tester of this fix blocked a client's packets to three of seven nodes, and its files and bulk requests failed. `max_faulty + 1` voters that are ready now suffice too.
 A node that has just been cut off can still be ready for some seconds. `ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum` shows the regression.
 
-**What remains:** The next tester showed that interval on real processes. Three of nine nodes stayed ready for 3 s after their partition, confirmed the old limit, and a request then committed in part.
-Requiring a quorum prevented that, and caused the regression above. Waiting until the nodes have stayed ready for longer would add seconds to each such request, and is untried.
-`known_issue_nodes_that_were_just_cut_off_confirm_no_old_entry_limit` is expected to fail.
+The next tester showed [that interval](bug-cut-off-site-confirms-old-limit.md) on real processes.

@@ -5,9 +5,22 @@ import socket
 import socketserver
 import time
 from contextlib import suppress
+from urllib.parse import urlsplit
+
+from support import reserve_ports
 
 # The ALPN list of a ClientHello that offers only HTTP/2.
 GRPC_PROTOCOL_LIST = b"\x00\x03\x02h2"
+
+
+def move_client_port(cluster, node_id):
+    """Makes the stopped node listen on another port than its `client_address`, and returns that."""
+    port = reserve_ports(1, cluster)
+    monitor_address = urlsplit(cluster.get_monitor_url(node_id)).netloc
+    (cluster.directory / f"nodes/{node_id}/node.toml").write_text(
+        f'client_listen_address="127.0.0.1:{port}"\nmonitor_listen_address="{monitor_address}"'
+    )
+    return port
 
 
 class Firewall(socketserver.ThreadingTCPServer):

@@ -151,7 +151,8 @@ impl Client {
             let node_id = node.id;
             // A slow name server says nothing about the node. The request reports a failed lookup.
             let _ = timeout(self.0.options.timeout, resolve_address(&address)).await;
-            let result = timeout(STATUS_TIMEOUT.min(self.0.options.timeout), node.get_status());
+            let status = node.get_status(Default::default());
+            let result = timeout(STATUS_TIMEOUT.min(self.0.options.timeout), status);
             let status = result.await.unwrap_or(Err(NodeError::Timeout));
             if let Err(error) = &status {
                 self.record_failure(node_id, error);
@@ -207,8 +208,11 @@ impl Client {
 }
 
 impl Node {
-    pub(crate) async fn get_status(mut self) -> Result<NodeStatus, NodeError> {
-        let status = self.rpc.get_status(proto::GetStatusRequest {}).await?.into_inner();
+    pub(crate) async fn get_status(
+        mut self,
+        request: proto::GetStatusRequest,
+    ) -> Result<NodeStatus, NodeError> {
+        let status = self.rpc.get_status(request).await?.into_inner();
         let convert_node_id = |id: u32| {
             let error = |_| NodeError::from_violation(format!("node ID {id} is out of range"));
             u16::try_from(id).map(NodeId).map_err(error)

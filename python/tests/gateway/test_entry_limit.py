@@ -2,9 +2,11 @@
 
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
+from firewall_support import move_client_port
 
 import nuvale
 
@@ -170,3 +172,22 @@ def test_a_running_command_adopts_a_raised_limit(cluster, tmp_path):
     cluster.change_configuration("--from", tmp_path / "next.toml")
     process.communicate(b"L" * 100_000 + b"\n" + b"L" * 100_001 + b"\nlater\n")
     assert (process.returncode, cluster.create_client().get_next_sequence(0)) == (1, 2)
+
+
+def test_nodes_that_were_just_cut_off_confirm_no_entry_limit(cluster):
+    gateway = Gateway(cluster, timeout_s=4).start_process()
+    # Nodes 0 and 1 stay ready until their pings time out.
+    for node_id in 2, 3:
+        cluster.processes[node_id].send_signal(signal.SIGSTOP)
+    response = gateway.put_entries(0, 0, b"first\nsecond\n")
+    assert response.status == 503
+    assert b"no quorum has confirmed max_entry_bytes" in response.body
+
+
+def test_nodes_of_an_idle_ledger_confirm_the_entry_limit_without_a_quorum(stopped_cluster):
+    cluster = stopped_cluster
+    for node_id in 2, 3:
+        move_client_port(cluster, node_id)
+    cluster.start_all_nodes()
+    response = Gateway(cluster).start_process().put_entries(0, 0, b"first\nsecond\n")
+    assert response.parse_positions() == [0, 1]

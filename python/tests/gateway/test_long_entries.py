@@ -1,13 +1,12 @@
 """Requests that must not download long entries, for which a slow link has no capacity."""
 
 import threading
-from urllib.parse import urlsplit
 
 import pytest
-from firewall_support import Firewall
+from firewall_support import Firewall, move_client_port
 
 from gateway_support import Gateway
-from support import PORTS_PER_NODE, reserve_ports
+from support import PORTS_PER_NODE
 
 ENTRY_BYTES = 60_000
 
@@ -17,11 +16,7 @@ def count_bytes(stopped_cluster):
     """Starts the nodes. The result returns the bytes that their client ports have carried."""
     cluster, proxies = stopped_cluster, []
     for node_id in cluster.node_ids:
-        port = reserve_ports(1, cluster)
-        monitor_address = urlsplit(cluster.get_monitor_url(node_id)).netloc
-        (cluster.directory / f"nodes/{node_id}/node.toml").write_text(
-            f'client_listen_address="127.0.0.1:{port}"\nmonitor_listen_address="{monitor_address}"'
-        )
+        port = move_client_port(cluster, node_id)
         proxy = Firewall(cluster.base_port + PORTS_PER_NODE * node_id + 1, port)
         proxies.append(cluster.enter_context(proxy))
         threading.Thread(target=proxy.serve_forever, daemon=True).start()

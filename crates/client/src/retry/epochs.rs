@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nuvale_api::proto::GetStatusRequest;
 use nuvale_types::Position;
 
 use crate::client::Node;
@@ -38,10 +39,10 @@ impl Client {
         Ok(self.check_fork()?)
     }
 
-    /// For a client that reaches no quorum. One of these nodes is honest, and is connected to a quorum.
+    /// For a client that reaches no quorum. One of these nodes is honest, and has committed a block since the call.
     async fn fetch_epochs_from_ready_nodes(&self) -> Result<(), Error> {
         let fetch = |node: Node| async move {
-            match node.clone().get_status().await?.cause {
+            match node.clone().get_status(GetStatusRequest { awaits_commit: true }).await?.cause {
                 Some(cause) => Err(NodeError::Unavailable(cause)),
                 None => node.fetch_epochs().await,
             }

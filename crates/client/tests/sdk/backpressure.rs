@@ -286,20 +286,3 @@ async fn ready_nodes_confirm_the_entry_limit_to_a_client_that_reaches_no_quorum(
     mock.close_genesis_listeners(2..4).await;
     mock.build_client().confirm_entry_limit(STREAM, 1).await.unwrap();
 }
-
-/// Expected to fail. The two nodes simulate a site that has not noticed its partition yet.
-#[tokio::test]
-async fn known_issue_nodes_that_were_just_cut_off_confirm_no_old_entry_limit() {
-    let mock = MockCluster::start().await;
-    let outdated_ledger = mock.lock_ledger().clone();
-    mock.set_all_behaviors(&Behavior::Serve(std::sync::Arc::new(outdated_ledger.into())));
-    mock.close_genesis_listeners(2..4).await;
-    let mut configuration = mock.genesis.clone();
-    configuration.limits.max_entry_bytes = 2000;
-    mock.lock_ledger().change_configuration(configuration);
-    let result = mock.build_client().confirm_entry_limit(STREAM, 1).await;
-    let outcome = if result.is_ok() { "XFAIL" } else { "XPASS" };
-    let line = format!("{outcome} {}\n", std::thread::current().name().unwrap_or_default());
-    // The test harness would capture the output of `eprintln!`.
-    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
-}

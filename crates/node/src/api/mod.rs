@@ -190,6 +190,10 @@ impl Ledger for Service {
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<GetStatusResponse> {
         let call = Call::start_in_any_state(&self.served, &request)?;
+        if request.get_ref().awaits_commit {
+            let call = Call::start(&self.served, &request)?;
+            times::wait_for_next_commit(&call, &self.block_requester).await?;
+        }
         Ok(Response::new(self.admin.get_status(&call).await))
     }
 

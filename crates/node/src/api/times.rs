@@ -1,6 +1,6 @@
 //! The methods about block times. Every honest node gives the same answer, which has no proof.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nuvale_api::proto;
 use nuvale_consensus::Input;
@@ -16,6 +16,9 @@ use crate::events::EventSender;
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 /// How often a call tests whether its time range is complete.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NEXT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node whose clock is ahead of the leader's waits this long for a block with its own time.
+const CURRENT_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// B7.
 const BLOCK_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -74,6 +77,27 @@ async fn wait_until_complete(
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// A node that has just been cut off is still ready, but it commits nothing.
+pub async fn wait_for_next_commit(call: &Call, requester: &BlockRequester) -> Result<(), Status> {
+    let start_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let get_header = || call.served.ledger.get_certificate().map(|it| it.header);
+    let (initial_header, deadline) = (get_header(), Instant::now() + NEXT_COMMIT_TIMEOUT);
+    sleep(POLL_INTERVAL).await;
+    while get_header() == initial_header {
+        if Instant::now() >= deadline {
+            return Err(Status::unavailable(format!(
+                "the node has committed no block within {NEXT_COMMIT_TIMEOUT:?}"
+            )));
+        }
+        requester.request_block(Instant::now());
+        sleep(POLL_INTERVAL).await;
+    }
+    // After a partition, the first commits are those that the node has missed.
+    let deadline = Instant::now() + CURRENT_BLOCK_TIMEOUT;
+    wait_until_complete(call, requester, start_time_ms, deadline).await.ok();
+    call.check_role()
 }
 
 pub async fn find_positions(
