@@ -15,8 +15,12 @@ the stream's length on both sides of that position. If they deny the entry, its 
 
 **Rejected:** A marker in the checkpoint file would not survive a write by 0.4.0 or 0.5.0, so a shared file would lose its protection. A leaf hash in the name helps no existing file, and 0.5.0 would ignore such names.
 
-**What remains:** A client that reaches only its pinned node cannot tell a lost entry from a hidden one. Only a leaf hash would allow that.
+**A third fix:** A client that reached only its pinned node still blamed it. The file now contains the leaf hash, which earlier releases ignore. The pinned node's proof of
+another leaf at that position shows that the entry is lost. That holds however the checkpoint file was replaced, by a copy or by 0.4.0. The content repeats the location,
+because an earlier gateway renames the file without writing it. It costs one write per saved entry, and no flush: a file without the hash is treated as before.
+
+**No fix is possible** for the empty files of 0.5.0 and 0.6.0. They give only a position, at which an honest node after a rollback and a hiding node both prove a bare hash.
 
 **Cost:** Each command lists the directory. If the other nodes are unreachable, a node that hides a saved entry is reported half a timeout later.
 
-**Tests:** `test_a_restored_checkpoint_file_forgets_later_entries`, `append_saves_its_newest_entry_for_pinned_reads` and `test_a_copied_checkpoint_file_forgets_lost_entries`, which is expected to fail while the other nodes are down.
+**Tests:** `test_a_restored_checkpoint_file_forgets_later_entries`, `append_saves_its_newest_entry_for_pinned_reads` and `test_a_copied_checkpoint_file_forgets_lost_entries`, which is expected to fail for an empty file while the other nodes are down.

@@ -115,6 +115,11 @@ impl Session {
         let size = client.get_highest_checkpoint().size;
         for (stream, location) in checkpoint_file.remove_stale_entries(own_entries, size) {
             client.record_own_entry(stream, location);
+            if options.node.is_some()
+                && let Some(leaf_hash) = checkpoint_file.read_own_leaf_hash(stream, location)
+            {
+                client.record_own_leaf_hash(stream, location, leaf_hash);
+            }
         }
         // With several checkpoints, the first save must run even if the client has learned nothing.
         let lowest = saved.iter().map(|it| it.checkpoint).min_by_key(|checkpoint| checkpoint.size);

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use nuvale_flow::StreamQuery;
-use nuvale_types::{ClientRole, MemberId, NodeId, Position, StreamId, StreamKey};
+use nuvale_types::{ClientRole, Digest, MemberId, NodeId, Position, StreamId, StreamKey};
+use tokio::time::timeout;
 
 use crate::client::Node;
 use crate::read_stream::CertificateChoice;
@@ -31,8 +32,10 @@ pub struct EntryLocation {
 pub(crate) struct KnownEntries {
     /// Of those that this client has verified.
     newest: Option<EntryLocation>,
-    /// From the caller. No hash ties them to the checkpoint, so they may be from before a rollback of all nodes.
+    /// From the caller, so they may be from before a rollback of all nodes.
     supplied: BTreeSet<EntryLocation>,
+    /// Of `newest`, and of those in `supplied` for which the caller has one.
+    leaf_hashes: BTreeMap<EntryLocation, Digest>,
     /// The supplied entries that the ledger does not have.
     lost: BTreeSet<EntryLocation>,
     /// The two around the end of the last page, which spare the next page a search.
@@ -52,10 +55,35 @@ impl Client {
         self.access_known_entries(stream, |known| known.supplied.insert(location));
     }
 
-    pub(crate) fn record_verified_entry(&self, stream: StreamKey, location: EntryLocation) {
+    /// Adds the leaf hash of an argument of [`Client::record_own_entry`]. After a rollback of all nodes, the
+    /// pinned node alone can then prove that the ledger has lost that entry.
+    pub fn record_own_leaf_hash(
+        &self,
+        stream: StreamKey,
+        location: EntryLocation,
+        leaf_hash: Digest,
+    ) {
+        self.access_known_entries(stream, |known| known.leaf_hashes.insert(location, leaf_hash));
+    }
+
+    /// For a result of [`Client::list_own_entries`]. Returns `None` once a newer entry has replaced it.
+    pub fn find_own_leaf_hash(&self, stream: StreamKey, location: EntryLocation) -> Option<Digest> {
+        self.access_known_entries(stream, |known| known.leaf_hashes.get(&location).copied())?
+    }
+
+    pub(crate) fn record_verified_entry(
+        &self,
+        stream: StreamKey,
+        location: EntryLocation,
+        leaf_hash: Digest,
+    ) {
         self.access_known_entries(stream, |known| {
             known.supplied.remove(&location);
             known.newest = Some(location).max(known.newest);
+            known.leaf_hashes.insert(location, leaf_hash);
+            known
+                .leaf_hashes
+                .retain(|it, _| known.newest == Some(*it) || known.supplied.contains(it));
         });
     }
 
@@ -69,8 +97,8 @@ impl Client {
             .then(|| access(self.0.known_entries.lock().entry(stream.stream_id).or_default()))
     }
 
-    /// The arguments of [`Client::record_own_entry`] that are not in the ledger, according to
-    /// `max_faulty + 1` nodes. The client asks those when its node contradicts such an entry.
+    /// The arguments of [`Client::record_own_entry`] that are not in the ledger, according to a proof or to
+    /// `max_faulty + 1` nodes. The client asks for those when its node contradicts such an entry.
     pub fn list_lost_entries(&self) -> Vec<(StreamKey, EntryLocation)> {
         let Some(member_id) = self.find_pinned_member() else { return Vec::new() };
         let streams = self.0.known_entries.lock();
@@ -80,25 +108,33 @@ impl Client {
         entries.collect()
     }
 
-    /// Call it before blaming the pinned node. A supplied entry stays unless `max_faulty + 1` nodes deny it.
+    /// Call it before blaming the pinned node. A supplied entry stays unless another leaf is proved at its
+    /// position, or `max_faulty + 1` nodes deny it.
     pub(crate) async fn discard_lost_entries(&self, stream: StreamKey) {
         let supplied = self.access_known_entries(stream, |known| known.supplied.clone());
         let count_entries = |size| self.get_unpinned_client().count_stream_entries(stream, size);
+        let is_in_ledger = |location @ EntryLocation { sequence, position }| async move {
+            if let Some(leaf_hash) = self.find_own_leaf_hash(stream, location)
+                && let proof = self.get_inclusion_proof(position, self.get_highest_checkpoint())
+                && let Ok(Ok(proof)) = timeout(self.0.options.timeout / 4, proof).await
+            {
+                return Ok(proof.leaf_hash == leaf_hash);
+            }
+            let counts =
+                tokio::try_join!(count_entries(position.0), count_entries(position.next().0))?;
+            Ok::<_, Error>(counts == (sequence, sequence.saturating_add(1)))
+        };
         let check_entries = async {
-            for location @ EntryLocation { sequence, position } in supplied.unwrap_or_default() {
-                let counts =
-                    tokio::try_join!(count_entries(position.0), count_entries(position.next().0))?;
-                if counts == (sequence, sequence.saturating_add(1)) {
-                    self.record_verified_entry(stream, location);
-                } else {
-                    self.access_known_entries(stream, |known| {
-                        known.lost.extend(known.supplied.take(&location));
-                    });
-                }
+            for location in supplied.unwrap_or_default() {
+                let is_committed = is_in_ledger(location).await?;
+                self.access_known_entries(stream, |known| match known.supplied.take(&location) {
+                    location if is_committed => known.newest = location.max(known.newest),
+                    location => known.lost.extend(location),
+                });
             }
             Ok::<_, Error>(())
         };
-        tokio::time::timeout(self.0.options.timeout / 2, Box::pin(check_entries)).await.ok();
+        timeout(self.0.options.timeout / 2, Box::pin(check_entries)).await.ok();
     }
 
     fn is_entry_lost(&self, stream: StreamKey, location: EntryLocation) -> bool {
@@ -173,6 +209,7 @@ impl Client {
             self.record_verified_entry(
                 StreamKey { member_id, stream_id: entry.stream_id },
                 location,
+                leaf.leaf_hash,
             );
         }
         Ok(confirmed_page)
@@ -193,11 +230,13 @@ impl Client {
         else {
             return Ok(());
         };
+        let mut last_entries = BTreeMap::new();
         let mut streams = BTreeMap::<StreamId, Vec<EntryLocation>>::new();
-        for Leaf { position, entry, .. } in leaves {
+        for Leaf { position, entry, leaf_hash, .. } in leaves {
             if let Some(entry) = entry.as_ref().filter(|entry| entry.member_id == member_id) {
                 let location = EntryLocation { sequence: entry.sequence, position: *position };
                 streams.entry(entry.stream_id).or_default().push(location);
+                last_entries.insert(entry.stream_id, (location, *leaf_hash));
             }
         }
         for (stream_id, known) in self.0.known_entries.lock().iter() {
@@ -219,7 +258,12 @@ impl Client {
         let checks = Vec::from_iter(streams.into_iter().map(|(stream_id, locations)| {
             self.check_stream(StreamKey { member_id, stream_id }, locations, page)
         }));
-        futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_STREAMS).try_collect().await
+        let results = futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_STREAMS);
+        results.try_collect::<()>().await?;
+        for (stream_id, (location, leaf_hash)) in last_entries {
+            self.record_verified_entry(StreamKey { member_id, stream_id }, location, leaf_hash);
+        }
+        Ok(())
     }
 
     /// Fetches entries between those of `locations` until no gap spans a bare hash of `page`.

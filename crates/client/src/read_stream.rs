@@ -255,7 +255,7 @@ impl Node {
             _ => {}
         }
         if let Some(last) = entries.last() {
-            self.client.record_verified_entry(stream, last.get_location());
+            self.client.record_verified_entry(stream, last.get_location(), last.leaf_hash);
         }
         Ok((entries, None))
     }

@@ -1,14 +1,16 @@
 //! The newest entry that a command or a pinned gateway has appended to each stream, which a pinned node must not hide (P3).
 //!
-//! Each is an empty file named `entry-MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock.
+//! Each is a file named `entry-MEMBER-STREAM-SEQUENCE-POSITION`, so saving one needs no lock. Its optional content is
+//! the sequence number, the position and the leaf hash. Gateways before version 0.7.0 rename it without a write.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use nuvale_client::EntryLocation;
-use nuvale_types::{MemberId, Position, StreamId, StreamKey};
+use nuvale_types::{Digest, MemberId, Position, StreamId, StreamKey};
 
 use super::{CheckpointFile, create_directory};
 
@@ -57,9 +59,34 @@ impl CheckpointFile {
         }
     }
 
+    pub fn read_own_leaf_hash(&self, stream: StreamKey, location: EntryLocation) -> Option<Digest> {
+        let content = fs::read(self.get_entry_file(stream, location)).ok()?;
+        Some(Digest(content.strip_prefix(&encode_location(location)[..])?.try_into().ok()?))
+    }
+
+    /// Ignores failures, because the file's name alone protects the entry.
+    pub fn write_own_leaf_hash(
+        &self,
+        stream: StreamKey,
+        location: EntryLocation,
+        leaf_hash: Digest,
+    ) {
+        let path = self.get_entry_file(stream, location);
+        if let Ok(mut file) = File::options().write(true).custom_flags(libc::O_NOFOLLOW).open(path)
+        {
+            file.write_all(&[&encode_location(location)[..], &leaf_hash.0].concat()).ok();
+        }
+    }
+
     /// A saved checkpoint must include the entry.
-    pub fn save_own_entry(&self, stream: StreamKey, location: EntryLocation) -> anyhow::Result<()> {
+    pub fn save_own_entry(
+        &self,
+        stream: StreamKey,
+        location: EntryLocation,
+        leaf_hash: Digest,
+    ) -> anyhow::Result<()> {
         self.write_own_entry(stream, location, None)?;
+        self.write_own_leaf_hash(stream, location, leaf_hash);
         self.remove_superseded_entries(stream)?;
         self.sync_own_entries()
     }
@@ -120,6 +147,10 @@ impl CheckpointFile {
             result => result,
         }
     }
+}
+
+fn encode_location(location: EntryLocation) -> Vec<u8> {
+    [location.sequence, location.position.0].map(u64::to_be_bytes).concat()
 }
 
 fn parse_file_name(name: &str) -> Option<(StreamKey, EntryLocation)> {

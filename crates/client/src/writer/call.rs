@@ -118,9 +118,9 @@ impl Call {
             let offset = submission.entry_count() - 1;
             let (sequence, position) =
                 (submission.first_sequence() + offset, Position(first_position.0 + offset));
-            self.node
-                .client
-                .record_verified_entry(self.stream, EntryLocation { sequence, position });
+            let (location, leaf_hash) =
+                (EntryLocation { sequence, position }, submission.get_next_head().last_leaf_hash);
+            self.node.client.record_verified_entry(self.stream, location, leaf_hash);
         }
         (self.frontier, self.checkpoint) = (tree.frontier().clone(), certificate.checkpoint());
         let proof = Arc::new(StreamProof { stream: self.stream, tree, certificate });

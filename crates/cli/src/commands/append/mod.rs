@@ -179,9 +179,11 @@ async fn print_outcomes(
         let sizes = entries.iter().map(|entry| entry.certificate().checkpoint().size);
         let saved = session.save_checkpoint_covering(sizes.max().unwrap_or(0)).await;
         let saved = saved.and_then(|()| match entries.last() {
-            Some(last) => {
-                session.checkpoint_file.save_own_entry(last.stream(), last.get_location())
-            }
+            Some(last) => session.checkpoint_file.save_own_entry(
+                last.stream(),
+                last.get_location(),
+                last.leaf_hash,
+            ),
             None => Ok(()),
         });
         let printed = print_receipts(&entries, CommittedEntry::build_receipt);

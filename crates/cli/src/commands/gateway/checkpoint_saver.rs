@@ -78,6 +78,9 @@ impl SaveCheckpoint for CheckpointSaver {
             });
             if previous < Some(location) {
                 self.checkpoint_file.write_own_entry(stream, location, previous)?;
+                if let Some(leaf_hash) = self.client.find_own_leaf_hash(stream, location) {
+                    self.checkpoint_file.write_own_leaf_hash(stream, location, leaf_hash);
+                }
                 written_entries.insert(stream, location);
             }
         }
