@@ -17,5 +17,9 @@ length, so each commit during their wait restarts it, and in an outage all waiti
 **A second fix:** Rust's `append_when_ready`, and an `append` behind it, still outlasted the timeout while other entries committed. Commits no longer restart their timeouts, so on a healthy ledger too, a call behind
 a backlog of more than one timeout is rejected. `commits_do_not_extend_the_timeout_of_a_waiting_call` shows it.
 
-**Still open:** A chain keeps the restart. Without it, [long repeats never succeed](bug-slow-repeat-never-ends.md), and the second of two concurrent inputs fails if the first takes a timeout.
-A writer ends entries in order, so an entry behind a chain's inherits its deadline. `known_issue_a_waiting_chain_ends_within_its_timeout` is expected to fail.
+**A third fix:** A writer ends entries in order, so an entry behind a chain's inherited its later deadline. Its caller now gets an unknown outcome at its own deadline, and the entry
+stays queued. That costs one allocation per such entry, and the outcome of one that would have committed within a second timeout. `an_append_behind_a_chain_keeps_its_own_deadline` shows it.
+
+**No fix keeps both promises:** A chain keeps the restart, because it must append an input of any length. If the entries before one need more than a timeout, that one either fails or outlasts it.
+Without the restart, [long repeats never succeed](bug-slow-repeat-never-ends.md), and the second of two concurrent inputs fails if the first takes a timeout.
+A chain still ends within one timeout of the writer's last progress. `known_issue_a_waiting_chain_ends_within_its_timeout` is expected to fail.

@@ -52,6 +52,8 @@ pub(super) struct Driver {
     /// Outlives the writer, whose caller may open the stream again.
     epoch_refresh: Option<JoinHandle<Result<(), Error>>>,
     arrivals: Vec<QueuedEntry<Recipient>>,
+    /// Their entries stay queued.
+    expired_recipients: Vec<Recipient>,
     completions: Vec<Completion>,
 }
 
@@ -65,8 +67,10 @@ impl Task for Driver {
     fn run_turn(&mut self, registry: &Registry) -> TaskState {
         let runtime = self.runtime.clone();
         let _context = runtime.enter();
+        // The writer receives every entry that has expired by this time, so their outcomes stay in order.
+        let start_time = read_time();
         let (arrival_time, is_closed) = self.inbox.take_entries(&mut self.arrivals);
-        self.writer.handle_entries(self.arrivals.drain(..), arrival_time.unwrap_or_else(read_time));
+        self.writer.handle_entries(self.arrivals.drain(..), arrival_time.unwrap_or(start_time));
         self.calls.read_responses();
         while let Some((call_id, node_id, event)) = self.calls.poll_event(registry) {
             match event {
@@ -83,6 +87,9 @@ impl Task for Driver {
         }
         let now = read_time();
         self.advance(now);
+        let next_deadline;
+        (self.expired_recipients, next_deadline) = self.inbox.take_expired_recipients(start_time);
+        self.deliver_outcomes();
         self.duplicate_call
             .iter_mut()
             .for_each(|call| call.exchange_messages(registry, self.task.token));
@@ -95,6 +102,7 @@ impl Task for Driver {
         self.inbox.publish_backlog(self.writer.get_backlog(now), self.writer.node_id(), now);
         let wake_time =
             if self.calls.has_unread_data() { Some(now) } else { self.writer.get_wake_time() };
+        let wake_time = wake_time.into_iter().chain(next_deadline).min();
         TaskState::Waiting(wake_time.map(|time| convert_to_instant(time).into_std()))
     }
 
@@ -138,6 +146,7 @@ impl Driver {
             background: JoinSet::new(),
             epoch_refresh: None,
             arrivals: Vec::new(),
+            expired_recipients: Vec::new(),
             completions: Vec::new(),
         }
     }
@@ -320,10 +329,11 @@ impl Driver {
             let result = result
                 .map(Into::into)
                 .map_err(|error| convert_error(error, &self.inbox, &mut get_cause));
-            match recipient {
-                Recipient::Future(sender) => drop(sender.send(result)),
-                Recipient::Callback(tag) => self.completions.push(Completion { tag, result }),
-            }
+            recipient.deliver_outcome(result, &mut self.completions);
+        }
+        for recipient in self.expired_recipients.drain(..) {
+            recipient
+                .deliver_outcome(Err(AppendError::Unknown(get_cause())), &mut self.completions);
         }
         if committed_bytes > 0 {
             self.last_failure = None;

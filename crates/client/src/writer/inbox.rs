@@ -1,6 +1,7 @@
 //! The bounded queue from a writer's callers to its task.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,9 +22,28 @@ pub(super) enum Recipient {
     Future(oneshot::Sender<Result<CommittedEntry, AppendError>>),
     /// The completion callback, with this tag.
     Callback(u64),
+    /// The entry follows a chain's entry with a later deadline, and the writer ends entries in order. The first
+    /// of its outcome and its own deadline takes the recipient.
+    Shared(Arc<Mutex<Option<Recipient>>>),
 }
 
 impl Recipient {
+    pub fn deliver_outcome(
+        self,
+        result: Result<CommittedEntry, AppendError>,
+        completions: &mut Vec<Completion>,
+    ) {
+        match self {
+            Self::Future(sender) => drop(sender.send(result)),
+            Self::Callback(tag) => completions.push(Completion { tag, result }),
+            Self::Shared(shared) => {
+                if let Some(recipient) = shared.lock().take() {
+                    recipient.deliver_outcome(result, completions);
+                }
+            }
+        }
+    }
+
     pub fn reject(self, error: AppendError) {
         if let Self::Future(sender) = self {
             sender.send(Err(error)).ok();
@@ -58,6 +78,10 @@ struct State {
     window: AdmissionWindow,
     /// Of the newest entry. Deadlines must not decrease.
     last_deadline: Timestamp,
+    /// The same for the entries that are not of a chain, whose outcomes stay in order.
+    last_unchained_deadline: Timestamp,
+    /// Each [`Recipient::Shared`] with its own deadline, ascending.
+    early_deadlines: VecDeque<(Timestamp, Weak<Mutex<Option<Recipient>>>)>,
     /// An entry was rejected for a limit that a newer epoch may have raised.
     needs_epochs: bool,
     /// Numbers the calls in the order of their start. A chain counts as one.
@@ -139,6 +163,8 @@ impl Inbox {
             node_id: NodeId::default(),
             window: AdmissionWindow::new(client.0.options.timeout),
             last_deadline: Timestamp::ZERO,
+            last_unchained_deadline: Timestamp::ZERO,
+            early_deadlines: VecDeque::new(),
             needs_epochs: false,
             call_count: 0,
             rejected_call_index: u64::MAX,
@@ -246,10 +272,11 @@ impl Inbox {
             Admission::Granted { deadline, chain_id, .. } => (deadline, chain_id),
             _ => (now + self.timeout, None),
         };
+        let own_deadline = deadline.max(state.last_unchained_deadline);
         let deadline = deadline.max(state.last_deadline);
         let must_defer = matches!(admission, Admission::IfSpace) && state.open_chain_count > 0;
-        let mut deferred = None;
-        for (payload, recipient) in entries {
+        let (mut deferred, mut has_new_timer) = (None, false);
+        for (payload, mut recipient) in entries {
             let call_index = match admission {
                 Admission::IfSpace => state.start_call(),
                 Admission::Granted { call_index, .. } | Admission::Failed { call_index, .. } => {
@@ -275,6 +302,15 @@ impl Inbox {
             state.arrival_time.get_or_insert(now);
             state.entry_bytes += get_queue_cost(&payload);
             state.last_deadline = deadline;
+            if chain_id.is_none() {
+                state.last_unchained_deadline = own_deadline;
+                if own_deadline < deadline {
+                    let shared = Arc::new(Mutex::new(Some(recipient)));
+                    has_new_timer |= state.early_deadlines.is_empty();
+                    state.early_deadlines.push_back((own_deadline, Arc::downgrade(&shared)));
+                    recipient = Recipient::Shared(shared);
+                }
+            }
             state
                 .entries
                 .push(QueuedEntry::new(payload, deadline, recipient).with_chain_id(chain_id));
@@ -285,7 +321,9 @@ impl Inbox {
         if let Some((entries, call_index)) = deferred {
             self.defer_entries(entries, call_index);
         }
-        if must_wake {
+        if has_new_timer {
+            self.writer.wake_task();
+        } else if must_wake {
             self.writer.wake_task_at(convert_to_instant(due_time).into_std());
         }
     }
@@ -390,6 +428,17 @@ impl Inbox {
 
     pub fn get_last_deadline(&self) -> Timestamp {
         self.state.lock().last_deadline
+    }
+
+    /// Returns the recipients whose own deadlines have passed, and the next such deadline.
+    pub fn take_expired_recipients(&self, now: Timestamp) -> (Vec<Recipient>, Option<Timestamp>) {
+        let (deadlines, mut recipients) = (&mut self.state.lock().early_deadlines, Vec::new());
+        while let Some((_, shared)) = deadlines
+            .pop_front_if(|(deadline, shared)| *deadline <= now || shared.strong_count() == 0)
+        {
+            recipients.extend(shared.upgrade().map(Recipient::Shared));
+        }
+        (recipients, deadlines.front().map(|(deadline, _)| *deadline))
     }
 
     pub fn build_timeout_error(&self) -> Error {

@@ -160,6 +160,22 @@ async fn commits_do_not_extend_the_timeout_of_a_waiting_call() {
     assert!(matches!(last, Err(AppendError::Rejected(Rejection::NotSent(_)))), "{last:?}");
 }
 
+#[tokio::test]
+async fn an_append_behind_a_chain_keeps_its_own_deadline() {
+    let mock = MockCluster::start().await;
+    let options = ClientOptions { timeout: 4 * SHORT_TIMEOUT, ..Default::default() };
+    let client = mock.build_client_with(options);
+    let writer = client.open_stream(STREAM.stream_id, StreamOptions::default()).await.unwrap();
+    mock.set_all_behaviors(&Behavior::Refuse(RefusalReason::Retry));
+    let mut chain = writer.start_chain();
+    let second = writer.append("second".into());
+    tokio::time::sleep(3 * SHORT_TIMEOUT).await;
+    let mut first = chain.append_when_ready("first".into()).await;
+    drop(chain);
+    second.await.unwrap_err();
+    assert!(poll!(&mut first).is_pending());
+}
+
 /// Expected to fail: each commit restarts the timeout of a chain that waits for space.
 #[tokio::test]
 async fn known_issue_a_waiting_chain_ends_within_its_timeout() {
