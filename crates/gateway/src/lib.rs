@@ -15,10 +15,12 @@ mod response_socket;
 mod responses;
 mod routes;
 mod server;
+mod tls;
 mod token;
 mod verification;
 mod writers;
 
 pub use routes::{Gateway, SaveCheckpoint, build_router};
-pub use server::{load_tls_acceptor, serve_connections};
+pub use server::serve_connections;
+pub use tls::load_tls_acceptor;
 pub use token::Token;

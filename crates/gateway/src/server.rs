@@ -1,12 +1,11 @@
 //! Accepts HTTP/1.1 connections, with or without TLS, within the limit on open files.
 
 use std::io;
-use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use axum::{Extension, Router};
 use futures::future::join_all;
 use hyper::server::conn::http1;
@@ -18,10 +17,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tower::Layer;
@@ -40,42 +35,6 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// How long requests in progress may delay the exit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The parser would skip a section after a byte order mark, in UTF-16, or after a file without a final
-/// newline. A concatenation can have those anywhere.
-fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
-    let mut bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    // The padding and the byte order mark of UTF-16, and the end-of-file character of DOS.
-    bytes.retain(|byte| !matches!(byte, 0 | 0xfe | 0xff | 0x1a));
-    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
-    let mut sections = text.split("-----BEGIN ");
-    let mut output = sections.next().unwrap_or_default().to_owned();
-    for section in sections {
-        // Any other text before `BEGIN` disables the section.
-        let prefix = output.rsplit(['\r', '\n']).next().unwrap_or_default().trim_end();
-        if prefix.starts_with("-----END ") && prefix.ends_with("-----") {
-            output.push('\n');
-        }
-        output.extend(["-----BEGIN ", section]);
-    }
-    Ok(output.into_bytes())
-}
-
-pub fn load_tls_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<TlsAcceptor> {
-    let chain = read_pem_file(certificate_file)
-        .and_then(|bytes| CertificateDer::pem_slice_iter(&bytes).collect());
-    let chain =
-        chain.with_context(|| format!("cannot read the certificate {certificate_file:?}"))?;
-    let key = read_pem_file(key_file)
-        .and_then(|bytes| PrivateKeyDer::from_pem_slice(&bytes))
-        .with_context(|| format!("cannot read the TLS key {key_file:?}"))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .with_context(|| format!("cannot use {certificate_file:?} with the key {key_file:?}"))?;
-    Ok(Arc::new(config).into())
-}
 
 /// The future ends after `shutdown`. At the limit, a new connection replaces the oldest that has not
 /// shown the token, or else a stalled one, so that neither kind of caller locks others out.

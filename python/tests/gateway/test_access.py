@@ -1,6 +1,7 @@
 import signal
 import socket
 import ssl
+import textwrap
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -56,9 +57,56 @@ def test_tls_serves_a_client_that_verifies_the_certificate(
     assert gateway.start_process().put_entry(stream_id, 0, b"entry").status == 200
 
 
-IGNORED_SECTION = pytest.mark.xfail(
-    raises=ssl.SSLCertVerificationError, reason="text before `BEGIN` disables the section"
-)
+def create_certificates(tmp_path: Path) -> tuple[Path, Path]:
+    """Returns the files of the leaf certificate and its key."""
+    issuer_options = []
+    for name in "root", "intermediate", "leaf":
+        certificate, key = tmp_path / f"{name}.pem", tmp_path / f"{name}.key"
+        run_command(
+            *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={name}"),
+            *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
+            *("-addext", "keyUsage=keyCertSign,digitalSignature", *issuer_options),
+        )
+        issuer_options = ["-CA", certificate, "-CAkey", key]
+    return certificate, key
+
+
+@pytest.mark.parametrize("name", ["leaf.pem", "intermediate.pem", "leaf.key"])
+def test_tls_names_the_text_that_disables_a_required_section(
+    shared_cluster: LocalCluster, tmp_path: Path, name: str
+) -> None:
+    certificate, key = create_certificates(tmp_path)
+    chain, text = tmp_path / "chain.pem", (tmp_path / name).read_text()
+    command = Gateway(
+        shared_cluster, options=["--tls-certificate", chain, "--tls-key", key]
+    ).command
+    for changed_text, expected_error in [
+        (" " + text, "' ' precedes its `-----BEGIN`"),
+        (textwrap.indent(text, "\t"), r"'\t' precedes its `-----BEGIN`"),
+        ("# a comment without a newline" + text, "'e' precedes its `-----BEGIN`"),
+        (text.replace("\n", " # a comment\n", 1), "line does not end with `-----`"),
+    ]:
+        (tmp_path / name).write_text(changed_text)
+        chain.write_text(certificate.read_text() + (tmp_path / "intermediate.pem").read_text())
+        run_command(*command, expected_code=2, expected_error=expected_error)
+
+
+def test_tls_ignores_trailing_white_space_and_disabled_sections_that_are_not_required(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    certificate, key = create_certificates(tmp_path)
+    leaf, intermediate, root = (
+        (tmp_path / f"{name}.pem").read_text() for name in ["leaf", "intermediate", "root"]
+    )
+    certificate.write_text(f"#{leaf}{leaf}#{intermediate}{intermediate}#{root}")
+    for path in certificate, key:
+        path.write_text(path.read_text().replace("\n", "\t\n"))
+    gateway = Gateway(
+        shared_cluster,
+        options=["--tls-certificate", certificate, "--tls-key", key],
+        tls_context=ssl.create_default_context(cafile=tmp_path / "root.pem"),
+    )
+    assert gateway.start_process().send_request("GET", "/streams").status == 200
 
 
 @pytest.mark.parametrize(
@@ -74,22 +122,12 @@ IGNORED_SECTION = pytest.mark.xfail(
         (b"\n# old: -----BEGIN CERTIFICATE-----\n...\n-----END CERTIFICATE-----\n", "utf-8"),
         (b"\n# -----BEGIN CERTIFICATE-----\n# AAAA\n# -----END CERTIFICATE-----\n", "utf-8"),
         (b"\n  -----BEGIN CERTIFICATE-----\n  ...\n  -----END CERTIFICATE-----\n", "utf-8"),
-        pytest.param(b"\n ", "utf-8", marks=IGNORED_SECTION),
-        pytest.param(b"\n# a comment without a newline", "utf-8", marks=IGNORED_SECTION),
     ],
 )
 def test_tls_serves_every_certificate_of_a_concatenated_chain(
     shared_cluster: LocalCluster, tmp_path: Path, separator: bytes, encoding: str
 ) -> None:
-    issuer_options = []
-    for name in "root", "intermediate", "leaf":
-        certificate, key = tmp_path / f"{name}.pem", tmp_path / f"{name}.key"
-        run_command(
-            *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={name}"),
-            *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
-            *("-addext", "keyUsage=keyCertSign,digitalSignature", *issuer_options),
-        )
-        issuer_options = ["-CA", certificate, "-CAkey", key]
+    certificate, key = create_certificates(tmp_path)
     intermediate = (tmp_path / "intermediate.pem").read_text().encode(encoding)
     certificate.write_bytes(certificate.read_bytes().rstrip() + separator + intermediate)
     gateway = Gateway(
