@@ -3,6 +3,7 @@
 import base64
 import http.client
 import json
+import re
 import ssl
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -13,6 +14,15 @@ from typing import Any, NamedTuple
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from support import BINARY, TIMEOUT_S, LocalCluster, reserve_ports
+
+
+def lower_entry_limit(cluster, tmp_path):
+    setting = "max_entry_bytes = 2000"
+    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
+    (tmp_path / "next.toml").write_text(text)
+    cluster.change_configuration("--from", tmp_path / "next.toml")
+    for node_id in cluster.node_ids:
+        cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
 
 
 class Response(NamedTuple):

@@ -213,6 +213,9 @@ impl Node {
         if let Some(head) = response.head.filter(|_| from_sequence.is_none()) {
             if response.prefix.is_some() {
                 self.verify_prefix(response.prefix, &base, min_size).await?;
+            } else if self.client.is_pinned() {
+                // Neither a certificate nor a quorum reveals the current limits.
+                Box::pin(self.clone().fetch_epochs()).await?;
             }
             self.check_length(stream, head.next_sequence, known_length).await?;
             let last_leaf_hash = decode(&head.last_leaf_hash)?;

@@ -10,17 +10,8 @@ from firewall_support import move_client_port
 
 import nuvale
 
-from gateway_support import Gateway
+from gateway_support import Gateway, lower_entry_limit
 from support import BINARY, run_command
-
-
-def lower_entry_limit(cluster, tmp_path):
-    setting = "max_entry_bytes = 2000"
-    text = re.sub(r"max_entry_bytes = \d+", setting, cluster.cluster_file.read_text())
-    (tmp_path / "next.toml").write_text(text)
-    cluster.change_configuration("--from", tmp_path / "next.toml")
-    for node_id in cluster.node_ids:
-        cluster.wait_for_metric(node_id, ("nuvale_epoch",), 1)
 
 
 def test_a_changed_entry_limit_applies_to_the_whole_next_request(cluster, tmp_path):
