@@ -54,7 +54,10 @@ pub async fn run(Arguments { times, member, format, client }: Arguments) -> anyh
     let source = Source::open(&client, member, times).await?;
     let progress = &start_progress_bar("entries");
     let pages = stream::try_unfold(source, async |mut source| {
-        let Some(entries) = source.read_page().await? else { return anyhow::Ok(None) };
+        // The request must make progress while this thread is blocked on stdout.
+        let (page, source) =
+            tokio::spawn(async move { (source.read_page().await, source) }).await?;
+        let Some(entries) = page? else { return anyhow::Ok(None) };
         progress.inc(entries.len() as u64);
         progress.set_length(progress.position() + source.count_remaining_entries());
         Ok(Some((entries, source)))
