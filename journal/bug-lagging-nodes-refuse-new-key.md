@@ -10,7 +10,7 @@
 
 **Rejected:** Counting a quorum within the request's own retries. Their backoff would make a wrong key time out in a large cluster.
 
-**What remains:** A client whose newest epoch is old believes a quorum of that epoch's nodes, if those were removed and still run.
+**See also:** [Removed nodes](bug-removed-nodes-refuse-new-key.md).
 
 **Cost:** A client with a wrong key that reaches no quorum times out, with the refusal as the cause.
 

@@ -30,6 +30,8 @@ impl Client {
             let refusals: FuturesUnordered<_> =
                 voters.map(|voter| self.wait_for_node_refusal(voter.id)).collect();
             let last_refusal = refusals.skip(committee.quorums().quorum - 1).next().await;
+            // Those nodes may have been removed, and a refusal arrives sooner than the others' epoch proofs.
+            Box::pin(self.fetch_epochs_from_reachable_nodes()).await;
             if self.cluster().get_committee().epoch() == committee.epoch() {
                 return last_refusal.expect("the voters include a quorum");
             }

@@ -31,11 +31,15 @@ pub struct Authenticator {
 impl Authenticator {
     pub fn new(served: Arc<ServedLedger>, host_key: &SigningKey) -> Self {
         let membership = served.membership.clone();
-        let is_listed = move |key: &PublicKey| membership.get_committee().is_key_listed(key);
+        // A retired node learns no later key. It closes the connection without the alert that clients take for final.
+        let is_accepted = move |key: &PublicKey| {
+            membership.get_committee().is_key_listed(key) || membership.is_retired()
+        };
         let protocols = [FRAMED_APPEND_PROTOCOL, FRAMED_READ_PROTOCOL, GRPC_PROTOCOL];
-        let framed_config = build_server_config(host_key, Arc::new(is_listed.clone()), &protocols);
+        let framed_config =
+            build_server_config(host_key, Arc::new(is_accepted.clone()), &protocols);
         let membership = served.membership.clone();
-        let is_known = move |key: &PublicKey| is_listed(key) || was_client_key(&served, key);
+        let is_known = move |key: &PublicKey| is_accepted(key) || was_client_key(&served, key);
         let grpc_config = build_server_config(host_key, Arc::new(is_known), &[GRPC_PROTOCOL]);
         Self { membership, framed_config, grpc_config }
     }
@@ -57,10 +61,13 @@ impl Authenticator {
         let progress = socket.progress.clone();
         let (key, stream) =
             accept_selected_tls(select_config, socket, SOCKET_BUFFER_BYTES).await.ok()?;
-        if stream.get_ref().1.alpn_protocol().is_some_and(is_framed_protocol)
-            || self.membership.get_committee().is_key_listed(&key)
-        {
+        if self.membership.get_committee().is_key_listed(&key) {
             return Some((key, stream));
+        }
+        if self.membership.is_retired()
+            || stream.get_ref().1.alpn_protocol().is_some_and(is_framed_protocol)
+        {
+            return None;
         }
         progress.await_finish(Box::pin(refuse_calls(stream))).await.ok();
         None

@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use nuvale_client::ClientOptions;
-use nuvale_types::{ConfigurationRecord, NodeId};
+use nuvale_client::{Client, ClientOptions, Cluster, Error};
+use nuvale_types::fixtures::derive_member_key;
+use nuvale_types::{ConfigurationRecord, MemberId, NodeId};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -63,6 +64,25 @@ async fn removed_nodes_restart_and_serve_the_end_of_their_epoch() {
 #[tokio::test]
 async fn nodes_with_the_epoch_proof_fetch_its_blocks_from_removed_nodes() {
     restart_during_migration(true).await;
+}
+
+#[tokio::test]
+async fn removed_nodes_do_not_refuse_a_key_that_a_later_epoch_may_list() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.start_standby_nodes(&[4, 5, 6]).await;
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
+    cluster.change_configuration("--replace 0=4 --replace 1=5 --replace 2=6").await;
+    cluster.kill_nodes(&[NodeId(3)]).unwrap();
+    let genesis_file = cluster.resolve_path("genesis.toml");
+    fs::copy(cluster.resolve_path("cluster.toml"), &genesis_file).unwrap();
+    let options =
+        ClientOptions { timeout: std::time::Duration::from_secs(3), ..Default::default() };
+    let client =
+        Client::new(Cluster::open(genesis_file).unwrap(), derive_member_key(MemberId(9)), options);
+    wait_until("the removed nodes give no refusal", async || {
+        matches!(client.get_role().await, Err(Error::Timeout { .. }))
+    })
+    .await;
 }
 
 #[tokio::test]
