@@ -1,5 +1,6 @@
 """A limit on the size of files simulates a full disk."""
 
+from gateway_support import Gateway
 from support import BINARY, run_command
 
 
@@ -10,3 +11,6 @@ def test_a_failed_save_of_the_checkpoint_is_no_verdict(cluster):
     expectations = {"expected_code": 3, "expected_error": "cannot save the checkpoint"}
     for command in ["receipt --stream=0 --sequence=0", "list", "read"]:
         assert run_command(*launcher, *command.split(), *options, **expectations) == ""
+    gateway = Gateway(cluster)
+    gateway.token_file.write_text("token")
+    run_command(*launcher, *gateway.command[1:], **expectations)

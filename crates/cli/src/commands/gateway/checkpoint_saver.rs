@@ -13,6 +13,7 @@ use nuvale_types::StreamKey;
 use parking_lot::Mutex;
 
 use crate::checkpoint_file::{CheckpointFile, RecentFile};
+use crate::exit::UnavailableError;
 use crate::session::Session;
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,8 +34,10 @@ impl CheckpointSaver {
         let client = session.client.clone();
         let (highest, unlinked) =
             (client.get_trusted_checkpoint(), client.list_unlinked_checkpoints());
-        session.checkpoint_file.advance(&highest, &unlinked, &client.cluster().get_epochs())?;
-        let file = Mutex::new(session.checkpoint_file.open_recent_file()?);
+        let epochs = client.cluster().get_epochs();
+        session.checkpoint_file.advance(&highest, &unlinked, &epochs).map_err(UnavailableError)?;
+        let file =
+            Mutex::new(session.checkpoint_file.open_recent_file().map_err(UnavailableError)?);
         let sync_error = Arc::new(Mutex::new(None));
         let checkpoint_file = session.checkpoint_file.clone();
         let mut written_entries = BTreeMap::from_iter(client.list_own_entries());
