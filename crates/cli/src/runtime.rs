@@ -1,5 +1,7 @@
 //! The async runtime of short-lived subcommands.
 
+use std::time::Duration;
+
 use anyhow::anyhow;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -7,6 +9,8 @@ use crate::exit::UnavailableError;
 
 /// These threads only serve connections. Bulk work runs on the main thread or on Rayon's.
 const WORKER_THREAD_COUNT: usize = 4;
+/// `timeout(1)` and other wrappers deliver one signal twice.
+const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs `command` on the calling thread, which it may block, for example with a write to stdout.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
@@ -34,4 +38,18 @@ pub fn listen_for_shutdown() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Makes a repeated SIGINT or SIGTERM end the process with exit code 3, even while it is blocked on stdout.
+pub fn exit_on_repeated_signal() -> std::io::Result<()> {
+    let first_signal = listen_for_shutdown()?;
+    tokio::spawn(async {
+        first_signal.await;
+        tokio::time::sleep(MIN_SIGNAL_INTERVAL).await;
+        if let Ok(next_signal) = listen_for_shutdown() {
+            next_signal.await;
+            std::process::exit(3);
+        }
+    });
+    Ok(())
 }

@@ -24,3 +24,17 @@ def test_a_signal_ends_a_follower(cluster, min_size, signal_number):
     assert follower.poll() is None
     follower.send_signal(signal_number)
     assert follower.wait(TIMEOUT_S) == 0
+
+
+def test_a_repeated_signal_ends_a_follower_that_is_blocked_on_stdout(cluster):
+    cluster.create_client().open_stream().append(bytes(65_000))
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.get_key_file()]
+    command = [BINARY, "read", "--follow", "--timeout=600", *identity]
+    follower = cluster.start_process("follower", command, stdout=subprocess.PIPE)
+    assert follower.stdout.read(1)
+
+    def send_signal_and_poll():
+        follower.terminate()
+        return follower.poll()
+
+    assert wait_until(send_signal_and_poll, "the follower exits") == 3

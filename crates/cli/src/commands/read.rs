@@ -10,7 +10,7 @@ use crate::output::{
     is_stdout_closed, print_in_parallel, print_json, start_progress_counter,
     wait_until_stdout_closes,
 };
-use crate::runtime::listen_for_shutdown;
+use crate::runtime::{exit_on_repeated_signal, listen_for_shutdown};
 use crate::session::Session;
 use crate::time_options::TimeOptions;
 
@@ -79,6 +79,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut session = Session::open(&client).await?;
     let range = if follow {
         let mut shutdown = pin!(listen_for_shutdown()?);
+        exit_on_repeated_signal()?;
         // Its checkpoint is the output if no entry arrives.
         let empty_page = tokio::select! {
             biased;
