@@ -10,3 +10,8 @@ time out, a restart of two nodes, and the view timeouts that grew meanwhile. Wit
 
 Three streams grew to 3,000 entries each on seven nodes. Meanwhile one node was killed and another paused, 17 times. After each of 10 rounds of
 appends, `list`, `list --since`, `list --node`, `export` and the gateway's list had every sequence number once. Faulty nodes and archives were not tried.
+
+## A repeat on a slow S3 archive prints nothing for 100 s
+
+`append --first-sequence 0` repeated 4,000 archived entries of 1 kB, with a simulated delay of 0.1, 0.5, 1 and 2 s per S3 request. It printed every receipt within 7, 12, 37 and 41 s.
+The script that suggested the bug discards the output of a command that it ends after 100 s, so it may have hidden earlier receipts.

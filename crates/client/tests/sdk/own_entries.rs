@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nuvale_client::{Client, ClientOptions, Error, NodeError, StreamOptions};
+use nuvale_client::{Client, ClientOptions, Error, NodeError, StreamOptions, TimeRange};
 use nuvale_types::{MemberId, NodeId, Position, StreamKey};
 
 use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
@@ -90,6 +90,30 @@ async fn a_pinned_node_cannot_hide_the_newest_entry_of_another_process() {
     let client = build_pinned_client(&mock, Duration::from_secs(3));
     let result = read_own_positions(&client, 0, LEDGER_SIZE).await;
     assert!(is_verification_failure(&result), "known issue: the read omits an entry: {result:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the read omits")]
+async fn a_pinned_node_cannot_serve_an_old_prefix() {
+    let mock = start_with_shared_ledger().await;
+    let prefix = mock.lock_ledger().clone();
+    mock.set_behavior(0, Behavior::Serve(std::sync::Arc::new(prefix.into())));
+    mock.lock_ledger().commit_entries(STREAM, &["newest".into()]);
+    let client = build_pinned_client(&mock, Duration::from_secs(60));
+    let positions = read_own_positions(&client, 0, u64::MAX).await.unwrap();
+    assert!(positions.contains(&LEDGER_SIZE), "known issue: the read omits the newest entry");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the read omits")]
+async fn a_pinned_node_cannot_shorten_a_time_range() {
+    let mock = MockCluster::start().await;
+    mock.lock_ledger().commit_entries(STREAM, &["entry".into()]);
+    mock.set_behavior(0, Behavior::Corrupt);
+    let client = build_pinned_client(&mock, Duration::from_secs(60));
+    let times = TimeRange { since: Some(std::time::UNIX_EPOCH), until: None };
+    let receipts = client.list_receipts(STREAM, 0, times).next_page(1).await.unwrap();
+    assert_eq!(receipts.len(), 1, "known issue: the read omits an entry of the time range");
 }
 
 #[tokio::test]
