@@ -15,3 +15,8 @@ appends, `list`, `list --since`, `list --node`, `export` and the gateway's list 
 
 `append --first-sequence 0` repeated 4,000 archived entries of 1 kB, with a simulated delay of 0.1, 0.5, 1 and 2 s per S3 request. It printed every receipt within 7, 12, 37 and 41 s.
 The script that suggested the bug discards the output of a command that it ends after 100 s, so it may have hidden earlier receipts.
+
+## More than 64 failing bulk requests evict each other's prefixes forever
+
+A gateway repeated 80 committed requests of 600 kB concurrently, on a simulated link of 20 Mbit/s. Up to 70 had a prefix at once, and all returned their original positions
+within six rounds. The limit of 64 is documented, and an evicted request starts at its first entry again.
