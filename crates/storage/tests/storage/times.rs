@@ -9,6 +9,7 @@ use nuvale_storage::{Ledger, StorageError, install_join_snapshot};
 use nuvale_types::fixtures::{derive_operator_key, sign_configuration_record};
 use nuvale_types::{Batch, ConfigurationRecord, Position, RecoveryPlan};
 
+use crate::archive::known_issues::expect_failure;
 use crate::harness::{
     History, TestNode, build_genesis, build_options, build_records, build_stream, flip_bit,
     get_segment_path, read_records, wait_until,
@@ -260,4 +261,40 @@ fn an_unreadable_header_of_an_old_epoch_does_not_hide_the_block_time() {
     let node = TestNode::open(directory.path(), build_options());
     wait_until("the block time is known", || node.storage.ledger.find_block_time_ms() == Some(249));
     node.storage.ledger.get_reader().find_positions(0..1, u64::MAX).unwrap_err();
+}
+
+/// The block time of an entry whose header has 50 ms, after a recovery that follows headers with `times_ms`.
+fn read_time_after_recovery(times_ms: [u64; 3], is_history_lost: bool) -> u64 {
+    let (mut history, _) = build_history(times_ms);
+    let recovery = commit_recovery(&mut history.builder);
+    let position = recovery.certificate.checkpoint().size;
+    history.commits.push(recovery);
+    let directory = tempfile::tempdir().unwrap();
+    install_join_snapshot(directory.path(), &build_snapshot(&history, 4)).unwrap();
+    let mut node = TestNode::open(directory.path(), build_options());
+    match is_history_lost {
+        true => node.storage.history[0].accept_gap(),
+        false => node.storage.history[0].append_commits(&history.commits).unwrap(),
+    }
+    history.builder.timestamp_ms = 50;
+    node.commit(&[history.builder.commit_entries(build_stream(0, 9), &["entry"])]);
+    let reader = node.storage.ledger.get_reader();
+    wait_until("the time index is complete", || reader.list_block_spans([]).is_ok());
+    reader.list_block_spans([position]).unwrap()[0].timestamp_ms
+}
+
+#[test]
+fn known_issue_a_recovery_after_decreased_headers_lowers_no_block_time() {
+    expect_failure(|| {
+        assert_eq!(read_time_after_recovery([10, 20, 90], false), 90);
+        read_time_after_recovery([10, 90, 20], false) == 90
+    });
+}
+
+#[test]
+fn known_issue_the_loss_of_blocks_lowers_no_later_block_time() {
+    expect_failure(|| {
+        read_time_after_recovery([10, 20, 90], true)
+            == read_time_after_recovery([10, 20, 90], false)
+    });
 }
