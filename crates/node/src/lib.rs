@@ -51,9 +51,12 @@ mod stored_blocks;
 mod threads;
 mod timings;
 
-pub use self::dirty_marker::{get_incomplete_marker_file, get_last_restore_file};
+pub use self::dirty_marker::{
+    get_incomplete_marker_file, get_last_restore_file, has_unrecorded_restore,
+};
 pub use self::enclave::EnclaveSource;
 pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore_marker_file};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};
+pub use crate::recovery_files::load_received_epochs;

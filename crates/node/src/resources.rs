@@ -16,7 +16,7 @@ use nuvale_types::{Committee, Epoch, EpochChain, NodeId, NodeIdentity, SigningKe
 use tokio::net::TcpListener;
 
 use crate::descriptors::SocketLimits;
-use crate::dirty_marker::{get_last_restore_file, mark_incomplete_log};
+use crate::dirty_marker::{get_last_restore_file, has_unrecorded_restore, mark_incomplete_log};
 use crate::enclave::{
     EnclaveClient, EnclaveExit, EnclaveSession, EnclaveSource, OpenedSession, SessionOptions,
 };
@@ -78,14 +78,20 @@ impl Resources {
     ) -> anyhow::Result<Self> {
         options.build_check(&options.known_epochs).check_data(&options.data_directory)?;
         load_received_epochs(&mut options.known_epochs, &options.data_directory)?;
-        let has_lost_state = options.check_keys()?.is_some_and(|counter| counter.has_lost_state);
+        let checked_counter = options.check_keys()?;
+        let has_lost_state = checked_counter.is_some_and(|counter| counter.has_lost_state);
         // A limit that is too low must not wait for the replay.
         SocketLimits::from_process_limit(options.known_epochs.current(), &options.settings)?;
 
         health.publish_start_step(StartStep::ReplayLog);
         let restore_marker = get_restore_marker_file(&options.data_directory);
         let has_restore_marker = check_exists(&restore_marker)?;
-        let is_restored = options.is_restored || has_restore_marker;
+        let mut is_restored = options.is_restored || has_restore_marker;
+        if let Some(counter) = &checked_counter {
+            let host_key_file = options.directory.get_host_key_file(options.node_id);
+            is_restored |=
+                has_unrecorded_restore(&options.data_directory, &host_key_file, counter)?;
+        }
         // J3: the last part of any other node's log may hold the only copy of its last vote.
         let deferrable_parts =
             match options.settings.join.enabled && (is_restored || has_lost_state) {

@@ -6,9 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use nuvale_api::epoch_file::{extend_from_file, get_epoch_file};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
-use nuvale_node::{get_incomplete_marker_file, get_restore_marker_file};
+use nuvale_node::{
+    get_incomplete_marker_file, get_restore_marker_file, has_unrecorded_restore,
+    load_received_epochs,
+};
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
     DeferrableParts, HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions,
@@ -72,16 +76,30 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
             check_counter(&counter, &recovered).with_context(describe_refusal)?;
         }
     } else {
-        let (counter, attachments) = loaded_counter?;
+        let (mut counter, attachments) = loaded_counter?;
+        let host_key_file = directory.get_host_key_file(node_id);
+        counter.has_lost_state |=
+            has_unrecorded_restore(&location.get_data_directory()?, &host_key_file, &counter)?;
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
+    let mut known_epochs = recovered.state.epochs().clone();
+    extend_from_file(&mut known_epochs, &get_epoch_file(&directory.get_cluster_file()))?;
+    load_received_epochs(&mut known_epochs, &location.get_data_directory()?)?;
+    let later_proofs = &known_epochs.proofs()[recovered.state.epochs().proofs().len()..];
     let missing_history = scan_history(&ledger, node_id, !skip_archive);
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
     let kind = if *ignore_counter { ReportKind::CounterIgnored } else { ReportKind::Ordinary };
-    let result =
-        SurvivorReport::write(output, kind, node_id, &host_key, &recovered, &missing_history);
+    let result = SurvivorReport::write(
+        output,
+        kind,
+        node_id,
+        &host_key,
+        &recovered,
+        &missing_history,
+        later_proofs,
+    );
     result.with_context(|| format!("cannot create {output:?}")).or_usage_error()?;
     print_progress(format_args!(
         "node {node_id}: epoch {}, {} certified entries, {uncommitted_count} later blocks",

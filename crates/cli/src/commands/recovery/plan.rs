@@ -144,8 +144,8 @@ pub fn plan_recovery(arguments: &PlanArguments) -> anyhow::Result<()> {
 }
 
 impl<'path> Survivors<'path> {
-    /// Checks each signer first, so that a report cannot speak for another node. Adds the epochs of
-    /// standby nodes to `known_epochs`.
+    /// Checks each signer first, so that a report cannot speak for another node. Adds the reports'
+    /// epochs to `known_epochs`.
     fn read(paths: &'path [PathBuf], known_epochs: &mut EpochChain) -> anyhow::Result<Self> {
         let genesis = known_epochs.get_committee(Epoch(0))?;
         let read_report = |path: &PathBuf| {
@@ -153,12 +153,20 @@ impl<'path> Survivors<'path> {
             report.with_context(|| format!("cannot load the report {path:?}")).or_usage_error()
         };
         let reports = paths.iter().map(read_report).collect::<anyhow::Result<Vec<_>>>()?;
-        let committees = reports.iter().map(|report| report.recovered.state.committee());
-        let newest = committees.max_by_key(|committee| committee.epoch());
-        let committee = newest.expect("the command requires a report").clone();
+        let chains = reports.iter().map(|report| report.recovered.state.epochs());
+        let newest = chains.max_by_key(|epochs| epochs.current().epoch());
+        let logged_epochs = newest.expect("the command requires a report").clone();
+        let committee = logged_epochs.current().clone();
         let mut survivors = Self::default();
         for (path, report) in paths.iter().zip(reports) {
-            let SurvivorReport { kind, node_id, host_key, recovered, missing_history } = report;
+            let SurvivorReport {
+                kind,
+                node_id,
+                host_key,
+                recovered,
+                missing_history,
+                later_proofs,
+            } = report;
             ensure!(
                 committee.find_node(node_id).is_some_and(|node| node.host_key == host_key),
                 "the report {path:?} is not signed by the host key of node {node_id} of epoch \
@@ -168,11 +176,14 @@ impl<'path> Survivors<'path> {
             if let Some(other_path) = survivors.paths.insert(node_id, path) {
                 bail!("node {node_id} has two reports, {other_path:?} and {path:?}");
             }
+            let logged_proofs = recovered.state.epochs().proofs();
+            (logged_proofs.iter().chain(&later_proofs))
+                .try_for_each(|proof| known_epochs.extend(proof.clone()))
+                .with_context(|| format!("cannot use the epoch proofs of the report {path:?}"))?;
+            check_report_age(path, logged_proofs.len() + later_proofs.len(), &logged_epochs)?;
             if committee.get_voter(node_id).is_ok() {
                 survivors.reports.insert(node_id, recovered);
             } else {
-                let mut proofs = recovered.state.epochs().proofs().iter();
-                proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
                 survivors.standby_states.insert(node_id, recovered.state);
             }
             survivors.kinds.insert(node_id, kind);
@@ -186,15 +197,13 @@ impl<'path> Survivors<'path> {
         Ok(survivors)
     }
 
-    /// Adds the epochs that the reports and the receipts prove to `known_epochs`, because a receipt may
-    /// lack its epoch proofs.
+    /// Adds the epochs that the receipts prove to `known_epochs`, which must have those of the reports,
+    /// because a receipt may lack its epoch proofs.
     fn add_receipts(
         &mut self,
         path: &'path Path,
         known_epochs: &mut EpochChain,
     ) -> anyhow::Result<()> {
-        let mut proofs = self.reports.values().flat_map(|report| report.state.epochs().proofs());
-        proofs.try_for_each(|proof| known_epochs.extend(proof.clone()))?;
         for certificate in read_highest_certificates(path, known_epochs)? {
             self.receipt_certificates.push((path, certificate));
         }
@@ -348,6 +357,18 @@ impl<'path> Survivors<'path> {
         }
         Ok(chain)
     }
+}
+
+/// C6: a report with `proof_count` epoch proofs that lacks a recovery of `epochs` may be an input of that
+/// recovery, after which its node has voted again.
+fn check_report_age(path: &Path, proof_count: usize, epochs: &EpochChain) -> anyhow::Result<()> {
+    let mut headers = epochs.proofs().iter().skip(proof_count).map(|it| it.certificate.header);
+    let Some(header) = headers.find(|header| header.is_recovery()) else { return Ok(()) };
+    bail!(
+        "the report {path:?} may precede the recovery that ended epoch {}; leave it out, or if its \
+         node has survived, give that node the newest cluster.epochs.json and export it again",
+        header.epoch
+    )
 }
 
 fn describe_lost_blocks(lost: &[Range<(Epoch, Height)>]) -> Option<String> {

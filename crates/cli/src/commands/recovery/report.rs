@@ -11,7 +11,9 @@ use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_operator_rules::ReportKind;
 use nuvale_storage::MissingHistory;
 use nuvale_types::encoding::{decode, decode_prefix, encode};
-use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
+use nuvale_types::{
+    Block, Committee, Domain, EpochProof, LedgerId, NodeId, PublicKey, Signature, SigningKey,
+};
 
 /// Eight full pipeline windows of the largest blocks.
 const MAX_REPORT_BYTES: u64 = 4 << 30;
@@ -19,6 +21,8 @@ const MAX_REPORT_BYTES: u64 = 4 << 30;
 /// `ReportKind`. The first precedes only positions, and the second also blocks.
 const MISSING_HISTORY_TAG: u8 = 3;
 const MISSING_BLOCKS_TAG: u8 = 4;
+/// Precedes all of those if the node's machine knows epochs that its log has not reached.
+const LATER_PROOFS_TAG: u8 = 5;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Content {
@@ -32,16 +36,19 @@ struct Content {
 }
 
 impl Content {
-    fn encode_signed_bytes(&self, missing_history: &MissingHistory) -> Vec<u8> {
-        Domain::SurvivorReport.encode(&(Prefix(missing_history), self))
+    fn encode_signed_bytes(&self, prefix: &Prefix<'_>) -> Vec<u8> {
+        Domain::SurvivorReport.encode(&(prefix, self))
     }
 }
 
-/// The part of a report that states its missing history.
-struct Prefix<'history>(&'history MissingHistory);
+/// The part of a report that states its missing history and its later epoch proofs.
+struct Prefix<'history>(&'history MissingHistory, &'history [Arc<EpochProof>]);
 
 impl BorshSerialize for Prefix<'_> {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        if !self.1.is_empty() {
+            (LATER_PROOFS_TAG, self.1).serialize(writer)?;
+        }
         match (&self.0.positions[..], &self.0.blocks[..]) {
             ([], []) => Ok(()),
             (positions, []) => (MISSING_HISTORY_TAG, positions).serialize(writer),
@@ -65,6 +72,8 @@ pub struct SurvivorReport {
     pub recovered: Recovered,
     /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
     pub missing_history: MissingHistory,
+    /// The saved proofs that follow those of the log. They are not verified.
+    pub later_proofs: Vec<Arc<EpochProof>>,
 }
 
 impl SurvivorReport {
@@ -76,6 +85,7 @@ impl SurvivorReport {
         host_key: &SigningKey,
         recovered: &Recovered,
         missing_history: &MissingHistory,
+        later_proofs: &[Arc<EpochProof>],
     ) -> std::io::Result<()> {
         let content = Content {
             kind,
@@ -85,9 +95,10 @@ impl SurvivorReport {
             recent_blocks: recovered.recent_blocks.clone(),
             full_blocks: recovered.uncommitted_blocks.clone(),
         };
-        let signature = host_key.sign(&content.encode_signed_bytes(missing_history));
+        let prefix = Prefix(missing_history, later_proofs);
+        let signature = host_key.sign(&content.encode_signed_bytes(&prefix));
         let file = ReportFile { content, host_key: host_key.public_key(), signature };
-        create_file(path, 0o600, &encode(&(Prefix(missing_history), file)))
+        create_file(path, 0o600, &encode(&(prefix, file)))
     }
 
     /// Verifies the report's signature, epoch proofs and certificate.
@@ -100,6 +111,11 @@ impl SurvivorReport {
         let (bytes, expectation) =
             (fs::read(path)?, "expected the output of `nuvale recovery export`");
         let (mut missing_history, mut rest) = (MissingHistory::default(), &bytes[..]);
+        let mut later_proofs = Vec::new();
+        if let [LATER_PROOFS_TAG, tail @ ..] = rest {
+            rest = tail;
+            later_proofs = decode_prefix(&mut rest).context(expectation)?;
+        }
         if let [tag @ (MISSING_HISTORY_TAG | MISSING_BLOCKS_TAG), tail @ ..] = rest {
             rest = tail;
             missing_history.positions = decode_prefix(&mut rest).context(expectation)?;
@@ -109,7 +125,10 @@ impl SurvivorReport {
         }
         let ReportFile { content, host_key, signature } = decode(rest).context(expectation)?;
         drop(bytes);
-        host_key.verify(&content.encode_signed_bytes(&missing_history), &signature)?;
+        host_key.verify(
+            &content.encode_signed_bytes(&Prefix(&missing_history, &later_proofs)),
+            &signature,
+        )?;
         let Content { kind, ledger_id, node_id, .. } = content;
         ensure!(ledger_id == genesis.ledger_id(), "it is of another ledger, {ledger_id}");
         // An adopted snapshot has no certificate, and ends with its last block (J1).
@@ -123,6 +142,6 @@ impl SurvivorReport {
             uncommitted_blocks: content.full_blocks,
             last_votes: Default::default(),
         };
-        Ok(Self { kind, node_id, host_key, recovered, missing_history })
+        Ok(Self { kind, node_id, host_key, recovered, missing_history, later_proofs })
     }
 }

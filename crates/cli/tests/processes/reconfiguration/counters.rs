@@ -8,7 +8,7 @@ use nuvale_testkit::local_cluster::StatePart;
 use nuvale_types::NodeId;
 
 use super::disaster::format_export;
-use crate::support::{EXECUTABLE, Invocation, TIMEOUT, TestCluster};
+use crate::support::{EXECUTABLE, Invocation, TIMEOUT, TestCluster, wait_until};
 use crate::system_faults::prepare_fault;
 
 const ACTIVATE_COMMAND: &str = "keygen activate --cluster-dir . --node 0";
@@ -163,6 +163,34 @@ async fn a_start_with_the_old_keys_does_not_hide_a_restore_from_the_activation()
         export.expect_error(1, "lost or restored").await;
         cluster.start_and_wait().await;
     }
+}
+
+/// The enclave is a service whose state directory does not lead to the data directory.
+#[tokio::test]
+async fn an_activation_that_finds_no_data_directory_does_not_hide_a_restore() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    cluster.rotate_keys(node_id).await;
+    cluster.start_restored_node(node_id).unwrap();
+    cluster.wait_for_log(node_id, "has_lost_state=true").await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    let service_directory = cluster.resolve_path("service/0/enclave");
+    let counter_directory = cluster.get_state_path(node_id, StatePart::Counter);
+    fs::create_dir_all(&service_directory).unwrap();
+    fs::rename(&counter_directory, &service_directory).unwrap();
+    cluster.run_as_operator(&format!("{ACTIVATE_COMMAND} --state-dir service")).await;
+    let start_service = "enclave --cluster-dir . --node 0 --state-dir service --socket 0.sock";
+    let _enclave = cluster.invoke_as_operator(start_service).spawn();
+    wait_until("the enclave listens", async || cluster.resolve_path("0.sock").exists()).await;
+    let export = cluster.invoke_as_operator(&(format_export(node_id) + " --enclave-socket 0.sock"));
+    export.expect_error(1, "lost or restored").await;
+
+    let log_file = fs::File::create(cluster.get_log_file(node_id)).unwrap();
+    let start_node =
+        cluster.invoke_as_operator("node --cluster-dir . --node 0 --enclave-socket 0.sock");
+    let _node = start_node.with_stderr(log_file).spawn();
+    cluster.wait_for_log(node_id, "has_lost_state=true").await;
+    cluster.wait_for_cause(node_id, None).await;
 }
 
 #[tokio::test]

@@ -128,3 +128,31 @@ async fn a_restored_standby_node_is_exported_without_its_counter_once_it_has_rej
     cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
     cluster.run_as_operator(&(format_export(node_id) + " --ignore-counter")).await;
 }
+
+/// A standby node's counter enters an epoch without a vote when it clears its lost state.
+#[tokio::test]
+async fn a_start_marks_a_wiped_log_whose_counter_has_a_later_epoch_but_no_vote() {
+    for catches_up in [false, true] {
+        let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(4));
+        cluster.start_standby_nodes(&[4]).await;
+        cluster.wait_until_active(TIMEOUT).await.unwrap();
+        cluster.kill_nodes(&[node_id]).unwrap();
+        cluster.start_restored_node(node_id).unwrap();
+        cluster.wait_until_active(TIMEOUT).await.unwrap();
+        let stopped_ids = if catches_up { vec![node_id] } else { cluster.list_running_nodes() };
+        cluster.kill_nodes(&stopped_ids).unwrap();
+        cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+        fs::write(cluster.get_log_file(node_id), "").unwrap();
+        cluster.start_node(node_id).unwrap();
+        cluster.wait_for_log(node_id, "has_lost_state=false").await;
+        let marker_file = cluster.get_state_path(node_id, StatePart::Data).join("log.incomplete");
+        wait_until("the log has the epoch", async || !catches_up || !marker_file.exists()).await;
+        cluster.kill_all_nodes();
+        cluster.wipe_state(node_id, &[StatePart::Counter]).unwrap();
+        let export = cluster.invoke_as_operator(&(format_export(node_id) + " --ignore-counter"));
+        match catches_up {
+            true => export.expect_error(0, "epoch 1").await,
+            false => export.expect_error(1, "has not voted since").await,
+        };
+    }
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use nuvale_testkit::local_cluster::StatePart;
 use nuvale_testkit::local_cluster::copy_directory;
 use nuvale_types::NodeId;
 use serde_json::Value;
@@ -219,4 +220,46 @@ async fn a_plan_keeps_an_entry_that_only_a_standby_node_certifies() {
     cluster.verify_from_genesis(&receipts).await;
     let audit = "audit --timeout 60s --key auditor.key --receipts verified.jsonl";
     cluster.run_as_operator(audit).await;
+}
+
+/// Node 1 is down from the first recovery on, so only the time of its export distinguishes its reports.
+#[tokio::test]
+async fn a_report_of_the_previous_recovery_is_refused() {
+    let mut cluster = TestCluster::start(4).await;
+    cluster.append_lines(0, "before the first recovery").await;
+    let plan = stop_and_export(&mut cluster).await;
+    install_plan(&cluster, &[0, 1, 2, 3].map(|id| format!("{id}.report")), "").await;
+    fs::remove_file(cluster.resolve_path("plan.json")).ok();
+    for node_id in [0, 2, 3].map(NodeId) {
+        fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).unwrap();
+        cluster.start_node(node_id).unwrap();
+    }
+    cluster.append_lines(0, "after the first recovery").await;
+    stop_and_export(&mut cluster).await;
+    let message = "\"1.report\" may precede the recovery that ended epoch 0";
+    cluster.invoke_as_operator(&plan).expect_error(1, message).await;
+    fs::remove_file(cluster.resolve_path("1.report")).unwrap();
+    cluster.run_as_operator(&format_export(NodeId(1))).await;
+    cluster.run_as_operator(&plan).await;
+}
+
+/// The rollback and the moved file simulate a survivor that has received the proof, and was then cut off.
+#[tokio::test]
+async fn a_proof_that_only_a_survivor_has_refutes_the_confirmation_of_an_empty_epoch() {
+    let PendingRemoval { mut cluster, plan_command, removed_ids, .. } =
+        prepare_pending_removal().await;
+    let node_id = removed_ids[0];
+    let backup = cluster.back_up_state(node_id, &[StatePart::Data, StatePart::Counter]).unwrap();
+    cluster.start_all_nodes().unwrap();
+    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
+    cluster.run_as_operator(submit).await;
+    cluster.kill_all_nodes();
+    cluster.roll_back_state(&backup).unwrap();
+    let received_file =
+        cluster.get_state_path(node_id, StatePart::Data).join("recovery.epochs.json");
+    fs::rename(cluster.resolve_path("cluster.epochs.json"), received_file).unwrap();
+    fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).unwrap();
+    cluster.run_as_operator(&format_export(node_id)).await;
+    let plan = cluster.invoke_as_operator(&format!("{plan_command} --confirm-empty-epoch 1"));
+    plan.expect_error(1, "a change has committed and started epoch 1").await;
 }
