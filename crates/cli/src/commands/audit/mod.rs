@@ -13,12 +13,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
+use nuvale_api::epoch_file::get_epoch_file;
 use nuvale_api::files::{read_key_file, replace_file};
 use nuvale_audit::{
     Audit, AuditCheckpoint, AuditError, CopySummary, DirectorySource, NodeSource, Report, Source,
     find_forked_nodes,
 };
-use nuvale_client::{ClientOptions, format_evidence_line};
+use nuvale_client::{ClientOptions, Cluster, format_evidence_line};
 use nuvale_storage::{ArchiveError, ArchiveFault, StorageError};
 use nuvale_types::{Committee, Epoch, EpochChain, NodeId, VerifiedEvidence};
 
@@ -98,6 +99,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         result => result?,
     }
     let Report { outcome, epochs, copies, .. } = report;
+    // A copy on a disk may end in an epoch that a disaster recovery has dropped.
+    if outcome.is_ok() && sources.iter().all(|source| matches!(source, Source::Node(_))) {
+        let epoch_file = get_epoch_file(&arguments.cluster.get_cluster_file());
+        Cluster::with_epoch_file(EpochChain::clone(&epochs), epoch_file).update_epoch_file();
+    }
     match (outcome, &arguments.resume_file) {
         (Ok(_), None) => check_last_segments(&copies),
         (Ok(checkpoint), Some(path)) => {
@@ -222,6 +228,7 @@ fn load_checkpoint(path: &Path, genesis: &Committee) -> anyhow::Result<Option<Au
 fn save_checkpoint(path: &Path, checkpoint: &AuditCheckpoint) -> anyhow::Result<()> {
     replace_file(path, &checkpoint.encode())
         .with_context(|| format!("cannot save the audit checkpoint in {path:?}"))
+        .map_err(|error| UnavailableError(error).into())
 }
 
 fn classify_error(error: impl Into<AuditError>) -> anyhow::Error {
