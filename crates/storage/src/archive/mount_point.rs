@@ -46,6 +46,13 @@ pub(super) fn find_unmounted_ancestor(
             )));
         }
     }
+    // On the data directory's file system, the files at least stay as durable as they were.
+    if missing_suffix != "" && get_device(&existing)? != get_device(data_directory)? {
+        return Ok(Some(format!(
+            "{} does not exist: correct the url, mount its file system, or create that directory",
+            directory.display()
+        )));
+    }
     // Any other file system is presumably the archive's own.
     let is_local =
         [get_device("/".as_ref())?, get_device(data_directory)?].contains(&get_device(&existing)?);

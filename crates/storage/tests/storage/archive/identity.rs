@@ -171,6 +171,29 @@ fn no_archive_starts_in_an_unmounted_mount_point() {
     }
 }
 
+/// The other file system stands for a container's root, which does not outlive the container.
+#[test]
+fn no_archive_directory_is_created_on_another_file_system() {
+    use std::os::unix::fs::MetadataExt;
+    let (tiers, history) = (Tiers::new(), History::with_blocks(400));
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let get_device = |path: &Path| fs::metadata(path).unwrap().dev();
+    let mut roots = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new).into_iter();
+    let root = roots.find(|root| get_device(root) != get_device(tiers.root.path())).unwrap();
+    let parent = tempfile::tempdir_in(root).unwrap();
+    fs::create_dir(parent.path().join("archive")).unwrap();
+    let directory = parent.path().join("archvie");
+    let url = format!("file://{}", directory.display());
+    let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+    wait_until("several rounds end", || {
+        directory.exists() || get_status(&node).get_error_total(ArchiveFault::Foreign) > 5
+    });
+    assert!(!directory.exists());
+
+    fs::create_dir_all(directory.join("lost+found")).unwrap();
+    tiers.wait_until_evicted(&[SEGMENT]);
+}
+
 /// Opens a node with an S3 URL whose objects are files in `server_directory`.
 fn open_with_bucket(tiers: &Tiers, server_directory: &Path) -> TestNode {
     let store = object_store::local::LocalFileSystem::new_with_prefix(server_directory).unwrap();

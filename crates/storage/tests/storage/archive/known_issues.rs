@@ -19,7 +19,8 @@ pub fn expect_failure(test: fn() -> bool) {
     io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
-/// The node cannot know that the operator meant `archive`, and not `archvie`.
+/// The node cannot know that the operator meant `archive`, and not `archvie`. Both are on the data directory's
+/// file system.
 #[test]
 fn no_file_moves_to_a_mistyped_first_url() {
     expect_failure(|| {
