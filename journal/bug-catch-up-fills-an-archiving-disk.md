@@ -5,8 +5,15 @@
 **How it showed:** A node with a disk of 30 or 50 MB missed 100 or 200 MB. After its start it stayed `disk_full` in 6 of 6 runs, with no backlog of uploads. Disks of 100 and 200 MB passed with a lag of 300 MB.
 Release 0.5.0 fails likewise.
 
-**Likely cause, not confirmed:** Only a written snapshot releases segments to the archiver, and each new snapshot replaces the pending one. A catch-up commits far ahead of the log's writes, so the pending one ends beyond what fits.
+**Cause:** Only a written snapshot releases segments to the archiver, and each new snapshot replaced the pending one. A catch-up commits up to 64 MiB ahead of the log's writes, so the pending one ended beyond what fit.
+A postponed snapshot also waited for the next commit, which a full disk prevents.
 
-**Not fixed, and not attempted:** The writer could keep the oldest pending snapshot that releases a segment.
+**Fix:** The writer keeps each pending snapshot that releases a segment, and writes the newest one whose log is durable, also without a commit. Above 32, it removes the one with the closest neighbors.
 
-**Test:** the expected failure `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`. It passes with a disk of 300 MB.
+That alone failed the test. The log reported its durable end and checked the reserve only once its buffer had 4 MiB or its queue was empty, and each new segment emptied the buffer. It now also does so at each seal.
+
+**Rejected:** Keeping only the oldest and the newest. The oldest frees one segment, and the node then stops in the same state.
+
+**Cost:** Up to 32 copies of the stream heads in memory while the log is behind by that many segments. With the default segment length there are at most two.
+
+**Tests:** `commits_beyond_the_free_space_release_the_segments_that_are_written`, with a simulated disk, and `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`.

@@ -18,6 +18,7 @@ mod missing_positions;
 mod pacer;
 mod payloads;
 mod pending_repairs;
+mod pending_snapshots;
 mod proofs;
 mod reader;
 mod rebuild;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::archiver::{ArchivedPart, start_archiver};
+use super::pending_snapshots::PendingSnapshots;
 use super::repairer::start_repairer;
 use super::scrubber::{start_archive_scrubbers, start_scrubbers};
 use super::splitter::start_splitter;
@@ -26,6 +27,7 @@ use crate::{Extent, LogOffset, StorageError, StorageOptions};
 /// 128 MiB, which is the index of 3.5 million entries, however short they are.
 const MAX_UNWRITTEN_PAGE_COUNT: u64 = 32_768;
 const FLUSHER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POSTPONED_SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Makes commits readable. Dropping it stops the ledger's background threads.
 pub struct LedgerWriter {
@@ -37,8 +39,8 @@ pub struct LedgerWriter {
     /// The segment at which the replay of the last captured snapshot starts.
     replay_segment: u32,
     snapshot_interval_bytes: u64,
-    next_snapshot: Arc<Mutex<Option<Snapshot>>>,
-    /// Writes the full index pages, and then `next_snapshot` if there is one.
+    pending_snapshots: Arc<Mutex<PendingSnapshots>>,
+    /// Writes the full index pages and `pending_snapshots`.
     flusher: Worker<()>,
     flusher_error: Receiver<StorageError>,
     _scrubbers: Vec<Worker<Infallible>>,
@@ -61,10 +63,10 @@ impl LedgerWriter {
         options: &StorageOptions,
     ) -> Result<Self, StorageError> {
         let (error_sender, flusher_error) = bounded(1);
-        let next_snapshot = Arc::default();
-        let (flusher_ledger, snapshot) = (ledger.clone(), Arc::clone(&next_snapshot));
+        let pending_snapshots = Arc::default();
+        let (flusher_ledger, snapshots) = (ledger.clone(), Arc::clone(&pending_snapshots));
         let flusher = Worker::spawn("index-flush", bounded(1), move |requests| {
-            if let Err(error) = run_flusher(&flusher_ledger, &snapshot, &requests) {
+            if let Err(error) = run_flusher(&flusher_ledger, &snapshots, &requests) {
                 error_sender.send(error).ok();
             }
         })?;
@@ -100,7 +102,7 @@ impl LedgerWriter {
             state,
             replay_cost,
             snapshot_interval_bytes: options.snapshot_interval_bytes,
-            next_snapshot,
+            pending_snapshots,
             flusher,
             flusher_error,
         };
@@ -169,7 +171,7 @@ impl LedgerWriter {
     pub(crate) fn release_segments(&mut self, log_end: LogOffset) {
         *self.ledger.log.catalog.lock() = Catalog::new(Default::default());
         self.ledger.index.write().committed_end = log_end;
-        *self.next_snapshot.lock() = Some(self.capture_snapshot());
+        self.capture_snapshot();
         self.request_flush(true);
         self.flusher.close_channel();
     }
@@ -189,8 +191,7 @@ impl LedgerWriter {
         let is_snapshot_due =
             self.replay_cost > self.snapshot_interval_bytes || self.can_release_segment();
         if is_snapshot_due {
-            let snapshot = self.capture_snapshot();
-            *self.next_snapshot.lock() = Some(snapshot);
+            self.capture_snapshot();
         }
         if is_flush_due || is_snapshot_due {
             // A queued request covers this one. The next commit reports a flusher that has failed.
@@ -205,12 +206,14 @@ impl LedgerWriter {
             && self.ledger.log.catalog.lock().is_after_segment(self.replay_segment)
     }
 
-    fn capture_snapshot(&mut self) -> Snapshot {
+    fn capture_snapshot(&mut self) {
         self.replay_cost = 0;
         let (index, state) = (self.ledger.index.read().capture_state(), self.state.clone());
         let snapshot = Snapshot::new(index, &self.ledger.log.catalog.lock(), state);
+        let releases_segment =
+            self.is_archiving && snapshot.replay_offset.segment > self.replay_segment;
         self.replay_segment = snapshot.replay_offset.segment;
-        snapshot
+        self.pending_snapshots.lock().push_snapshot(snapshot, releases_segment);
     }
 }
 
@@ -222,27 +225,58 @@ impl Drop for LedgerWriter {
 
 fn run_flusher(
     ledger: &Ledger,
-    next_snapshot: &Mutex<Option<Snapshot>>,
+    snapshots: &Mutex<PendingSnapshots>,
     requests: &Receiver<()>,
 ) -> Result<(), StorageError> {
     let mut snapshot_writer = SnapshotWriter::new(&ledger.files, ledger.log.segments.log_id);
-    for () in requests {
-        let snapshot = next_snapshot.lock().take();
-        let runs = ledger.index.read().get_unwritten_pages();
-        for run in runs {
-            ledger.space().retry_write(|| ledger.files.write_run(&run))?;
-            ledger.index.write().mark_written(&run);
-        }
-        let Some(snapshot) = snapshot else { continue };
-        if let Err(error) = ledger.log.wait_until_durable(snapshot.log_end) {
+    while wait_for_flush_request(ledger, snapshots, requests) {
+        write_index_pages(ledger)?;
+        let Some(log_end) = snapshots.lock().find_first_log_end() else { continue };
+        if let Err(error) = ledger.log.wait_until_durable(log_end) {
             tracing::warn!(%error, "postponing a snapshot");
-            next_snapshot.lock().get_or_insert(snapshot);
-            continue;
         }
+        let durable_end = ledger.log.get_durable_end();
+        let Some(snapshot) = snapshots.lock().take_durable_snapshot(durable_end) else { continue };
+        // It may have been captured during the wait.
+        write_index_pages(ledger)?;
         // A failed sync may have dropped pages from the cache, so it is never repeated.
         ledger.files.sync()?;
         ledger.space().retry_write(|| snapshot_writer.write_snapshot(&snapshot))?;
         *ledger.snapshot_bounds.lock() = snapshot.get_bounds();
+    }
+    Ok(())
+}
+
+/// A snapshot whose log has become durable counts as a request, because a full disk stops the commits.
+/// Returns false if there is none and `requests` is closed.
+fn wait_for_flush_request(
+    ledger: &Ledger,
+    snapshots: &Mutex<PendingSnapshots>,
+    requests: &Receiver<()>,
+) -> bool {
+    loop {
+        let Some(log_end) = snapshots.lock().find_first_log_end() else {
+            return requests.recv().is_ok();
+        };
+        if log_end <= ledger.log.get_durable_end() {
+            return true;
+        }
+        match requests.recv_timeout(POSTPONED_SNAPSHOT_POLL_INTERVAL) {
+            Ok(()) => return true,
+            Err(RecvTimeoutError::Timeout) => {}
+            // The last request may have covered several snapshots.
+            Err(RecvTimeoutError::Disconnected) => {
+                return ledger.log.wait_until_durable(log_end).is_ok();
+            }
+        }
+    }
+}
+
+fn write_index_pages(ledger: &Ledger) -> Result<(), StorageError> {
+    let runs = ledger.index.read().get_unwritten_pages();
+    for run in runs {
+        ledger.space().retry_write(|| ledger.files.write_run(&run))?;
+        ledger.index.write().mark_written(&run);
     }
     Ok(())
 }

@@ -120,6 +120,10 @@ fn write_appends(
             log.space.retry_write(|| appender.push(extent.offset, &content))?;
             record_count += u64::from(matches!(content, RecordContent::Record(_)));
             written_bytes += u64::from(extent.length);
+            // The next segment empties the appender, so short segments would never fill it.
+            if matches!(content, RecordContent::Seal) {
+                break;
+            }
         }
         let end = log.space.retry_write(|| appender.flush())?;
         drop(appender);

@@ -1,6 +1,7 @@
 //! History in two tiers: eviction, crashes, a faulty archive, and restoration.
 
 mod backups;
+mod catch_up;
 mod concurrent_readers;
 mod copies;
 mod discovery;

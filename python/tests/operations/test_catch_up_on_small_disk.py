@@ -2,13 +2,10 @@
 
 import signal
 
-import pytest
-
 from full_disk_support import mount_disk
 from support import wait_until
 
 
-@pytest.mark.xfail(reason="the node evicts no segment of its catch-up, and stays `disk_full`")
 def test_an_archiving_node_catches_up_on_more_than_its_disk_holds(stopped_cluster):
     cluster, archive_directory = stopped_cluster, stopped_cluster.directory / "archive"
     mount_disk(cluster, "data", "-t", "tmpfs", "-o", "size=30m", "tmpfs")
@@ -31,9 +28,4 @@ def test_an_archiving_node_catches_up_on_more_than_its_disk_holds(stopped_cluste
     def has_archived_lag():
         return cluster.get_metrics(0).get(("nuvale_archive_stored_bytes",), 0) > 60_000_000
 
-    try:
-        wait_until(has_archived_lag, "node 0 has archived twice its disk's size", timeout_s=20)
-    except AssertionError:
-        if cluster.get_metrics(0).get(("nuvale_storage_disk_full",)) != 1:
-            pytest.skip("the setup failed: the disk of node 0 is not full")
-        raise
+    wait_until(has_archived_lag, "node 0 has archived twice its disk's size")
