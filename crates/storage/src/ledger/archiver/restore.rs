@@ -139,6 +139,10 @@ impl Archiver {
             }
             return Ok(true);
         };
+        if fault == ArchiveFault::Foreign && matches!(file, FileId::Table { .. }) && is_local {
+            // Its next upload finds that the object differs, and starts a branch.
+            return Ok(self.forget_file(file).map(|()| true)?);
+        }
         let foreign_index = file.as_segment().filter(|_| fault == ArchiveFault::Foreign);
         // A new branch inherits the earlier segments, so a foreign one among them moves first.
         if let Some(previous) = foreign_index.and_then(|it| it.checked_sub(1)).map(FileId::Segment)

@@ -91,3 +91,24 @@ fn a_start_uses_no_archived_snapshot_of_another_backup() {
     fs::remove_file(own.path().join("index/snapshot")).unwrap();
     own_history.assert_matches(&TestNode::open(own.path(), build_options()).storage.ledger);
 }
+
+#[test]
+fn no_table_file_is_evicted_in_favor_of_an_object_of_another_backup() {
+    const TABLE_FILE: &str = "index/submissions.table";
+    let (tiers, mut history) = (Tiers::new(), History::with_blocks(2400));
+    let [other, own] = write_continuations(&history);
+    let expected_bytes = fs::read(own.path().join(TABLE_FILE)).unwrap();
+    history.add_blocks(400);
+    let evict_table_file = |directory: &Path| {
+        let mut node = TestNode::open(directory, tiers.build_options());
+        super::sharing::wait_for_instance_id_reads(&tiers);
+        super::backups::commit_missing_blocks(&mut node, &history);
+        wait_until("the table file is evicted", || !directory.join(TABLE_FILE).exists());
+        node
+    };
+    evict_table_file(other.path());
+    assert!(fs::read(tiers.get_object_path(TABLE_FILE)).unwrap() != expected_bytes);
+    fs::copy(other.path().join("archive.manifest"), own.path().join("archive.manifest")).unwrap();
+    history.assert_matches(&evict_table_file(own.path()).storage.ledger);
+    history.assert_matches(&TestNode::open(other.path(), build_options()).storage.ledger);
+}
