@@ -237,12 +237,16 @@ impl Manifest {
     }
 
     pub fn write(&self, data_directory: &Path) -> Result<ManifestFiles, StorageError> {
+        let files = self.encode_files(data_directory);
+        files.paths.iter().try_for_each(|path| file::write_atomically(path, &files.bytes))?;
+        Ok(files)
+    }
+
+    pub(super) fn encode_files(&self, data_directory: &Path) -> ManifestFiles {
         let (_, part) = LogPart::split_copy_name(&self.copy_name);
         let names = MANIFEST_PATHS.into_iter().chain([TRAILING_MANIFEST_PATH]);
         let paths = Vec::from_iter(names.map(|name| part.get_path(data_directory, name)));
-        let bytes = file::encode_envelope(MANIFEST_MAGIC, self);
-        paths.iter().try_for_each(|path| file::write_atomically(path, &bytes))?;
-        Ok(ManifestFiles { paths, bytes })
+        ManifestFiles { paths, bytes: file::encode_envelope(MANIFEST_MAGIC, self) }
     }
 }
 
@@ -263,7 +267,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Restores each damaged copy of the last manifest that this process has written. Returns their number.
+    /// Restores each damaged copy of the manifest that this process uses. Returns their number.
     pub fn restore_manifest_files(&self) -> Result<u64, StorageError> {
         let Some(ManifestFiles { paths, bytes }) = &*self.manifest_files.lock() else {
             return Ok(0);

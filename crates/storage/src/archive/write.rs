@@ -132,6 +132,8 @@ impl ArchiveWriter {
     pub fn rewrite_manifest(&mut self) {
         if let Err(error) = self.update_manifest(|_| {}) {
             tracing::error!(%error, "cannot write the archive's manifest");
+            let files = self.manifest.encode_files(&self.data_directory);
+            *self.archive.manifest_files.lock() = Some(files);
         }
     }
 

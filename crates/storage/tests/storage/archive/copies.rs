@@ -291,6 +291,22 @@ fn damaged_copies_of_the_manifest_are_written_again() {
 }
 
 #[test]
+fn the_manifest_is_checked_after_its_write_has_failed_at_the_start() {
+    let tiers = Tiers::new();
+    super::identity::upload_history(&tiers, &History::with_blocks(400));
+    let [path, temporary_path] =
+        ["log/archive.manifest", "archive.tmp"].map(|name| tiers.get_data_path(name));
+    let expected_bytes = fs::read(&path).unwrap();
+    fs::create_dir(&temporary_path).unwrap();
+    let node = tiers.open(build_options());
+    fs::remove_dir(temporary_path).unwrap();
+    flip_bit(&path, 20);
+    let verifier = nuvale_storage::CopyVerifier::new(node.storage.ledger.clone());
+    wait_until("the pass ends", || verifier.poll_pass(Digest::ZERO).unwrap().is_finished);
+    assert!(fs::read(path).unwrap() == expected_bytes);
+}
+
+#[test]
 fn a_verification_reports_no_progress_during_an_outage_and_continues_after_it() {
     let tiers = Tiers::new();
     super::identity::upload_history(&tiers, &History::with_blocks(400));
