@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nuvale_types::{Epoch, Height};
 
 use super::verify::read_with_retries;
@@ -23,7 +24,7 @@ use crate::{ArchiveFault, LogOffset, StorageError, file};
 
 /// Of segments, and of table files. Bounds the disk space of the files that are being restored.
 const MAX_CONCURRENT_RESTORES: usize = 4;
-/// A download skips this much after an altered chunk, and ends after `MAX_SKIPPED_PARTS`.
+/// A download ends after `MAX_SKIPPED_PARTS` parts of this length without an intact chunk.
 const PART_BYTES: usize = 16 * CHUNK_BYTES;
 const MAX_SKIPPED_PARTS: usize = 8;
 /// After this, a round checks no further listed object. One that hangs delays uploads once, by three timeouts.
@@ -166,7 +167,11 @@ impl Archiver {
             if incomplete.keys().filter(is_alike).count() >= MAX_CONCURRENT_RESTORES {
                 return Ok(false);
             }
-            let is_complete = self.download_intact_parts(file)?;
+            let damaged_offset = self.archive.damaged_files.lock().get(&file).copied();
+            let is_complete = self.download_intact_parts(file);
+            // Its last failed read may be beyond the end of the file, and would fail for an intact object too.
+            self.archive.damaged_files.lock().insert(file, damaged_offset.unwrap_or(0));
+            let is_complete = is_complete?;
             incomplete.insert(file, Vec::new());
             if is_complete && foreign_index.is_none() {
                 // A read beyond the end of a foreign object fails too, so the next round reads all of it.
@@ -206,16 +211,27 @@ impl Archiver {
         let target = File::create(&temporary).context("create", &temporary)?;
         let mut reader = SequentialReader::new(self.archive.clone(), file, PART_BYTES);
         let (mut offset, mut skipped_count, mut is_complete) = (0, 0, false);
+        let mut has_damaged_part = false;
+        let write_bytes =
+            |bytes: &[u8], offset| target.write_all_at(bytes, offset).context("write", &temporary);
         while skipped_count < MAX_SKIPPED_PARTS {
             match read_with_retries(&mut reader, offset, &self.stop) {
                 Ok(bytes) if bytes.is_empty() => {
-                    is_complete = skipped_count == 0;
+                    is_complete = skipped_count == 0 && !has_damaged_part;
                     break;
                 }
-                Ok(bytes) => target.write_all_at(&bytes, offset).context("write", &temporary)?,
-                Err(error) if error.fault == ArchiveFault::Altered => skipped_count += 1,
+                Ok(bytes) => write_bytes(&bytes, offset)?,
+                Err(error) if error.fault == ArchiveFault::Missing => break,
+                Err(error) if error.fault.is_damage() => {
+                    let chunks = self.read_intact_chunks(file, offset)?;
+                    chunks.iter().try_for_each(|(offset, bytes)| write_bytes(bytes, *offset))?;
+                    if error.fault == ArchiveFault::Truncated {
+                        break;
+                    }
+                    skipped_count += usize::from(chunks.is_empty());
+                    has_damaged_part = true;
+                }
                 Err(error) if error.fault == ArchiveFault::Unavailable => skipped_count += 1,
-                Err(error) if error.fault.is_damage() => break,
                 Err(error) => return Err(error.into()),
             }
             // One sync of the whole file would delay the log's writes.
@@ -227,5 +243,26 @@ impl Archiver {
         fs::rename(&temporary, &path).context("rename", &temporary)?;
         file::sync_parent(&path)?;
         Ok(is_complete)
+    }
+
+    /// The intact chunks of the part of `file` at `start`, with their offsets.
+    fn read_intact_chunks(
+        &self,
+        file: FileId,
+        start: u64,
+    ) -> Result<Vec<(u64, Bytes)>, Interruption> {
+        let mut reader = SequentialReader::new(self.archive.clone(), file, CHUNK_BYTES);
+        let mut chunks = Vec::new();
+        for offset in (start..start + PART_BYTES as u64).step_by(CHUNK_BYTES) {
+            self.stop.sleep(Duration::ZERO)?;
+            match read_with_retries(&mut reader, offset, &self.stop) {
+                Ok(bytes) if bytes.is_empty() => break,
+                Ok(bytes) => chunks.push((offset, bytes)),
+                Err(error) if error.fault.is_damage() => {}
+                Err(error) if error.fault == ArchiveFault::Unavailable => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(chunks)
     }
 }
