@@ -15,7 +15,9 @@ use crate::replay_progress::ReplayShare;
 use crate::replayer::Replayer;
 use crate::snapshot::{Snapshot, SnapshotBounds, SnapshotWriter};
 use crate::space::ignore_full_disk;
-use crate::{Damage, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions};
+use crate::{
+    Damage, DiskSpace, LogItem, LogOffset, LogScanner, RawRecord, StorageError, StorageOptions,
+};
 
 /// On a full disk, a replay keeps the index pages of this many snapshot intervals in memory.
 const MAX_UNWRITTEN_INTERVALS: u64 = 3;
@@ -34,6 +36,8 @@ pub(crate) struct Recovery {
     pub replay_cost: u64,
     /// Of the snapshot at which the next start would replay.
     pub snapshot_bounds: SnapshotBounds,
+    /// The archived segments whose reads are corrected in memory.
+    pub corrected_indexes: Vec<u32>,
 }
 
 /// A replay that reached the end of the log.
@@ -84,13 +88,10 @@ pub(crate) fn recover(
                 let Some(index) = writer.confirm_damaged_segment(&corrected_indexes)? else {
                     return Err(error);
                 };
-                // The object stays listed as damaged, so the archiver uploads this local file.
-                if !options.refuses_lost_records
-                    && let Some(bytes) = writer.find_corrected_segment(FileId::Segment(index))
-                {
+                // The object stays listed as damaged, so the archiver uploads it again.
+                if !options.refuses_lost_records && writer.correct_segment(FileId::Segment(index)) {
                     corrected_indexes.push(index);
                     tracing::warn!(index, "corrected one altered byte of an archived segment");
-                    write_atomically(&segments.get_path(index), &bytes)?;
                     share.cancel_replay();
                     continue;
                 }
@@ -133,7 +134,26 @@ pub(crate) fn recover(
         index_files,
         replay_cost,
         snapshot_bounds,
+        corrected_indexes,
     })
+}
+
+/// Writes the corrected segments as local files, which outlast a restart, as far as `space` allows.
+pub(crate) fn save_corrected_segments(
+    segments: &SegmentDirectory,
+    indexes: &[u32],
+    space: &DiskSpace,
+) -> Result<(), StorageError> {
+    for file in indexes.iter().copied().map(FileId::Segment) {
+        let Some(archive) = segments.tiers.find_archive(file) else { continue };
+        let Ok(bytes) = archive.open_file(file).read(0, usize::MAX) else { break };
+        // The log resumes at twice the reserve.
+        if space.measure_spare_bytes(2) < bytes.len() as i64 {
+            break;
+        }
+        write_atomically(&segments.tiers.get_path(file), &bytes)?;
+    }
+    Ok(())
 }
 
 /// Must precede any change that removes a sign of the loss.

@@ -77,6 +77,8 @@ impl ReplayedStore {
             writer.load_damage_list()?;
         }
         let space = DiskSpace::new(data_directory, &options);
+        let indexes = &recovery.corrected_indexes;
+        ignore_full_disk(recovery::save_corrected_segments(&segments, indexes, &space))?;
         Ok(Self { recovery, segments, archive_writer, space, options })
     }
 

@@ -1,20 +1,62 @@
 //! Corrects one altered byte of an archived segment, for a start that has neither an index nor peers.
 //!
-//! The tags confirm that the result has the object's original bytes, so it stays valid for every backup.
+//! The tags confirm that the result has the object's original bytes, so it stays valid for every backup. The
+//! correction is kept in memory, because only a started node can free the space for a local file.
+
+use std::ops::Range;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use bytes::Bytes;
 
 use super::tags::TAG_BYTES;
-use super::{ArchiveError, ArchiveWriter, CHUNK_BYTES};
+use super::{Archive, ArchiveError, ArchiveWriter, CHUNK_BYTES};
 use crate::file_id::FileId;
 use crate::log::{MAX_RECORD_BYTES, list_segment_byte_errors};
 use crate::options::MAX_SEGMENT_BYTES;
 
 const MAX_OBJECT_BYTES: u64 = MAX_SEGMENT_BYTES as u64 + 2 * MAX_RECORD_BYTES as u64;
 
+#[derive(Clone, Copy)]
+pub(super) struct ByteCorrection {
+    offset: usize,
+    original_byte: u8,
+    /// Whether the last read of that byte has needed the correction.
+    is_needed: bool,
+}
+
+impl Archive {
+    /// Whether the object of `file` is altered within `offsets`, although its reads succeed.
+    pub fn needs_correction(&self, file: FileId, offsets: Range<u64>) -> bool {
+        let correction = self.corrections.lock().get(&file).copied();
+        correction.is_some_and(|it| it.is_needed && offsets.contains(&(it.offset as u64)))
+    }
+
+    /// Corrects `bytes`, which are from `start` in the object of `file`. Their tags are checked afterwards.
+    pub(super) fn apply_correction(&self, file: FileId, start: u64, bytes: &mut Bytes) {
+        if let Some(correction) = self.corrections.lock().get_mut(&file)
+            && let Some(index) = correction.offset.checked_sub(start as usize)
+            && let Some(&actual_byte) = bytes.get(index)
+        {
+            correction.is_needed = actual_byte != correction.original_byte;
+            if correction.is_needed {
+                let mut corrected = bytes.to_vec();
+                corrected[index] = correction.original_byte;
+                *bytes = corrected.into();
+            }
+        }
+    }
+}
+
 impl ArchiveWriter {
-    /// The original bytes of the segment `file`, if one byte in the body of one record was altered.
-    pub fn find_corrected_segment(&self, file: FileId) -> Option<Vec<u8>> {
+    /// Makes reads return the original bytes of the segment `file`, if one byte in the body of one record
+    /// was altered. Returns whether so.
+    pub fn correct_segment(&self, file: FileId) -> bool {
+        let Some(correction) = self.find_correction(file) else { return false };
+        self.archive.corrections.lock().insert(file, correction);
+        true
+    }
+
+    fn find_correction(&self, file: FileId) -> Option<ByteCorrection> {
         let (archive, key) = (self.archive.clone(), self.archive.tag_key.as_ref()?);
         let names = archive.get_object_names(file, self.manifest().files.find_branch(file)?);
         let request = async move {
@@ -36,7 +78,11 @@ impl ArchiveWriter {
                     .extend(key.compute_tag(file, index, index + 1 == chunk_count, chunk).as_ref());
             }
             if verify_slices_are_equal(&actual_tags, &tags).is_ok() {
-                return Some(bytes);
+                return Some(ByteCorrection {
+                    offset,
+                    original_byte: bytes[offset],
+                    is_needed: true,
+                });
             }
             bytes[offset] ^= flipped_bits;
         }

@@ -38,6 +38,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub(crate) use branch::Branch;
 use bucket::Bucket;
+use correction::ByteCorrection;
 use damage_list::StoredDamageList;
 pub use error::{ArchiveError, ArchiveFault};
 use failing_object::ThrottledPart;
@@ -186,6 +187,7 @@ pub(crate) struct Archive {
     pub min_voter_size: AtomicU64,
     /// With the offset at which a read has failed.
     pub damaged_files: Mutex<BTreeMap<FileId, u64>>,
+    corrections: Mutex<BTreeMap<FileId, ByteCorrection>>,
     throttled_files: Mutex<BTreeMap<FileId, ThrottledPart>>,
     instance_id_tracker: Mutex<InstanceIdTracker>,
     /// Held while they are written.
@@ -211,6 +213,7 @@ impl Archive {
             unfinished_uploads: Mutex::default(),
             min_voter_size: AtomicU64::default(),
             damaged_files: Mutex::default(),
+            corrections: Mutex::default(),
             throttled_files: Mutex::default(),
             instance_id_tracker: Mutex::default(),
             manifest_files: Mutex::default(),

@@ -143,9 +143,10 @@ impl Archive {
         let get_range = |unit: usize| chunks.start * unit as u64..chunks.end * unit as u64;
         let request = self.bucket.read_range(&name, get_range(CHUNK_BYTES));
         let Some(key) = &self.tag_key else { return request.await };
-        let (part, tags) =
+        let (mut part, tags) =
             tokio::try_join!(request, self.bucket.read_range(&tags_name, get_range(TAG_BYTES)))?;
         self.status.lock().downloaded_bytes_total += part.bytes.len() as u64;
+        self.apply_correction(file, get_range(CHUNK_BYTES).start, &mut part.bytes);
 
         let chunk_count = part.object_bytes.div_ceil(CHUNK_BYTES as u64);
         let (mut contents, mut stored_tags) =

@@ -38,6 +38,10 @@ pub(super) fn visit_archived_file(
         let offset = damaged_offset.take().unwrap_or(verified_bytes);
         let result = read_with_retries(&mut reader, offset, stop);
         match result.inspect(|_| archive.record_successful_read(file, offset)) {
+            Ok(bytes) if archive.needs_correction(file, offset..offset + bytes.len() as u64) => {
+                archive.damaged_files.lock().insert(file, offset);
+                return Ok(Some(ArchiveFault::Altered));
+            }
             Ok(_) if offset != verified_bytes => {}
             Ok(bytes) if bytes.is_empty() => return Ok(None),
             Ok(bytes) => {

@@ -171,3 +171,23 @@ fn a_rebuild_restores_an_object_with_one_altered_byte() {
     assert!(read_objects() == expected_objects);
     HISTORY.assert_matches(&node.storage.ledger);
 }
+
+/// A link to `/dev/full` simulates a disk without space for the corrected segment.
+#[test]
+fn a_rebuild_passes_one_altered_byte_without_space_for_its_segment() {
+    let tiers = Tiers::with_history();
+    let path = tiers.get_object_path(SEGMENT);
+    let expected_bytes = fs::read(&path).unwrap();
+    flip_bit(&path, 5000);
+    fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
+    let temporary_path = tiers.get_data_path(SEGMENT).with_extension("tmp");
+    std::os::unix::fs::symlink("/dev/full", temporary_path).unwrap();
+    let node = tiers.open(tiers.build_options());
+    assert!(!node.storage.has_lost_records);
+    HISTORY.assert_matches(&node.storage.ledger);
+    wait_until("the object is restored without a peer", || {
+        let status = get_status(&node);
+        (status.restored_file_total, status.damaged_file_count) == (1, 0)
+    });
+    assert!(fs::read(path).unwrap() == expected_bytes);
+}

@@ -108,18 +108,3 @@ fn a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a
         count_copies(&[first, second]) == 1
     });
 }
-
-/// A link to `/dev/full` simulates a disk without space for the corrected segment.
-#[test]
-fn a_rebuild_passes_one_altered_byte_without_space_for_its_segment() {
-    expect_failure(|| {
-        let tiers = Tiers::with_history();
-        flip_bit(&tiers.get_object_path(SEGMENT), 5000);
-        fs::remove_dir_all(tiers.get_data_path("index")).unwrap();
-        let temporary_path = tiers.get_data_path(SEGMENT).with_extension("tmp");
-        std::os::unix::fs::symlink("/dev/full", temporary_path).unwrap();
-        let (genesis, options) = (crate::harness::build_genesis(), tiers.build_options());
-        let result = nuvale_storage::open(&tiers.get_data_path(""), genesis, options, drop);
-        result.inspect_err(|error| assert!(error.is_out_of_space(), "{error}")).is_ok()
-    });
-}
