@@ -12,8 +12,11 @@ A postponed snapshot also waited for the next commit, which a full disk prevents
 
 That alone failed the test. The log reported its durable end and checked the reserve only once its buffer had 4 MiB or its queue was empty, and each new segment emptied the buffer. It now also does so at each seal.
 
+The tester's script then passed, but its logs showed failed writes of the snapshot and the manifest. The log measured the free space only every 100 ms, and a write or a preallocation could exceed a small disk's whole reserve.
+Without an archived local file, nothing could then be freed. Both now end at the space that was free beyond the reserve, so the log takes at most one record of it.
+
 **Rejected:** Keeping only the oldest and the newest. The oldest frees one segment, and the node then stops in the same state.
 
 **Cost:** Up to 32 copies of the stream heads in memory while the log is behind by that many segments. With the default segment length there are at most two.
 
-**Tests:** `commits_beyond_the_free_space_release_the_segments_that_are_written`, with a simulated disk, and `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`.
+**Tests:** `commits_beyond_the_free_space_release_the_segments_that_are_written` and `a_backlog_of_writes_leaves_the_reserve`, with simulated disks, and `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`.

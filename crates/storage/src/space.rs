@@ -36,7 +36,8 @@ pub(crate) fn ignore_full_disk(result: Result<(), StorageError>) -> Result<(), S
 pub struct DiskSpace {
     pub(crate) directory: PathBuf,
     io: Arc<dyn PageIo>,
-    next_check_time: Mutex<Instant>,
+    /// The time of the next measurement, and the bytes that the log may write until then.
+    write_budget: Mutex<(Instant, u64)>,
     waiting_count: AtomicUsize,
     /// At the last call of [`DiskSpace::check_reserve`].
     lacks_reserve: AtomicBool,
@@ -48,7 +49,7 @@ impl DiskSpace {
         Self {
             directory: directory.into(),
             io: options.page_io.clone(),
-            next_check_time: Mutex::new(Instant::now()),
+            write_budget: Mutex::new((Instant::now(), 0)),
             waiting_count: AtomicUsize::new(0),
             lacks_reserve: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
@@ -88,10 +89,12 @@ impl DiskSpace {
 
     /// Blocks the log while less than the reserve is free, and then until twice the reserve is, so
     /// that a node does not alternate between voting and waiting.
-    pub(crate) fn wait_for_reserve(&self) -> Result<(), StorageError> {
-        let (mut next_check_time, now) = (self.next_check_time.lock(), Instant::now());
-        if now < *next_check_time {
-            return Ok(());
+    /// Returns how many bytes the log may take before the next call.
+    pub(crate) fn wait_for_reserve(&self) -> Result<u64, StorageError> {
+        let ((next_check_time, budget_bytes), now) =
+            (&mut *self.write_budget.lock(), Instant::now());
+        if now < *next_check_time && *budget_bytes > 0 {
+            return Ok(*budget_bytes);
         }
         *next_check_time = now + POLL_INTERVAL;
         let mut reserve_count = 1;
@@ -100,7 +103,16 @@ impl DiskSpace {
                 0 => Ok(()),
                 _ => Err(ErrorKind::StorageFull).context("keep a reserve in", &self.directory),
             }
-        })
+        })?;
+        *budget_bytes = self.find_spare_bytes(1).map_or(u64::MAX, |it| it.max(0).unsigned_abs());
+        Ok(*budget_bytes)
+    }
+
+    /// Records a write of the log, and returns the rest of its budget.
+    pub(crate) fn consume_budget(&self, written_bytes: u64) -> u64 {
+        let (_, budget_bytes) = &mut *self.write_budget.lock();
+        *budget_bytes = budget_bytes.saturating_sub(written_bytes);
+        *budget_bytes
     }
 
     /// How much must be deleted to have `reserve_count` times the reserve free.
@@ -111,9 +123,18 @@ impl DiskSpace {
     /// How much is free beyond `reserve_count` times the reserve.
     pub(crate) fn measure_spare_bytes(&self, reserve_count: u64) -> i64 {
         // Without a measurement, a failed write still shows that the disk is full.
-        let Ok(usage) = self.io.measure_usage(&self.directory) else { return 0 };
+        self.find_spare_bytes(reserve_count).unwrap_or(0)
+    }
+
+    fn find_spare_bytes(&self, reserve_count: u64) -> Option<i64> {
+        let usage = self.io.measure_usage(&self.directory).ok().filter(|it| it.total_bytes > 0)?;
         let reserved_bytes = MAX_RESERVED_BYTES.min(usage.total_bytes / RESERVE_DIVISOR);
-        usage.free_bytes.checked_signed_diff(reserve_count * reserved_bytes).unwrap_or(i64::MAX)
+        Some(
+            usage
+                .free_bytes
+                .checked_signed_diff(reserve_count * reserved_bytes)
+                .unwrap_or(i64::MAX),
+        )
     }
 
     /// Makes waiting writes fail, so that their threads can be joined.

@@ -49,8 +49,8 @@ impl Preallocator {
         })
     }
 
-    /// Requests more space once half of the prepared distance is used.
-    pub fn handle_write(&mut self, log_end: LogOffset, written_bytes: u64) {
+    /// Requests more space once half of the prepared distance is used, up to `budget_bytes` after `log_end`.
+    pub fn handle_write(&mut self, log_end: LogOffset, written_bytes: u64, budget_bytes: u64) {
         self.bytes_since_request += written_bytes;
         if self.bytes_since_request < self.distance_bytes / 2 {
             return;
@@ -61,7 +61,7 @@ impl Preallocator {
             .min(2 * self.distance_bytes)
             .clamp(MIN_DISTANCE_BYTES, MAX_DISTANCE_BYTES);
         (self.last_request_time, self.bytes_since_request) = (Instant::now(), 0);
-        let request = Request { log_end, distance_bytes: self.distance_bytes };
+        let request = Request { log_end, distance_bytes: self.distance_bytes.min(budget_bytes) };
         // A full queue means that the disk is busy, and the next request covers this one.
         self.worker.sender.try_send(request).ok();
     }

@@ -108,10 +108,10 @@ fn write_appends(
             let Ok(append) = appends.recv() else { return log.record_clean_stop() };
             pending = append.into_iter();
         }
-        log.space.wait_for_reserve()?;
+        let budget_bytes = log.space.wait_for_reserve()?;
         let mut appender = log.appender.lock();
         let mut written_bytes = 0;
-        while !appender.is_full() {
+        while !appender.is_full() && written_bytes <= budget_bytes {
             let Some((extent, content)) = pending.next() else {
                 let Ok(append) = appends.try_recv() else { break };
                 pending = append.into_iter();
@@ -133,6 +133,6 @@ fn write_appends(
         if end.segment / PROBED_SEGMENT_COUNT > previous_end.segment / PROBED_SEGMENT_COUNT {
             ignore_full_disk(log.record_durable_end())?;
         }
-        preallocator.handle_write(end, written_bytes);
+        preallocator.handle_write(end, written_bytes, log.space.consume_budget(written_bytes));
     }
 }

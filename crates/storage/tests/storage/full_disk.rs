@@ -164,3 +164,32 @@ fn a_start_on_a_full_copy_on_write_disk_serves_reads() {
     let options = StorageOptions { page_io: Arc::new(FullCopyOnWriteDisk), ..build_options() };
     history.assert_matches(&TestNode::open(directory.path(), options).storage.ledger);
 }
+
+/// Only the files in `log/` take space.
+#[derive(Debug)]
+struct LogDisk;
+
+impl PageIo for LogDisk {
+    fn measure_usage(&self, directory: &Path) -> io::Result<DiskUsage> {
+        let entries = fs::read_dir(directory.join("log"))?.flatten();
+        let used_bytes = entries.flat_map(|entry| entry.metadata()).map(|it| it.len()).sum();
+        let total_bytes = 10_000_000u64;
+        Ok(DiskUsage { free_bytes: total_bytes.saturating_sub(used_bytes), total_bytes })
+    }
+}
+
+/// The archiver needs the reserve for a snapshot and its manifest before it can free space.
+#[test]
+fn a_backlog_of_writes_leaves_the_reserve() {
+    let (directory, mut history) = (tempdir().unwrap(), History::with_blocks(0));
+    (0..800).for_each(|_| history.add_entries(build_stream(1, 0), &[[7; 20_000]]));
+    let options =
+        StorageOptions { page_io: Arc::new(LogDisk), segment_bytes: 8 << 20, ..build_options() };
+    let mut node = TestNode::open(directory.path(), options);
+    node.storage.log.append(history.commits.iter().flat_map(build_records).collect());
+    let get_free_bytes = || LogDisk.measure_usage(directory.path()).unwrap().free_bytes;
+    wait_until("the log waits for space", || {
+        node.storage.ledger.get_status().is_disk_full || get_free_bytes() == 0
+    });
+    assert!(get_free_bytes() > 150_000, "{} bytes are free", get_free_bytes());
+}
