@@ -19,3 +19,6 @@ epoch was not tried on processes. `stream_heads.rs` enumerates it.
 
 **The export of "Site lost" lacks the archive's credentials.** With the runbook's lines, `runuser` kept the variables of the `environment` file, and the export read
 the whole history from MinIO. With wrong credentials it warned of the missing positions. The user was root in place of `nuvale`.
+
+**A node joins again while it lacks history.** A standby node joined three times, twice because its peers' archives were unreachable, and had three gaps. It was then killed eight times
+while it fetched them. It served the same 7,501 entries as its peers, and passed `status --verify` and an audit with all receipts. This ran once. A voter caught up instead, because peers keep its blocks.

@@ -131,6 +131,7 @@ impl Backfill {
             });
             if fetches.iter().all(PartFetch::is_stalled) {
                 if let Some(writer) = waiting.next() {
+                    self.report_voided_blocks(writer);
                     fetches.extend(start_fetch(writer)?);
                     continue;
                 }
@@ -176,6 +177,19 @@ impl Backfill {
                     .for_each(|it| it.end_probe.handle_page(sender, digest, &page)),
                 _ => {}
             }
+        }
+    }
+
+    /// C5: no peer's block continues a part that has passed the end of a recovered epoch.
+    fn report_voided_blocks(&self, writer: &HistoryWriter) {
+        let (epochs, (epoch, height)) = (self.ledger.get_epochs(), writer.get_epoch_and_height());
+        let proof = epochs.find_recovery_proof(epoch);
+        if proof.is_some_and(|proof| height > proof.certificate.header.prepared.height) {
+            tracing::error!(
+                %epoch,
+                "the log has blocks that a recovery has voided, so this copy stays incomplete: once the \
+                 other copies are complete, empty the data directory"
+            );
         }
     }
 

@@ -108,14 +108,12 @@ async fn a_plan_completes_no_change_whose_voters_have_too_few_survivors() {
     install.expect_error(1, "a change has committed and ended epoch 0").await;
 }
 
-#[tokio::test]
-async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
-    let PendingRemoval { mut cluster, plan_command, mut receipts, lost_ids, removed_ids } =
-        prepare_pending_removal().await;
-    let nodes =
-        cluster.get_operator_client().cluster().get_committee().configuration().nodes.clone();
+/// Installs both plans, and starts the nodes. The removed survivors return.
+async fn recover_with_empty_epoch(removal: &mut PendingRemoval) {
+    let PendingRemoval { cluster, plan_command, lost_ids, removed_ids, .. } = removal;
+    let nodes = cluster.get_genesis().nodes.clone();
     let mut plan = format!("{plan_command} --confirm-empty-epoch 1");
-    for (lost_id, removed_id) in lost_ids.iter().zip(&removed_ids) {
+    for (lost_id, removed_id) in lost_ids.iter().zip(&*removed_ids) {
         let part = BTreeMap::from([("nodes", [&nodes[usize::from(removed_id.0)]])]);
         let part_file = format!("node-{removed_id}.toml");
         fs::write(cluster.resolve_path(&part_file), toml::to_string(&part).unwrap()).unwrap();
@@ -130,6 +128,31 @@ async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
     }
     cluster.reload_epochs().unwrap();
     cluster.start_and_wait().await;
+}
+
+/// The lost nodes have committed blocks without entries in the confirmed epoch. Returns a lost node and a survivor.
+pub async fn recover_with_voided_blocks() -> (TestCluster, [NodeId; 2]) {
+    let mut removal = prepare_pending_removal().await;
+    let cluster = &mut removal.cluster;
+    let survivor_ids = cluster.list_nodes().into_iter().filter(|id| !removal.lost_ids.contains(id));
+    let parts = [StatePart::Data, StatePart::Counter];
+    let backups = Vec::from_iter(survivor_ids.map(|id| cluster.back_up_state(id, &parts).unwrap()));
+    cluster.start_all_nodes().unwrap();
+    let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
+    cluster.run_as_operator(submit).await;
+    let node_ids = cluster.list_running_nodes();
+    cluster.stop_nodes(&node_ids).await.unwrap();
+    backups.iter().for_each(|backup| cluster.roll_back_state(backup).unwrap());
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    recover_with_empty_epoch(&mut removal).await;
+    (removal.cluster, [removal.lost_ids[0], removal.removed_ids[0]])
+}
+
+#[tokio::test]
+async fn survivors_that_a_pending_change_removes_recover_the_ledger() {
+    let mut removal = prepare_pending_removal().await;
+    recover_with_empty_epoch(&mut removal).await;
+    let PendingRemoval { cluster, mut receipts, .. } = removal;
     receipts.extend(cluster.append_lines(0, "after the recovery").await);
     assert_eq!(get_numbers(&receipts, "position"), [0, 3]);
     cluster.verify_from_genesis(&receipts).await;
