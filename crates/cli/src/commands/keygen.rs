@@ -179,8 +179,15 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     let next_key = read_key_file(&next_enclave_file)
         .context("cannot load the next key, which `nuvale keygen rotate` creates")
         .or_usage_error()?;
+    let identity = load_identity(location)?;
+    let is_listed_host_key = |path: &Path| {
+        anyhow::Ok(check_exists(path)? && read_key_file(path)?.public_key() == identity.host_key)
+    };
+    // A `rotate` after an interrupted activation creates a next host key that is not listed.
+    let replaces_host_key = is_listed_host_key(&next_host_file)?;
     ensure!(
-        load_identity(location)?.enclave_key == next_key.public_key(),
+        identity.enclave_key == next_key.public_key()
+            && (replaces_host_key || is_listed_host_key(&host_file)?),
         "the newest known configuration does not list the next keys of node {node_id}; submit the \
          change, then run `nuvale configuration fetch`"
     );
@@ -192,7 +199,7 @@ fn activate_next_keys(location: &NodeLocation) -> anyhow::Result<()> {
     let existing_directory = counter_directory.ancestors().find(|path| path.exists());
     let replace_keys = || {
         existing_directory.map_or(Ok(()), |it| inherit_owner(&counter_directory, it))?;
-        if next_host_file.try_exists()? {
+        if replaces_host_key {
             fs::rename(&next_host_file, &host_file)?;
         }
         fs::rename(&next_enclave_file, &enclave_file)?;

@@ -40,6 +40,21 @@ async fn an_interrupted_activation_can_be_repeated_and_resets_no_counter_in_use(
     assert!(fs::read(&counter_file).unwrap() == before);
 }
 
+#[tokio::test]
+async fn a_rotation_after_an_interrupted_activation_keeps_the_listed_host_key() {
+    let (mut cluster, node_id) = (TestCluster::start(4).await, NodeId(0));
+    cluster.rotate_keys(node_id).await;
+    cluster.stop_nodes(&[node_id]).await.unwrap();
+    // What a kill between the two renames leaves.
+    let key_file = cluster.get_directory().get_host_key_file(node_id);
+    fs::rename(key_file.with_added_extension("next"), &key_file).unwrap();
+    let listed_key = fs::read(&key_file).unwrap();
+    cluster.run_as_operator("keygen rotate --cluster-dir . --node 0").await;
+    cluster.run_as_operator(ACTIVATE_COMMAND).await;
+    assert!(fs::read(&key_file).unwrap() == listed_key);
+    cluster.start_and_wait().await;
+}
+
 /// The initial counter of node 3 has no vote, so it would accept any log of node 0.
 #[tokio::test]
 async fn an_export_refuses_the_counter_of_another_node() {
