@@ -5,6 +5,7 @@
 //! use different servers. Nothing follows for different URLs, which may be prefixes of one bucket.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,8 +14,12 @@ use nuvale_types::{Digest, generate_random_bytes};
 use object_store::{ObjectStoreExt, PutMode};
 
 use super::{Archive, ArchiveError, ArchiveWriter};
+use crate::layout::LogPart;
+use crate::{StorageError, file};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
+const SAVED_ID_FILE_NAME: &str = "archive-instance.id";
+const SAVED_ID_MAGIC: [u8; 8] = *b"NUVALAID";
 const INSTANCE_ID_BYTES: u64 = 32;
 /// An ID is reported for this long after its read.
 const MAX_READ_AGE: Duration = Duration::from_secs(60);
@@ -29,6 +34,8 @@ const MIN_FILE_AGE: Duration = Duration::from_secs(180);
 pub(super) struct InstanceIdTracker {
     last_id: Option<Digest>,
     change_time: Option<Instant>,
+    /// The path and the content of the file that keeps the last reported ID across restarts.
+    saved_id: Option<(PathBuf, Option<(Digest, Digest)>)>,
 }
 
 impl InstanceIdTracker {
@@ -82,6 +89,19 @@ impl Archive {
         }
     }
 
+    /// Writes the reported ID, if it has changed since [`ArchiveWriter::load_instance_id`].
+    pub(super) fn save_instance_id(&self) -> Result<(), StorageError> {
+        let reported_id = self.status.lock().instance_id.map(|(_, id)| (self.hash_url(), id));
+        let saved = self.instance_id_tracker.lock().saved_id.clone();
+        if let Some(((path, saved_id), id)) = saved.zip(reported_id)
+            && saved_id != reported_id
+        {
+            file::write_atomically(&path, &file::encode_envelope(SAVED_ID_MAGIC, &id))?;
+            self.instance_id_tracker.lock().saved_id = Some((path, reported_id));
+        }
+        Ok(())
+    }
+
     fn set_instance_id(&self, instance_id: Option<Digest>, read_start: Instant) {
         let url_digest = self.compute_url_digest();
         let mut status = self.status.lock();
@@ -93,12 +113,29 @@ impl Archive {
         match self.bucket.find_directory() {
             // Every path of a directory leads to the same object, so any two are comparable.
             Some(_) => Digest::ZERO,
-            None => Digest::hash_parts(&[self.bucket.get_url("").as_bytes()]),
+            None => self.hash_url(),
         }
+    }
+
+    fn hash_url(&self) -> Digest {
+        Digest::hash_parts(&[self.bucket.get_url("").as_bytes()])
     }
 }
 
 impl ArchiveWriter {
+    /// Lets this process notice that the object was replaced since an earlier one reported it.
+    pub(super) fn load_instance_id(&self) -> Result<(), StorageError> {
+        let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
+        let path = part.get_path(&self.data_directory, SAVED_ID_FILE_NAME);
+        let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
+        let saved_id: Option<(Digest, Digest)> =
+            file::decode_envelope(SAVED_ID_MAGIC, &bytes, &path)?;
+        let mut tracker = self.archive.instance_id_tracker.lock();
+        tracker.last_id = saved_id.filter(|it| it.0 == self.archive.hash_url()).unzip().1;
+        tracker.saved_id = Some((path, saved_id));
+        Ok(())
+    }
+
     /// Updates [`super::ArchiveStatus::instance_id`]. An error only clears it, so that fewer copies count.
     pub fn refresh_instance_id(&mut self) {
         let start = Instant::now();

@@ -70,6 +70,7 @@ impl ArchiveWriter {
     }
 
     pub fn load_saved_status(&self) -> Result<(), StorageError> {
+        self.load_instance_id()?;
         let path = self.get_status_path();
         if self.manifest().files.get_segment_end() == 0 {
             *self.archive.saved_status.lock() = Some((path, SavedStatus::default()));
@@ -109,6 +110,6 @@ impl Archive {
             file::write_atomically(path, &file::encode_envelope(STATUS_MAGIC, &current))?;
             *saved = current;
         }
-        Ok(())
+        self.save_instance_id()
     }
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use super::backups::commit_missing_blocks;
 use super::identity::{remove_objects, upload_history};
-use super::sharing::{count_copies, open_nodes_with_shared_archive, set_modification_time};
+use super::sharing::{count_copies, open_nodes_with_shared_archive};
 use super::*;
 
 /// Prints the outcome of `test`, and passes with any. `test` returns whether the product behaved correctly.
@@ -90,21 +90,5 @@ fn a_shared_directory_with_a_new_instance_id_counts_once_after_its_lowest_prefix
             (status.archive_id, status.instance_id) == (archive_id, None)
         });
         count_copies(&nodes) == 1
-    });
-}
-
-/// A new process has not read the earlier object, so it relies on the server's timestamp.
-#[test]
-fn a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a_restart() {
-    expect_failure(|| {
-        let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
-        let [first, _] = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
-        let id_path = directory.path().join("instance-id");
-        fs::remove_file(&id_path).unwrap();
-        let url = format!("s3://ledger{}", directory.path().display());
-        let second = tiers[1].open(tiers[1].change_options(|archive| archive.url = url));
-        set_modification_time(&id_path, std::time::UNIX_EPOCH);
-        super::sharing::wait_for_instance_id_reads(&tiers[1]);
-        count_copies(&[first, second]) == 1
     });
 }

@@ -84,3 +84,18 @@ fn a_shared_bucket_with_a_clock_offset_counts_once_after_its_instance_id_is_dele
     wait_for_instance_id_reads(&tiers[1]);
     assert_eq!(count_copies(&nodes), 1);
 }
+
+#[test]
+fn a_shared_bucket_with_a_clock_offset_and_a_new_instance_id_counts_once_after_a_restart() {
+    let (tiers, directory) = ([(); 2].map(|()| Tiers::new()), tempfile::tempdir().unwrap());
+    let [first, second] = open_nodes_with_shared_archive(&tiers, "s3://ledger", directory.path());
+    wait_for_instance_id_reads(&tiers[1]);
+    drop(second);
+    let id_path = directory.path().join("instance-id");
+    fs::remove_file(&id_path).unwrap();
+    let url = format!("s3://ledger{}", directory.path().display());
+    let second = tiers[1].open(tiers[1].change_options(|archive| archive.url = url));
+    set_modification_time(&id_path, UNIX_EPOCH);
+    wait_for_instance_id_reads(&tiers[1]);
+    assert_eq!(count_copies(&[first, second]), 1);
+}
