@@ -34,4 +34,4 @@ unmounted path. In all four, each file was read back before its deletion, and st
 deletes nothing more, until the files are moved there.
 
 **Test.** `no_archive_starts_in_an_unmounted_mount_point`, `no_archive_directory_is_created_on_another_file_system`, `an_unmounted_entry_of_fstab_is_found_even_if_it_is_absent_or_has_files`,
-`the_mount_point_of_an_inactive_mount_unit_is_found_although_it_has_files`, and the expected failure `no_file_moves_to_a_mistyped_first_url`.
+`the_mount_point_of_an_inactive_mount_unit_is_found_although_it_has_files`, and the expected failures `no_file_moves_to_a_mistyped_first_url` and `no_file_moves_to_an_unlisted_mount_point_that_has_a_file`.

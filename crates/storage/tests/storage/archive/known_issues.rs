@@ -24,16 +24,31 @@ pub fn expect_failure(test: fn() -> bool) {
 #[test]
 fn no_file_moves_to_a_mistyped_first_url() {
     expect_failure(|| {
-        let (tiers, history) = (Tiers::new(), History::with_blocks(400));
-        history.write_to(&tiers.get_data_path(""), history.commits.len());
+        let tiers = Tiers::new();
         fs::create_dir_all(tiers.get_archive_path().join("lost+found")).unwrap();
-        let url = format!("file://{}/archvie", tiers.root.path().display());
-        let node = tiers.open(tiers.change_options(|archive| archive.url = url));
-        wait_until("a file is evicted, or several rounds fail", || {
-            let status = get_status(&node);
-            status.evicted_file_total > 0 || status.get_error_total(ArchiveFault::Foreign) > 5
-        });
-        get_status(&node).evicted_file_total == 0
+        is_first_url_refused(&tiers, format!("file://{}/archvie", tiers.root.path().display()))
+    });
+}
+
+fn is_first_url_refused(tiers: &Tiers, url: String) -> bool {
+    let history = History::with_blocks(400);
+    history.write_to(&tiers.get_data_path(""), history.commits.len());
+    let node = tiers.open(tiers.change_options(|archive| archive.url = url));
+    wait_until("a file is evicted, or several rounds fail", || {
+        let status = get_status(&node);
+        status.evicted_file_total > 0 || status.get_error_total(ArchiveFault::Foreign) > 5
+    });
+    get_status(&node).evicted_file_total == 0
+}
+
+/// The manual tells the operator to create a file in a directory that is no mount point.
+#[test]
+fn no_file_moves_to_an_unlisted_mount_point_that_has_a_file() {
+    expect_failure(|| {
+        let tiers = Tiers::new();
+        fs::create_dir(tiers.get_archive_path()).unwrap();
+        fs::write(tiers.get_archive_path().join("NOT-MOUNTED"), "").unwrap();
+        is_first_url_refused(&tiers, tiers.get_url())
     });
 }
 
