@@ -14,7 +14,13 @@ and the message names the verified size.
 
 **Cost.** The audit of a node that is still fetching its history reads its whole copy before it exits 3. Such a copy is never resumed.
 
-**What remains.** The client API and an archive have no snapshot, so those audits still end at the gap. For a gap without entries they could search for the next block. That was not attempted.
+**What remains.** The client API and an archive have no snapshot, so those audits still end at the gap. Two designs were examined, and neither was built:
+
+- After a gap with entries, a replay needs the stream heads, which decide whether a submission is appended or skipped. No block or certificate has them. The API would have to serve join snapshots, and the archiver would have to upload them.
+- After a gap without entries, the verified state would do, once the next block is found. Nodes report missing positions and not heights, and only its message tells a missing block from an outage, so the search needs a new call without retries.
+  No digest links the blocks across the gap either. The replay would need a state without a certificate, and must not report a mismatch after it as a finding, because the gap may have had entries. That is possible, but no small change of the verifier.
+
+Those audits exit 3 and claim nothing about the later entries.
 
 **Tests.** `the_audit_of_a_data_directory_verifies_the_entries_after_lost_ones` and `a_backup_that_lacks_only_empty_blocks_completes_the_history`.
 `an_audit_continues_after_lost_blocks_without_entries` is expected to fail.
