@@ -58,10 +58,14 @@ fn add_ignored_section<T: PemObject>(error: anyhow::Error, text: &str) -> anyhow
     }
 }
 
+/// The parser's errors contain the `BEGIN` line, which is the whole key in a file without line breaks.
 fn convert_pem_error(error: pem::Error) -> anyhow::Error {
     match error {
         pem::Error::IllegalSectionStart { .. } => {
             anyhow!("a `-----BEGIN` line does not end with `-----`")
+        }
+        pem::Error::MissingSectionEnd { .. } => {
+            anyhow!("a section has no line that starts with its `-----END` marker")
         }
         error => error.into(),
     }

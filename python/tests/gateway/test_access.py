@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from gateway_support import Gateway
-from support import LocalCluster, run_command, wait_until
+from support import TIMEOUT_S, LocalCluster, run_command, wait_until
 
 
 def test_a_request_without_the_token_is_refused(gateway: Gateway, stream_id: int) -> None:
@@ -89,6 +89,17 @@ def test_tls_names_the_text_that_disables_a_required_section(
         (tmp_path / name).write_text(changed_text)
         chain.write_text(certificate.read_text() + (tmp_path / "intermediate.pem").read_text())
         run_command(*command, expected_code=2, expected_error=expected_error)
+
+
+def test_the_error_for_a_key_without_line_breaks_omits_the_key(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    certificate, key = create_certificates(tmp_path)
+    key.write_text(key.read_text().replace("\n", " "))
+    gateway = Gateway(shared_cluster, options=["--tls-certificate", certificate, "--tls-key", key])
+    assert shared_cluster.start_process(gateway.name, gateway.command).wait(TIMEOUT_S) == 2
+    message = "a section has no line that starts with its `-----END` marker"
+    assert gateway.read_log_text().endswith(f'"{key}": {message}\n')
 
 
 def test_tls_ignores_trailing_white_space_and_disabled_sections_that_are_not_required(
