@@ -22,3 +22,6 @@ the whole history from MinIO. With wrong credentials it warned of the missing po
 
 **A node joins again while it lacks history.** A standby node joined three times, twice because its peers' archives were unreachable, and had three gaps. It was then killed eight times
 while it fetched them. It served the same 7,501 entries as its peers, and passed `status --verify` and an audit with all receipts. This ran once. A voter caught up instead, because peers keep its blocks.
+
+**Survivors run between their export and `install`.** With three of seven, the recovery worked. With five, which are a quorum, they committed blocks beyond the plan, and no node became ready.
+Such survivors are faulty by the [threat model](../docs/threat-model.md#disaster-recovery), and following the plan could drop acknowledged entries. Their start now logs that cause.

@@ -39,6 +39,12 @@ pub fn load_received_epochs(epochs: &mut EpochChain, data_directory: &Path) -> a
     }
 }
 
+/// C5: whether a recovery has ended `epoch` below the proposed block at `height`.
+pub fn is_block_voided(epochs: &EpochChain, (epoch, height): (Epoch, Height)) -> bool {
+    let proof = epochs.find_recovery_proof(epoch);
+    proof.is_some_and(|proof| height > proof.certificate.header.prepared.height)
+}
+
 /// Reads the blocks that `nuvale recovery install` saved for `logged_epoch` and later epochs.
 pub fn read_carried_blocks(
     cluster_file: &Path,

@@ -22,6 +22,7 @@ use super::lost_block_sources::LostBlockSources;
 use super::lost_blocks::SnapshotSearch;
 use super::service::{HISTORY_GAPS_DIGEST, JoinClient, ReceivedReply};
 use crate::events::EventSender;
+use crate::recovery_files::is_block_voided;
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// J6: the interval between searches starts at `STALL_TIMEOUT`, and doubles up to this.
@@ -131,7 +132,12 @@ impl Backfill {
             });
             if fetches.iter().all(PartFetch::is_stalled) {
                 if let Some(writer) = waiting.next() {
-                    self.report_voided_blocks(writer);
+                    if is_block_voided(&self.ledger.get_epochs(), writer.get_epoch_and_height()) {
+                        tracing::error!(
+                            "the history has blocks that a recovery has voided, so it stays \
+                             incomplete: once the other copies are complete, empty the data directory"
+                        );
+                    }
                     fetches.extend(start_fetch(writer)?);
                     continue;
                 }
@@ -177,19 +183,6 @@ impl Backfill {
                     .for_each(|it| it.end_probe.handle_page(sender, digest, &page)),
                 _ => {}
             }
-        }
-    }
-
-    /// C5: no peer's block continues a part that has passed the end of a recovered epoch.
-    fn report_voided_blocks(&self, writer: &HistoryWriter) {
-        let (epochs, (epoch, height)) = (self.ledger.get_epochs(), writer.get_epoch_and_height());
-        let proof = epochs.find_recovery_proof(epoch);
-        if proof.is_some_and(|proof| height > proof.certificate.header.prepared.height) {
-            tracing::error!(
-                %epoch,
-                "the log has blocks that a recovery has voided, so this copy stays incomplete: once the \
-                 other copies are complete, empty the data directory"
-            );
         }
     }
 
