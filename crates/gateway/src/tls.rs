@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, ensure};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
@@ -77,7 +77,7 @@ fn parse_names(certificate: &CertificateDer) -> Option<(Vec<u8>, Vec<u8>)> {
     Some((certificate.subject().to_vec(), certificate.issuer().to_vec()))
 }
 
-/// Refuses a chain whose missing intermediate certificate is in an ignored section.
+/// Refuses a chain that has the intermediate certificate of its leaf only in an ignored section.
 fn parse_chain(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
     let chain = chain.map_err(convert_pem_error)?;
@@ -88,7 +88,9 @@ fn parse_chain(text: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
             && issuers.contains(&subject)
             && !subjects.contains(&subject)
         {
-            bail!("the chain lacks an intermediate certificate, and {message}");
+            ensure!(issuers[0] != subject, "the chain lacks the issuer of its leaf, and {message}");
+            // It may be the cross-signed certificate of a root that clients trust.
+            tracing::warn!("the TLS chain may lack an intermediate certificate: {message}");
         }
     }
     Ok(chain)

@@ -109,7 +109,11 @@ def test_tls_ignores_trailing_white_space_and_disabled_sections_that_are_not_req
     leaf, intermediate, root = (
         (tmp_path / f"{name}.pem").read_text() for name in ["leaf", "intermediate", "root"]
     )
-    certificate.write_text(f"#{leaf}{leaf}#{intermediate}{intermediate}#{root}")
+    cross_signed_root = run_command(
+        *("openssl", "req", "-x509", "-subj", "/CN=root", "-key", tmp_path / "root.key"),
+        *("-CA", certificate, "-CAkey", key),
+    )
+    certificate.write_text(f"#{leaf}{leaf}#{intermediate}{intermediate}#{root}#{cross_signed_root}")
     for path in certificate, key:
         path.write_text(path.read_text().replace("\n", "\t\n"))
     gateway = Gateway(
