@@ -26,7 +26,7 @@ announcements can make block times appear ahead for a moment.
 
 **Cost.** The remedy for clocks that were ahead needs that option, and so does any other change until then.
 
-**What remains.** The clocks can fall behind between the check and the commit. Nodes cannot check it at the commit, as above.
+**What remains.** The clocks can fall behind between the check and the commit. That was [fixed later](bug-clocks-fall-behind-during-a-change.md).
 
 **Tests.** `test_complete_range_gains_no_entry_while_all_clocks_are_behind`. `test_complete_range_gains_no_entry` is expected to fail.
 
@@ -44,4 +44,4 @@ holds against a faulty leader. Without a median it uses its own clock. The clien
 
 **Cost.** Up to 10 s more of waiting on an idle ledger after wrong clocks. A change needs one round of statuses less.
 
-**Tests.** `no_header_that_gets_votes_precedes_the_block_time_once_c8_allows_a_change` and `missing_statuses_do_not_pass_the_check_of_block_times`.
+**Tests.** `no_logged_header_precedes_the_block_time_once_c8_allows_a_change` and `missing_statuses_do_not_pass_the_check_of_block_times`.

@@ -12,7 +12,6 @@
 | Two votes over 1,024 heights apart | Reproduced in `votes_that_are_over_1024_heights_apart_become_evidence`. A longer proof needs a new version of the evidence format in every verifier. Not built |
 | An old counter beside a current log | Reproduced in `known_issue_a_node_with_an_old_counter_and_a_current_log_is_not_named`. Logging each requested vote changes the log's format and the rules for a start. Not built |
 | A slow leader stays while at most `f` followers have writers | Reproduced by an independent model tester, and in `known_issue_a_slow_leader_is_replaced_with_one_writer`. Appends take 63 ms, and none fails. Idle nodes could send test batches after a peer's timeout, but one faulty node could then keep an idle ledger writing |
-| Two voters lie, one is cut off and two lack history, and `submit` lowers block times unasked (C8) | A model reviewer found it by reading. `known_issue_an_outdated_voter_rules_out_no_decrease` shows it for the rule alone. Counting only voters that have caught up was not built |
 | A holder of lost blocks refuses for 5 s during their transfer, at its read limit or without its archive, and then crashes (J7) | A model reviewer found by reading that nodes then store that block as the backup's end, and no longer wait for the holder. Not reproduced |
 
 ## Failures under load, in the timed simulation

@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub is_history_at_risk: bool,
     /// The time to which a configuration change would lower block times now, in ms since 1970.
     pub lowered_block_time_ms: Option<u64>,
+    /// The height of its last committed block in `epoch`. `None` during a start, and before release 0.7.0.
+    pub committed_height: Option<Height>,
     /// Nodes that are disconnected, that report a fault, or whose votes are not counted.
     pub unavailable_node_ids: Vec<NodeId>,
     /// Set while a node that has joined from a snapshot fetches the history that precedes it.
@@ -239,6 +241,7 @@ impl Node {
             complete_copy_count: status.complete_copy_count,
             is_history_at_risk: status.is_history_at_risk,
             lowered_block_time_ms: status.lowered_block_time_ms,
+            committed_height: status.committed_height.map(Height),
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
             missing_entry_count: status.missing_entry_count,
             lost_entry_count: status.lost_entry_count,

@@ -76,7 +76,7 @@ impl Client {
         &self,
         record: &ConfigurationRecord,
     ) -> Result<(), Error> {
-        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
+        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record, false)).await
     }
 
     async fn commit_record(
@@ -127,7 +127,8 @@ impl Client {
         {
             return Err(error);
         }
-        self.change_configuration_unchecked(record).await
+        let submit = |node: Node| node.change_configuration(record, !may_lower_block_times);
+        self.retry_with_wait(EPOCH_WAIT, submit).await
     }
 
     /// C9: a certificate of the epoch shows that a quorum of its voters has logged the previous one.
@@ -154,14 +155,21 @@ impl Node {
             return Ok(());
         }
         // The node refuses the repeated record, and requests a block.
-        let request = proto::ChangeConfigurationRequest { record: encode(record).into() };
+        let request = proto::ChangeConfigurationRequest {
+            record: encode(record).into(),
+            keeps_block_times: true,
+        };
         self.rpc.change_configuration(request).await.ok();
         Err(NodeError::Unavailable(format!("its last commit is of epoch {certified_epoch}")))
     }
 
-    async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
+    async fn change_configuration(
+        mut self,
+        record: &ConfigurationRecord,
+        keeps_block_times: bool,
+    ) -> Result<(), NodeError> {
         let (change, encoded) = (&record.change, Bytes::from(encode(record)));
-        let request = proto::ChangeConfigurationRequest { record: encoded };
+        let request = proto::ChangeConfigurationRequest { record: encoded, keeps_block_times };
         let submission = self.rpc.change_configuration(request).await;
         let deadline = Instant::now() + EPOCH_WAIT;
         while Instant::now() < deadline {

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use nuvale_operator_rules::{
     HistoryChallenge, ReportedStatus, ReportedStatuses, check_block_times, check_clocks,
-    check_promotions, check_readiness, find_reference_size,
+    check_promotions, check_readiness, find_reference_height, find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, NodeId, generate_random_bytes};
 use tokio::task::JoinSet;
@@ -66,6 +66,7 @@ async fn wait_until_ready(
     loop {
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
+        let reference_height = find_reference_height(current, &statuses);
         tokio::time::sleep(POLL_INTERVAL).await;
         let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         statuses = fetch_statuses(client, current, &mut versions).await;
@@ -73,7 +74,7 @@ async fn wait_until_ready(
             check_clocks(current, &statuses, time_ms).map_err(build_refusal)?;
             check_readiness(current, next, &statuses, size).map_err(build_refusal)?;
             if !may_lower_block_times {
-                check_block_times(current, &statuses).map_err(build_refusal)?;
+                check_block_times(current, &statuses, reference_height).map_err(build_refusal)?;
             }
             Ok(size)
         });
@@ -98,6 +99,7 @@ async fn fetch_statuses(
             committed_size: status.committed_size,
             unavailable_ids: status.unavailable_node_ids,
             lowered_block_time_ms: status.lowered_block_time_ms,
+            committed_height: status.committed_height,
             is_history_missing: status.missing_entry_count.is_some(),
         };
         Some((report.node_id, status))

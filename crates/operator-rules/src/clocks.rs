@@ -1,7 +1,7 @@
 //! C8: a change restarts block times from the cluster's time. If that is behind the true time, later
 //! entries would join time ranges that were reported as complete.
 
-use nuvale_types::Committee;
+use nuvale_types::{Committee, Height};
 
 use crate::ReportedStatuses;
 
@@ -24,7 +24,7 @@ pub fn check_clocks(
     operator_time_ms: u64,
 ) -> Result<(), ClockError> {
     // Voters that lack history may report a time although nothing would be lowered.
-    if check_block_times(current, statuses).is_ok() {
+    if check_block_times(current, statuses, Height(0)).is_ok() {
         return Ok(());
     }
     let voters = current.configuration().nodes.iter();
@@ -45,27 +45,37 @@ pub fn check_clocks(
 )]
 pub struct LoweredBlockTimeError;
 
+/// The lowest height that a quorum of the voters does not exceed, or all of them if fewer have answered.
+pub fn find_reference_height(current: &Committee, statuses: &ReportedStatuses) -> Height {
+    let voters = current.configuration().nodes.iter().filter_map(|node| statuses.get(&node.id));
+    let mut heights: Vec<_> = voters.map(|status| status.committed_height).collect();
+    heights.sort_unstable();
+    heights.into_iter().take(current.quorums().quorum).next_back().flatten().unwrap_or_default()
+}
+
 /// Fails if more than `max_faulty` voters with the history would lower block times, or no more than
-/// that would not.
+/// that would not. Unless the latter are a quorum, they count only from `reference_height` on.
 /// No clock can show that it is right, because all of them may be behind.
 pub fn check_block_times(
     current: &Committee,
     statuses: &ReportedStatuses,
+    reference_height: Height,
 ) -> Result<(), LoweredBlockTimeError> {
     let voters = current.configuration().nodes.iter().filter_map(|node| statuses.get(&node.id));
     let (lowering, others): (Vec<_>, Vec<_>) =
         voters.partition(|status| status.lowered_block_time_ms.is_some());
     let max_faulty = current.quorums().max_faulty;
     let lowering_count = lowering.iter().filter(|status| !status.is_history_missing).count();
-    let other_count = others.iter().filter(|status| status.has_rejoined).count();
-    let is_safe = lowering_count <= max_faulty && other_count > max_faulty;
+    let heights = others.iter().filter(|status| status.has_rejoined).map(|it| it.committed_height);
+    let current_count =
+        heights.clone().filter(|it| it.is_none_or(|it| it >= reference_height)).count();
+    let is_safe = lowering_count <= max_faulty
+        && (current_count > max_faulty || heights.count() >= current.quorums().quorum);
     is_safe.then_some(()).ok_or(LoweredBlockTimeError)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
     use nuvale_types::NodeId;
     use nuvale_types::fixtures::build_committee;
 
@@ -77,6 +87,7 @@ mod tests {
         ReportedStatus {
             has_rejoined: true,
             committed_size: 0,
+            committed_height: None,
             unavailable_ids,
             lowered_block_time_ms,
             is_history_missing: false,
@@ -86,7 +97,7 @@ mod tests {
     fn check_ids(lowering_ids: &[u16], other_ids: &[u16]) -> Result<(), LoweredBlockTimeError> {
         let lowering = lowering_ids.iter().map(|id| (NodeId(*id), build_status(Some(0))));
         let others = other_ids.iter().map(|id| (NodeId(*id), build_status(None)));
-        check_block_times(&build_committee(7, 1), &lowering.chain(others).collect())
+        check_block_times(&build_committee(7, 1), &lowering.chain(others).collect(), Height(1))
     }
 
     #[test]
@@ -111,7 +122,7 @@ mod tests {
         let mut statuses: ReportedStatuses = build_statuses(joined);
         statuses.extend((3..7).map(|id| (NodeId(id), build_status(None))));
         let results = (
-            check_block_times(&committee, &build_statuses(recovering)),
+            check_block_times(&committee, &build_statuses(recovering), Height(0)),
             check_clocks(&committee, &statuses, 100_000),
         );
         assert_eq!(results, (Err(LoweredBlockTimeError), Ok(())));
@@ -119,23 +130,26 @@ mod tests {
 
     /// Voters 0 and 1 lie. Voter 2 is cut off, and lacks the block whose time the change would lower.
     #[test]
-    fn known_issue_an_outdated_voter_rules_out_no_decrease() {
-        let is_accepted = |lowered_time_ms| {
-            let statuses = (0..7).map(|id| {
-                let status = match id {
-                    0 | 1 => build_status(None),
-                    2 => return (NodeId(id), build_status(lowered_time_ms)),
-                    _ => ReportedStatus { is_history_missing: id > 4, ..build_status(Some(0)) },
+    fn an_outdated_voter_rules_out_no_decrease() {
+        let committee = build_committee(7, 1);
+        let is_accepted = |status_count, height| {
+            let statuses = (0..status_count).map(|id| {
+                let (height, status) = match id {
+                    0..=2 => (height, build_status(None)),
+                    _ => (
+                        100,
+                        ReportedStatus { is_history_missing: id > 4, ..build_status(Some(0)) },
+                    ),
                 };
-                (NodeId(id), ReportedStatus { committed_size: 100, ..status })
+                (NodeId(id), ReportedStatus { committed_height: Some(Height(height)), ..status })
             });
-            check_block_times(&build_committee(7, 1), &statuses.collect()).is_ok()
+            let statuses = statuses.collect();
+            check_block_times(&committee, &statuses, find_reference_height(&committee, &statuses))
+                .is_ok()
         };
-        assert!(!is_accepted(Some(0)));
-        let outcome = if is_accepted(None) { "XFAIL" } else { "XPASS" };
-        let line = format!("{outcome} known_issue_an_outdated_voter_rules_out_no_decrease\n");
-        // The test harness would capture the output of `eprintln!`.
-        std::io::stderr().write_all(line.as_bytes()).unwrap();
+        for status_count in 5..=7 {
+            assert_eq!([99, 100].map(|height| is_accepted(status_count, height)), [false, true]);
+        }
     }
 
     #[test]

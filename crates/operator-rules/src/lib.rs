@@ -9,7 +9,9 @@ mod removal;
 #[cfg(test)]
 mod tests;
 
-pub use self::clocks::{ClockError, LoweredBlockTimeError, check_block_times, check_clocks};
+pub use self::clocks::{
+    ClockError, LoweredBlockTimeError, check_block_times, check_clocks, find_reference_height,
+};
 pub use self::readiness::{
     ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,

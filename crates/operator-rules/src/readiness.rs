@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{Committee, Configuration, NodeId, NodeIdentity};
+use nuvale_types::{Committee, Configuration, Height, NodeId, NodeIdentity};
 
 /// What a node says about itself in the epoch that the change ends.
 #[derive(Clone, Debug)]
@@ -10,6 +10,8 @@ pub struct ReportedStatus {
     /// Whether it is active or a standby node. Neither has lost state (R2).
     pub has_rejoined: bool,
     pub committed_size: u64,
+    /// `None` before release 0.7.0.
+    pub committed_height: Option<Height>,
     /// The nodes that it does not reach or that report a fault, itself included.
     pub unavailable_ids: Vec<NodeId>,
     /// The median of the clocks, if a change could lower block times.

@@ -26,6 +26,7 @@ fn check_replacement(
             has_rejoined: true,
             committed_size: SIZE,
             unavailable_ids: Vec::new(),
+            committed_height: None,
             lowered_block_time_ms: None,
             is_history_missing: false,
         };

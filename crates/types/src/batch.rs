@@ -15,6 +15,9 @@ use crate::{
     SigningKey, Submission, VerifiedSubmission, VerifyError,
 };
 
+/// The nonces from this value up to twice this value state a minimum block time (C8).
+const MIN_BLOCK_TIME_TAG: u64 = 1 << 48;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchHeader {
     pub epoch: Epoch,
@@ -23,6 +26,20 @@ pub struct BatchHeader {
     /// Gives a new digest to content that its origin sends again.
     pub nonce: u64,
     pub control_records: Vec<ControlRecord>,
+}
+
+impl BatchHeader {
+    /// C8: the nonce of a configuration record that may not lower block times, which have reached `time_ms`.
+    pub fn encode_min_block_time(time_ms: u64) -> u64 {
+        MIN_BLOCK_TIME_TAG + time_ms.min(MIN_BLOCK_TIME_TAG - 1)
+    }
+
+    /// The argument of [`BatchHeader::encode_min_block_time`], if the batch has such a record.
+    pub fn find_min_block_time_ms(&self) -> Option<u64> {
+        let time_ms = self.nonce.checked_sub(MIN_BLOCK_TIME_TAG)?;
+        let is_change = matches!(self.control_records[..], [ControlRecord::Configuration(_)]);
+        (is_change && time_ms < MIN_BLOCK_TIME_TAG).then_some(time_ms)
+    }
 }
 
 /// A request of the nodes or operators that is ordered with the members' entries.

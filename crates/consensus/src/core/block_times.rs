@@ -15,14 +15,10 @@ const MAX_AHEAD_MS: u64 = 2_000;
 const MAX_ERROR_MS: u64 = 10_000;
 
 /// C8: whether a block that is proposed at `clock_ms` may be dated before `block_time_ms`.
+/// `last_header_ms` is 0 until the current epoch has a committed header.
 pub fn may_precede_block_time(block_time_ms: u64, last_header_ms: u64, clock_ms: u64) -> bool {
-    if last_header_ms >= block_time_ms {
-        // B3 binds the block to its parent, as long as the clocks agree with that.
-        block_time_ms > clock_ms.saturating_add(MAX_CLOCK_OFFSET_MS)
-    } else {
-        // Headers have decreased, so only B4 bounds the block's time.
-        block_time_ms > clock_ms.saturating_sub(MAX_ERROR_MS)
-    }
+    // Faulty nodes can date the block back to its parent, and B3 binds it to that only while the clocks agree.
+    last_header_ms < block_time_ms || block_time_ms > clock_ms.saturating_add(MAX_CLOCK_OFFSET_MS)
 }
 
 /// Whether only a wrong clock explains that a block with `timestamp_ms` was logged.
@@ -54,6 +50,14 @@ impl Chain {
     /// B2.
     pub fn choose_block_time(&self, parent: BlockKey, clock_ms: u64) -> u64 {
         clock_ms.max(self.get_binding_time(parent, clock_ms))
+    }
+
+    /// C8: the time that B2 gives a child of `parent`, unless that precedes an ancestor in this epoch.
+    pub fn find_monotonic_time(&self, parent: BlockKey, clock_ms: u64) -> Option<u64> {
+        let times_ms =
+            self.iter_uncommitted(parent).map(|it| it.full_block.block.header.timestamp_ms);
+        let highest_time_ms = times_ms.fold(self.highest_time_ms, u64::max);
+        Some(self.choose_block_time(parent, clock_ms)).filter(|it| *it >= highest_time_ms)
     }
 
     /// B3: the times with which a child of `parent` may be logged.
@@ -135,18 +139,17 @@ mod tests {
     }
 
     #[test]
-    fn no_header_that_gets_votes_precedes_the_block_time_once_c8_allows_a_change() {
+    fn no_logged_header_precedes_the_block_time_once_c8_allows_a_change() {
         let (parent, chain) = build_chain(true);
         for block_time_ms in [50_000, 63_000] {
             for clock_ms in (30_000..80_000).step_by(100) {
-                let allowed_ms = *chain.get_allowed_times(parent, clock_ms).start();
-                let lowest_ms = allowed_ms.max(clock_ms - MAX_ERROR_MS);
+                let lowest_ms = *chain.get_allowed_times(parent, clock_ms).start();
                 let is_refused = may_precede_block_time(block_time_ms, 50_000, clock_ms);
                 assert!(is_refused || lowest_ms >= block_time_ms, "{block_time_ms} at {clock_ms}");
             }
         }
         assert!(!may_precede_block_time(50_000, 50_000, 49_500));
-        assert!(!may_precede_block_time(63_000, 50_000, 73_000));
+        assert!(!may_precede_block_time(63_000, 63_000, 73_000));
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub(crate) struct Chain {
     recent: BTreeMap<BlockKey, Arc<Block>>,
     /// The committed ones among `recent`.
     committed_ids: BTreeMap<Height, BlockId>,
+    /// The highest time in this epoch's committed headers that this process has had.
+    pub(super) highest_time_ms: u64,
     /// Of this epoch, by view and then committed height. Its block may be missing.
     highest_certificate: Option<VerifiedCertificate>,
     /// The block that was refused last, and when its first copy arrived.
@@ -53,10 +55,11 @@ impl Chain {
             .into_iter()
             .map(|block| (get_key(block.header.compute_id()), block))
             .collect();
-        let mut committed_ids = BTreeMap::new();
+        let (mut committed_ids, mut highest_time_ms) = (BTreeMap::new(), 0);
         let mut key = get_ref_key(state.tip());
         while let Some(block) = recent.get(&key) {
             committed_ids.insert(key.0, block.header.compute_id());
+            highest_time_ms = block.header.timestamp_ms.max(highest_time_ms);
             key = get_parent_key(&block.header);
         }
         let epoch = state.committee().epoch();
@@ -71,6 +74,7 @@ impl Chain {
             validated: BTreeMap::new(),
             recent,
             committed_ids,
+            highest_time_ms,
             refused: None,
         }
     }
@@ -349,10 +353,13 @@ impl Chain {
             self.validated.clear();
             self.recent.clear();
             self.committed_ids.clear();
+            self.highest_time_ms = 0;
             self.highest_certificate = None;
             return commit;
         }
 
+        let times_ms = commit.blocks.iter().map(|block| block.full_block.block.header.timestamp_ms);
+        self.highest_time_ms = times_ms.fold(self.highest_time_ms, u64::max);
         self.committed_ids.extend(
             commit.blocks.iter().map(|block| (block.full_block.id.height, block.full_block.id)),
         );

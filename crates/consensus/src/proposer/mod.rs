@@ -292,8 +292,10 @@ impl Proposer {
             chain.iter_uncommitted(get_ref_key(self.tip)).map(|block| &block.execution).collect();
         let mut builder = chain.state().start_block(&ancestors);
         let delays = BatchDelays::new(&self.config, inputs.round_delay);
+        let (parent, clock_ms) = (get_ref_key(self.tip), environment.get_wall_time_ms());
+        let monotonic_time_ms = chain.find_monotonic_time(parent, clock_ms);
         let Selection { batches, useless, .. } =
-            self.selector.take_batches(&mut builder, inputs.pool, delays, now);
+            self.selector.take_batches(&mut builder, monotonic_time_ms, inputs.pool, delays, now);
         self.useless_batches.extend(useless);
         if batches.is_empty()
             && self.view_certificate.is_none()
@@ -327,8 +329,7 @@ impl Proposer {
             batch_list_digest: Header::hash_batch_list(&batch_digests),
             checkpoint: execution.checkpoint,
             prepared: self.prepared,
-            timestamp_ms: chain
-                .choose_block_time(get_ref_key(self.tip), environment.get_wall_time_ms()),
+            timestamp_ms: chain.choose_block_time(parent, clock_ms),
         };
         Some((
             Block { header, batch_digests, proposal_signature: Signature::ZERO, justification },

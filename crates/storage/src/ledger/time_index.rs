@@ -152,9 +152,15 @@ impl Ledger {
             .then(|| self.estimate_block_time_ms())
     }
 
-    /// The time of the newest committed header. It reads no disk.
+    /// The time of the newest committed header, or 0 unless that is of the current epoch. It reads no disk.
     pub fn get_last_header_time_ms(&self) -> u64 {
-        self.time_index.lock().0.last().map_or(0, |run| run.last_ms)
+        let epoch = self.get_epochs().current().epoch();
+        self.time_index
+            .lock()
+            .0
+            .last()
+            .filter(|run| run.epoch == epoch)
+            .map_or(0, |run| run.last_ms)
     }
 
     fn get_time_index_path(&self) -> PathBuf {

@@ -252,6 +252,17 @@ fn the_block_time_is_unknown_without_the_last_header_before_a_recovery() {
 }
 
 #[test]
+fn no_header_of_an_ended_epoch_bounds_the_time_of_the_next_block() {
+    for (block_count, expected_ms) in [(100, 0), (101, 100)] {
+        let ((history, _), directory) =
+            (build_history(0..block_count), tempfile::tempdir().unwrap());
+        let mut node = TestNode::open(directory.path(), build_options());
+        node.commit(&history.commits);
+        assert_eq!(node.storage.ledger.get_last_header_time_ms(), expected_ms);
+    }
+}
+
+#[test]
 fn an_unreadable_header_of_an_old_epoch_does_not_hide_the_block_time() {
     let ((history, _), directory) = (build_history(0..250), tempfile::tempdir().unwrap());
     history.write_to(directory.path(), history.commits.len());
