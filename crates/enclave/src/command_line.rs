@@ -51,7 +51,7 @@ pub fn run_command_line(arguments: impl Iterator<Item = OsString>) -> ExitCode {
             Err(error) if error.is_out_of_threads() => {
                 (ProcessError::THREAD_LIMIT_EXIT_CODE, error.to_string())
             }
-            Err(error @ ProcessError::Io { .. }) => (1, error.to_string()),
+            Err(error) if error.is_transient() => (1, error.to_string()),
             Err(error) => (2, error.to_string()),
         },
     };

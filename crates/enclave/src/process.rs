@@ -40,7 +40,6 @@ pub struct ProcessOptions {
     pub no_direct_io: bool,
 }
 
-/// Only `Io` may end with a restart.
 #[derive(Debug, thiserror::Error)]
 pub enum ProcessError {
     #[error(transparent)]
@@ -56,6 +55,11 @@ impl ProcessError {
     pub const FULL_DISK_EXIT_CODE: u8 = 3;
     /// The exit code after [`ProcessError::is_out_of_threads`]. A running host then starts the process again.
     pub const THREAD_LIMIT_EXIT_CODE: u8 = 4;
+
+    /// Whether a restart may succeed. A supervisor does not restart the process after any other error.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Io { .. }) || matches!(self, Self::File(error) if error.is_transient())
+    }
 
     pub fn is_out_of_threads(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::WouldBlock)

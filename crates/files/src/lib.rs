@@ -55,6 +55,12 @@ impl FileError {
         Self { path: path.to_owned(), cause: cause.into() }
     }
 
+    /// Whether a restart may succeed without a change to the file.
+    pub fn is_transient(&self) -> bool {
+        let FileErrorCause::Io(error) = &self.cause else { return false };
+        matches!(error.raw_os_error(), Some(libc::EIO | libc::ENFILE | libc::ENOMEM | libc::ESTALE))
+    }
+
     /// See [`is_resource_exhaustion`].
     pub fn is_resource_exhaustion(&self) -> bool {
         matches!(&self.cause, FileErrorCause::Io(error) if is_resource_exhaustion(error))

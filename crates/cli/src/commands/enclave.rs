@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
-use nuvale_enclave::{ProcessError, ProcessOptions, format_version, run_process};
+use nuvale_enclave::{ProcessOptions, format_version, run_process};
 
 use super::node::NodeLocation;
 use crate::exit::{ClassifyError, ThreadLimitError, UnavailableError};
@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match run_process(&options) {
         Err(error) if error.is_out_of_space() => Err(UnavailableError(error.into()).into()),
         Err(error) if error.is_out_of_threads() => Err(ThreadLimitError(error.into()).into()),
-        Err(error @ ProcessError::Io { .. }) => Err(error.into()),
+        Err(error) if error.is_transient() => Err(error.into()),
         outcome => outcome.or_usage_error(),
     }
 }

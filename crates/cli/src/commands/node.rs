@@ -10,14 +10,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nuvale_api::epoch_file::read_epochs;
-use nuvale_api::files::{
-    ClusterDirectory, FileError, FileErrorCause, check_exists, read_key_file, read_toml_file,
-};
+use nuvale_api::files::{ClusterDirectory, FileError, check_exists, read_key_file, read_toml_file};
 use nuvale_node::{EnclaveSource, MismatchError, NodeExit, NodeOptions, NodeSettings, run_node};
 use nuvale_storage::{ArchiveFault, StorageError, build_runtime_with_blocking_thread};
 use nuvale_testkit::faults::FaultyReplica;
 use nuvale_types::NodeId;
-use rustix::io::Errno;
 use rustix::process::{WaitOptions, wait};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -88,7 +85,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     crate::stderr::start_writer_thread()?;
     let options = match load_options(arguments) {
         // A supervisor does not restart a node after a usage error.
-        Err(error) if is_transient_file_error(&error) => return Err(error),
+        Err(error) if error.downcast_ref().is_some_and(FileError::is_transient) => {
+            return Err(error);
+        }
         result => result.or_usage_error()?,
     };
     let runtime = build_runtime_with_blocking_thread(
@@ -135,16 +134,6 @@ fn restart_process() -> anyhow::Result<()> {
 /// restart. Linux then reports a path that does not exist, and keeps the old file in `/proc`.
 fn find_running_executable() -> std::io::Result<PathBuf> {
     std::env::current_exe().map(|path| if path.exists() { path } else { "/proc/self/exe".into() })
-}
-
-fn is_transient_file_error(error: &anyhow::Error) -> bool {
-    let Some(FileError { cause: FileErrorCause::Io(cause), .. }) = error.downcast_ref() else {
-        return false;
-    };
-    matches!(
-        Errno::from_io_error(cause),
-        Some(Errno::IO | Errno::NFILE | Errno::NOMEM | Errno::STALE)
-    )
 }
 
 fn is_usage_error(error: &anyhow::Error) -> bool {

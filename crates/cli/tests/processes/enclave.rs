@@ -102,3 +102,17 @@ async fn a_node_refuses_an_enclave_of_another_protocol() {
     std::thread::spawn(move || nuvale_enclave::write_frame(enclave.accept()?.0, &999u32));
     invoke_node(&cluster, &socket).expect_error(1, "enclave protocol 999, expected").await;
 }
+
+#[tokio::test]
+async fn a_read_error_of_an_enclaves_file_is_no_usage_error() {
+    let cluster = TestCluster::create(4).await;
+    let directory = cluster.get_directory().path();
+    fs::remove_file(directory.join("cluster.toml")).unwrap();
+    // A read at offset 0 of this file fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", directory.join("cluster.toml")).unwrap();
+    let enclave = cluster.invoke_in_directory("enclave --node 0");
+    enclave
+        .with_path("--socket", directory.join("enclave.sock"))
+        .expect_error(1, "cluster.toml")
+        .await;
+}
