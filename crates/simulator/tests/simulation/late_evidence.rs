@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use nuvale_consensus::{Envelope, Message, Report, VoteRouting};
-use nuvale_simulator::{Change, HostIndex, Packet, Scenario, Simulation, Violation};
+use nuvale_simulator::{Change, Hang, HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::fixtures::sign_statement;
 use nuvale_types::{
     BlockId, Committee, Digest, EvidenceKind, Header, Height, NodeId, Signature, SignedStatement,
@@ -374,5 +374,24 @@ fn known_issue_an_exhausted_quota_delays_no_evidence() -> Result<(), Violation> 
     cluster.send_statement(1, build_invented_vote(block, 0), true);
     cluster.simulation.run_for(Duration::from_secs(4))?;
     report_outcome(!cluster.list_evidence(0).is_empty());
+    Ok(())
+}
+
+#[test]
+fn known_issue_a_first_vote_survives_a_restart_on_a_full_disk() -> Result<(), Violation> {
+    let has_evidence = |restart_delay_s| {
+        let mut cluster = Cluster::start(VoteRouting::All)?;
+        let block = cluster.commit_blocks(10)?;
+        cluster.simulation.run_for(Duration::from_secs(2))?;
+        cluster.simulation.start_hang(0, Hang::FullDisk, Duration::from_secs(10));
+        cluster.send_statement(0, Statement::Vote(block), true);
+        cluster.simulation.run_for(Duration::from_secs(restart_delay_s))?;
+        cluster.simulation.restart_host(0);
+        cluster.send_statement(1, build_invented_vote(block, 0), true);
+        cluster.simulation.run_for(Duration::from_secs(10))?;
+        Ok(!cluster.list_evidence(1).is_empty())
+    };
+    assert!(has_evidence(14)?);
+    report_outcome(has_evidence(9)?);
     Ok(())
 }

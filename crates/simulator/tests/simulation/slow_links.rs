@@ -9,6 +9,8 @@ use nuvale_simulator::{HostIndex, Packet, Scenario, Simulation, Violation};
 use nuvale_types::{Epoch, NodeId};
 use rayon::prelude::*;
 
+use crate::known_issues::report_outcome;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// R3: the record of a restarted node ends the first view that commits.
@@ -312,4 +314,20 @@ fn known_issue_leaders_that_send_only_timeouts_do_not_get_the_backoff_of_a_burst
         let peers = FaultyPeers::TimeoutsOnly([5, 6]);
         check_burst((1e6, 60), (200, true), peers, false, Duration::ZERO)
     });
+}
+
+/// Each hedge is another batch on the slow link.
+#[test]
+fn known_issue_hedging_writers_leave_a_slow_link_its_target() -> Result<(), Violation> {
+    let (mut simulation, hosts) = start_cluster(0, 200)?;
+    hosts[5..].iter().for_each(|host| simulation.stop_host(*host));
+    simulation.set_link_rate(hosts[4], 1e6);
+    for client in 1..=8 {
+        simulation.submit_sized_entries(client, hosts[client as usize % 4], 5, ENTRY_BYTES);
+    }
+    measure_commit_time(&mut simulation, hosts[0], 41)?;
+    assert_eq!(simulation.get_status(hosts[0]).committed_size, 41);
+    let utilization = (40 * ENTRY_BYTES) as f64 / simulation.get_carried_bytes(hosts[4]) as f64;
+    report_outcome(utilization >= MIN_LINK_UTILIZATION);
+    Ok(())
 }

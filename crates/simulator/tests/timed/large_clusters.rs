@@ -102,3 +102,16 @@ fn known_issue_silent_relays_replace_no_honest_leader_on_slow_machines() {
         report.cluster.leader_changes.is_empty() && report.clients.total.latency.max_ms < 2000.0,
     );
 }
+
+/// Half a second at a tenth of the peak on `measured`.
+#[test]
+fn known_issue_p99_is_under_50_ms_with_100_nodes() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let profile = Profile::load(&directory.join("profiles/measured.toml")).unwrap();
+    let mut workload = Workload::load(&directory.join("peak.toml"), 0.1).unwrap();
+    workload.phases.iter_mut().for_each(|phase| phase.duration_s = 0.25);
+    let report = Simulation::new(profile, workload, 100).run().unwrap();
+    println!("{report}");
+    assert_eq!(report.clients.total.failed_count, 0);
+    report_outcome(report.clients.total.latency.p99_ms < 50.0);
+}
