@@ -21,6 +21,8 @@ pub enum NodeState {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub state: NodeState,
+    /// R3: the node votes and can report, and is rejoining only because its peers end no view for it.
+    pub is_voting_at_view_bound: bool,
     pub epoch: Epoch,
     pub view: View,
     pub leader_id: NodeId,

@@ -80,6 +80,9 @@ pub(crate) struct Rejoin {
     /// R4: the highest view in which the node may have signed before this start.
     view_bound: Option<View>,
     has_signed: bool,
+    has_voted: bool,
+    /// Since when the node has voted after resuming, with a current ledger.
+    resumed_voting_at: Option<Timestamp>,
     /// The node asks for new views until it votes above the view bound.
     needs_vote: bool,
     /// The last view of this epoch in which the queue of votes has overflowed.
@@ -123,6 +126,8 @@ impl Rejoin {
             lost_view: None,
             view_bound: None,
             has_signed: false,
+            has_voted: false,
+            resumed_voting_at: None,
             needs_vote: true,
             overflowed_view: View(0),
             record: None,
@@ -217,6 +222,11 @@ impl Rejoin {
         }
     }
 
+    /// R3: whether the node has voted at its view bound since `time`, as when its records end no view.
+    pub fn has_resumed_voting_by(&self, time: Timestamp) -> bool {
+        self.resumed_voting_at.is_some_and(|since| since <= time)
+    }
+
     /// Makes the node ask for new views until it votes in one above `overflowed_view`.
     pub fn request_new_view(&mut self, overflowed_view: View) {
         (self.needs_vote, self.overflowed_view) = (true, overflowed_view);
@@ -233,6 +243,7 @@ impl Rejoin {
 
     fn record_signature(&mut self, statement: &Statement) {
         self.has_signed = true;
+        self.has_voted |= matches!(statement, Statement::Vote(_));
         if let Statement::Vote(block) = statement
             && self.is_above_view_bound(block.view)
         {
@@ -305,6 +316,8 @@ impl Rejoin {
         if !matches!(self.phase, Phase::Polling | Phase::CatchingUp { .. }) {
             events.extend(self.submit_record(context));
         }
+        let is_voting = self.phase == Phase::Resumed && self.has_voted && self.is_ledger_current;
+        self.resumed_voting_at = is_voting.then(|| self.resumed_voting_at.unwrap_or(context.now));
         self.is_active |= self.is_ledger_current
             && !self.needs_vote
             && context.has_committed_in_view

@@ -368,3 +368,17 @@ fn a_vote_from_before_an_overflow_of_the_queue_does_not_end_the_request_for_a_ne
     node.sign_vote(overflowed_view.next());
     assert!(!node.rejoin.needs_vote);
 }
+
+#[test]
+fn a_resumed_node_counts_as_voting_although_its_record_ends_no_view() {
+    let mut node = TestNode::start_with_replies();
+    node.advance(node.get_rejoin_timeout());
+    node.sign_vote(VIEW);
+    node.advance(Duration::ZERO);
+    assert!(!node.rejoin.has_resumed_voting_by(Timestamp::MAX));
+    node.commit_own_record();
+    node.advance(Duration::ZERO);
+    assert_eq!(node.get_state(), NodeState::Rejoining);
+    let times = [Timestamp::ZERO, node.surroundings.environment.now()];
+    assert_eq!(times.map(|time| node.rejoin.has_resumed_voting_by(time)), [false, true]);
+}

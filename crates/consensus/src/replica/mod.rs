@@ -174,6 +174,9 @@ impl Replica {
         let certified_size = chain.highest_certificate().map(|highest| highest.checkpoint().size);
         Status {
             state: self.get_node_state(),
+            is_voting_at_view_bound: self.rejoin.has_resumed_voting_by(
+                self.environment.now().saturating_sub(self.config.settings.rejoin_timeout),
+            ),
             epoch: self.config.epoch(),
             view: self.core.view(),
             leader_id: self.core.get_leader_id(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use nuvale_consensus::{Status, Timestamp, VoteRouting};
+use nuvale_consensus::{NodeState, Status, Timestamp, VoteRouting};
 use nuvale_flow::peer::Channel;
 use nuvale_health::{
     ClusterView, GrowthMeter, Health, HealthReport, LagMeter, Measurements, Observation,
@@ -132,7 +132,10 @@ impl Sampler {
             Duration::from_millis(sources.ledger.estimate_block_time_ms().saturating_sub(median_ms))
         };
         Measurements {
-            state: status.state,
+            state: match status.state {
+                NodeState::Rejoining if status.is_voting_at_view_bound => NodeState::Active,
+                state => state,
+            },
             removal_epoch: (!sources.membership.is_listed_in(view.committee))
                 .then(|| view.committee.epoch()),
             step_age: get_age(activity.stepped_at),
