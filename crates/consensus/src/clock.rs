@@ -159,6 +159,15 @@ impl ClusterClock {
         self.evaluate_announcements(config, now);
     }
 
+    /// Every wall clock has advanced by `duration_ms`, and the monotonic time has not.
+    pub fn record_suspension(&mut self, duration_ms: i64) {
+        let samples = self.peers.values_mut().flat_map(|peer| &mut peer.offsets_ms);
+        for offset_ms in samples.chain(&mut self.adopted_offset_ms).chain([&mut self.own_offset_ms])
+        {
+            *offset_ms = offset_ms.saturating_add(duration_ms);
+        }
+    }
+
     pub fn is_announcement_due(&self, now: Timestamp) -> bool {
         now >= self.announce_at
     }
@@ -351,6 +360,16 @@ mod tests {
             build_clock(50_000, &[i64::MIN, 0, 0, 0, 0, 0]),
         ] {
             assert_eq!(clock.get_time_ms(NOW), 100_000);
+        }
+    }
+
+    #[test]
+    fn the_time_includes_a_suspension_with_or_without_a_new_median() {
+        for now in [NOW, NOW + ANNOUNCEMENT_LIFETIME] {
+            let mut clock = build_clock(0, &[0; 6]);
+            clock.record_suspension(20_000);
+            clock.set_own_offset(20_000, &build_config(NodeId(0)), now);
+            assert_eq!(clock.get_time_ms(NOW), 120_000);
         }
     }
 
