@@ -8,7 +8,7 @@
 
 **Fix:** None.
 
-**Failed attempts:** None recorded.
+**Attempts:** No code was tried. In the failing simulation, the longest append takes 3.6 s without the fault, so the outage and the restart leave about 1 s of the timeout. Commits would have to become faster, and refusing new appends would only fail others.
 
 **Cost:** Not measured.
 

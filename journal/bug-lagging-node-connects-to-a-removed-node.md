@@ -8,7 +8,7 @@
 
 **Fix:** None.
 
-**Failed attempts:** None recorded.
+**Attempts, rejected by argument:** Refusing the link fails `nodes_with_the_epoch_proof_fetch_its_blocks_from_removed_nodes`, where it leaves an acknowledged entry on no voter. Connecting only after the other peers have refused the blocks changes nothing in the test below, whose other peers are down.
 
 **Cost:** Not measured.
 

@@ -30,3 +30,19 @@ do not show that the failures there have ended.
 The first failure does appear at higher rates on `measured`. Of nine simulated runs at 60 to 100% of the rate, with seeds 0 to 2, the two with seed 1 at 85 and 100% failed 1,226 and 1,334 appends.
 That seed's machines are near their capacity at 85%: without the fault no append fails, but the longest takes 3.6 s. The expected failure is
 `known_issue_no_append_times_out_after_all_nodes_are_down_for_five_seconds`. No fix was tried.
+
+## Trials of 0.6.0 on real processes
+
+Each is one run on a shared machine with 32 cores and a load average of about 100. The runs under load had seven nodes and lasted under 30 s, so they say nothing about longer ones.
+
+| Lead | Result |
+|---|---|
+| Stalls at 400,000 appends/s | 7 s at that rate exceeded the capacity, and 187,000 of 2.8 million appends failed. At 2,000/s afterward, a quarter of the appends failed for another 8 s, probably behind their streams' backlog. None failed after that. No leader changed, and no node exceeded 264 MB |
+| Commits collapse at 850,000/s | The same, with 2.8 of 6.0 million appends failed and 288 MB. More appends committed than at the lower rate |
+| A late stall while archiving to MinIO | Not reproduced at 10,000/s, with 1.2 GB archived. No append failed, and the longest took 162 ms |
+| A leader that sends 10 ms late stays | It handed its view over by itself. No append failed, and the longest took 141 ms. Its writers were not removed first, so that case stays untested |
+| Nodes stay ready while the statement store hangs | True for 90 s on all of four nodes, at 200 appends/s. Appends continued, and each node grew by 35 MB. A leader that equivocated meanwhile was named on all nodes, but only after the hang. A restart before that loses the statements, which is a known issue: `known_issue_a_first_vote_survives_a_restart_on_a_full_disk` |
+| A node stays disconnected if all its peers were replaced and it has no epochs file | True for 30 s, and it reports that. It became ready with the file, which the manual requires in this case. It knows no address or key of its new peers |
+
+One lead was only read. A peer that has sent an invalid page is not asked again, so it never refuses a lost block, and the copy stays incomplete until the node restarts (J7).
+That needs a faulty peer, which can have the same effect by not answering. No unchanged program sends such a page.

@@ -219,3 +219,21 @@ fn known_issue_a_leader_without_two_links_delays_no_receipt() -> Result<(), Viol
     report_outcome(is_punctual);
     Ok(())
 }
+
+/// TCP stalls in both directions. The other nodes offer the leader one of these batches at a time.
+#[test]
+fn known_issue_a_leader_without_two_links_delays_no_append_by_a_second() -> Result<(), Violation> {
+    let mut simulation = Simulation::new(Scenario::new(NODE_COUNT as u16, 0));
+    simulation.wait_for_convergence()?;
+    let leader = usize::from(simulation.get_status(0).leader_id.0);
+    let followers = [3, 4].map(|offset| (leader + offset) % NODE_COUNT);
+    let hosts = followers.repeat(8);
+    (0..).zip(&hosts).for_each(|(client, host)| simulation.start_pinned_client(client, *host));
+    let is_cut = move |from, to| from == leader && followers.contains(&to);
+    simulation.set_packet_filter(move |from, to, _| !is_cut(from, to) && !is_cut(to, from));
+    let (interval, duration) = (Duration::from_millis(5), Duration::from_secs(5));
+    let latency = measure_max_latency(&mut simulation, &hosts, interval, duration)?;
+    assert!(!simulation.get_acknowledgements().is_empty());
+    report_outcome(latency < Duration::from_secs(1));
+    Ok(())
+}

@@ -133,3 +133,14 @@ fn known_issue_an_overloaded_cluster_keeps_its_honest_leader() {
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     report_outcome(report.cluster.leader_changes.is_empty());
 }
+
+#[test]
+fn known_issue_p99_is_under_50_ms_at_the_peak_on_separate_machines() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let mut workload = Workload::load(&directory.join("peak.toml"), 1.0).unwrap();
+    workload.phases.iter_mut().for_each(|phase| phase.duration_s = 1.0);
+    let report =
+        Simulation { workload, seed: 1, ..build_simulation("measured", 1.0, "") }.run().unwrap();
+    assert_eq!(report.clients.total.failed_count, 0, "{report}");
+    report_outcome(report.clients.total.latency.p99_ms < 50.0);
+}
