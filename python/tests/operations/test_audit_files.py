@@ -31,3 +31,10 @@ def test_an_audit_that_cannot_save_its_checkpoint_reports_no_failed_check(cluste
         expected_code=3,
         expected_error="cannot save the audit checkpoint",
     )
+
+
+def test_an_audit_in_the_first_epoch_creates_no_epoch_file(cluster):
+    cluster.create_client().open_stream(0).append(b"instruction")
+    identity = ["--cluster", cluster.cluster_file, "--key", cluster.directory / "auditor.key"]
+    run_command(BINARY, "audit", *identity, "--timeout=50s")
+    assert not (cluster.directory / "cluster.epochs.json").exists()

@@ -100,7 +100,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let Report { outcome, epochs, copies, .. } = report;
     // A copy on a disk may end in an epoch that a disaster recovery has dropped.
-    if outcome.is_ok() && sources.iter().all(|source| matches!(source, Source::Node(_))) {
+    let is_online = sources.iter().all(|source| matches!(source, Source::Node(_)));
+    if is_online && outcome.is_ok() && !epochs.proofs().is_empty() {
         let epoch_file = get_epoch_file(&arguments.cluster.get_cluster_file());
         Cluster::with_epoch_file(EpochChain::clone(&epochs), epoch_file).update_epoch_file();
     }
