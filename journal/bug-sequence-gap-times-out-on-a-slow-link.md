@@ -9,7 +9,7 @@
 Before that, every node sends its own copy of the last entry. `list` and `append` therefore took 13 to 25 s with a timeout of 10 s.
 
 **Fix:** A request to several nodes sets `max_payload_bytes` to 4 KiB. They replace a longer last entry with the head, and keep the certificate.
-The client accepts the head that `max_faulty + 1` nodes state, as it does for archived entries. If they differ, it reads from the last entry that so many nodes have.
+The client accepts the head that `max_faulty + 1` nodes state, as it does for archived entries. If they differ, it [fetches the last entry](bug-head-of-growing-stream-times-out.md) from one.
 
 **Cost:** One more request while a stream of long entries grows. Nodes before 0.7.0 still send their copies.
 

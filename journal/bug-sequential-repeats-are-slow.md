@@ -10,5 +10,6 @@
 [`max_payload_bytes`](bug-short-conflict-with-long-entries-times-out.md).
 
 **Cost:** A node before 0.7.0 ignores that limit, so on a slow link its later pages can time out. The first page of the next writer still arrives.
+A tester confirmed both at 0.5 Mbit/s, so the upgrade steps put the nodes first.
 
 **Test:** `sequential_repeats_of_short_entries_need_few_queries`.

@@ -4,7 +4,7 @@
 //! it yet (J4), claims the head instead, so that no append depends on old history. Nodes that are asked
 //! concurrently claim it instead of a long entry too, whose copies would fill a slow link.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use nuvale_flow::StreamQuery;
@@ -117,26 +117,22 @@ impl Client {
             result => result?,
         };
         let max_faulty = self.cluster().get_committee().quorums().max_faulty;
-        let required_count = answers.len().min(max_faulty + 1);
-        let mut head = select_head(&answers, required_count);
+        let mut head = select_head(&answers, answers.len().min(max_faulty + 1));
+        // Too few nodes claim these lengths: they are faulty, or the others are behind.
         let mut lengths = Vec::from_iter(answers.iter().map(|answer| answer.head.next_sequence));
-        lengths.sort_unstable_by_key(|length| Reverse(*length));
-        // An honest node has this entry, so no earlier one is needed.
-        let min_sequence = lengths[required_count - 1].saturating_sub(1);
-        // Too few nodes claim a later head: they are faulty, or the others are behind.
-        let mut end_position = None;
-        while lengths[0] > head.next_sequence
-            && let sequence = head.next_sequence.max(min_sequence)
-            && let Some(last) = self
-                .find_entries(stream, sequence, lengths[0] - sequence, CertificateChoice::Newest)
-                .await?
-                .last()
-        {
-            head = last.get_next_head();
-            // A stream that keeps growing must not keep this loop running.
-            if last.position.0 >= *end_position.get_or_insert(self.get_highest_checkpoint().size) {
-                break;
+        lengths.retain(|length| *length > head.next_sequence);
+        lengths.sort_unstable();
+        // A binary search for the highest true one. Usually that is the highest.
+        let mut next_length = lengths.last().copied();
+        while let Some(length) = next_length {
+            match self.find_entries(stream, length - 1, 1, CertificateChoice::Newest).await?.pop() {
+                Some(entry) => {
+                    head = entry.get_next_head();
+                    lengths.retain(|other| *other > length);
+                }
+                None => lengths.retain(|other| *other < length),
             }
+            next_length = lengths.get(lengths.len() / 2).copied();
         }
         Ok(head)
     }

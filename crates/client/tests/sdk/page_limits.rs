@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use nuvale_client::{Client, ClientOptions, StreamOptions, TimeRange};
 use nuvale_types::{NodeId, Position};
 
-use crate::mock::{MockCluster, STREAM, build_payloads};
+use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ENTRY_COUNT: usize = 54;
@@ -123,4 +123,17 @@ async fn sequential_repeats_of_short_entries_need_few_queries() {
     let sequences =
         BTreeSet::from_iter(node_indexes.flat_map(|it| mock.list_queried_sequences(it)));
     assert!(sequences.len() <= 8, "{sequences:?}");
+}
+
+#[tokio::test]
+async fn differing_claims_of_a_head_need_only_the_last_entry() {
+    for (lengths, expected_sequences) in [([10, 20, 30], vec![29]), ([10, 30, 99], vec![29, 98])] {
+        let mock = MockCluster::start().await;
+        mock.lock_ledger().commit_entries(STREAM, &build_payloads("entry", 30));
+        mock.set_behavior(3, Behavior::Recovering);
+        (0..3).for_each(|index| mock.set_behavior(index, Behavior::ClaimLength(lengths[index])));
+        assert_eq!(mock.build_client().get_next_sequence(STREAM).await.unwrap(), 30);
+        let sequences = BTreeSet::from_iter((0..3).flat_map(|it| mock.list_queried_sequences(it)));
+        assert_eq!(Vec::from_iter(sequences), expected_sequences);
+    }
 }

@@ -64,6 +64,8 @@ pub enum Behavior {
     OmitBlock,
     /// Claims that every stream is empty.
     HideStreams,
+    /// Answers a request for a stream's last entry with a head at this sequence number.
+    ClaimLength(u64),
     /// Serves this ledger, and ignores the size that the client requires.
     Serve(Arc<Mutex<MockLedger>>),
     /// Answers a read after 100 ms from the shortest prefix that it allows. The index is the prefix's size.

@@ -190,6 +190,13 @@ impl Ledger for MockService {
                 return Err(Status::unavailable("the archive is unreachable"));
             }
             Behavior::HidePositionsWithDelay(_, delay) => sleep(delay).await,
+            Behavior::ClaimLength(next_sequence) if request.from_sequence.is_none() => {
+                let head = Some(nuvale_api::proto::StreamHead {
+                    next_sequence,
+                    last_leaf_hash: vec![0; 32].into(),
+                });
+                return Ok(Response::new(ReadStreamResponse { head, ..Default::default() }));
+            }
             Behavior::HangUntilReconnect(count)
                 if request.awaits_validated_blocks
                     && self.0.grpc_connection_count.load(Ordering::Relaxed) <= count =>
