@@ -12,4 +12,5 @@
 
 **Cost:** `ReadStreamRequest` has a new field. Nodes before 0.7.0 ignore it.
 
-**Test:** `test_short_entries_that_conflict_do_not_download_as_many_long_ones`. It counts the bytes of real nodes, and replaces an expected failure with mock nodes.
+**Tests:** `short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link`, with mock nodes and a simulated link.
+`test_short_entries_that_conflict_do_not_download_as_many_long_ones` counts the bytes of real nodes.

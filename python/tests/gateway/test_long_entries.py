@@ -35,7 +35,8 @@ def test_short_entries_that_conflict_do_not_download_as_many_long_ones(
     initial_bytes = count_bytes()
     response = gateway.put_entries(0, 0, b"short\n" * 40)
     assert response.parse_error() == (409, "sequence_conflict", "rejected")
-    assert count_bytes() - initial_bytes < 25 * ENTRY_BYTES
+    # 1 Mbit/s carries this in 7.2 s.
+    assert count_bytes() - initial_bytes < 15 * ENTRY_BYTES
 
 
 def test_a_quorum_states_the_head_without_a_long_last_entry(stopped_cluster, count_bytes):

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use nuvale_client::{Client, ClientOptions, StreamOptions, TimeRange};
+use nuvale_client::{AppendError, Client, ClientOptions, Rejection, StreamOptions, TimeRange};
 use nuvale_types::{NodeId, Position};
 
 use crate::mock::{Behavior, MockCluster, STREAM, build_payloads};
@@ -106,6 +106,20 @@ async fn the_end_of_a_stream_needs_only_one_copy_of_its_last_entry() {
         }
     }
     panic!("every request timed out");
+}
+
+#[tokio::test]
+async fn short_entries_that_conflict_with_long_ones_are_rejected_on_a_slow_link() {
+    let (mock, client) = start_slow_cluster(None).await;
+    mock.lock_ledger().limits_payload_bytes = true;
+    let options = StreamOptions { first_sequence: Some(0), ..Default::default() };
+    let writer = client.open_stream(STREAM.stream_id, options).await.unwrap();
+    let error =
+        writer.append_many(vec![Bytes::from("short"); ENTRY_COUNT]).remove(0).await.unwrap_err();
+    assert!(
+        matches!(error, AppendError::Rejected(Rejection::SequenceConflict { .. })),
+        "{error:?}"
+    );
 }
 
 #[tokio::test]

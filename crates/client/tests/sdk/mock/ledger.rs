@@ -19,6 +19,8 @@ pub struct MockLedger {
     pub chain: ChainBuilder,
     pub tree: PartialTree,
     pub page_length: usize,
+    /// By default, a page ignores `max_payload_bytes`, as before version 0.7.0.
+    pub limits_payload_bytes: bool,
     leaves: Vec<Content>,
     /// Of each submission, with the size that it commits.
     certificates: Vec<(u64, Bytes)>,
@@ -33,6 +35,7 @@ impl MockLedger {
             chain,
             tree,
             page_length: PAGE_LENGTH,
+            limits_payload_bytes: false,
             leaves: Vec::new(),
             certificates: Vec::new(),
             blocks: Vec::new(),
@@ -160,7 +163,14 @@ impl MockLedger {
         }
         let from =
             request.from_sequence.map_or(entries.len().saturating_sub(1), |from| from as usize);
+        let max_bytes = request.max_payload_bytes.filter(|_| self.limits_payload_bytes);
+        let mut page_bytes = 0;
         let runs: Vec<_> = (entries.into_iter().skip(from))
+            .take_while(|(_, entry)| {
+                let is_first = page_bytes == 0;
+                page_bytes += entry.payload.len() as u64;
+                is_first || max_bytes.is_none_or(|max_bytes| page_bytes <= max_bytes)
+            })
             .take(self.page_length.min(request.max_count as usize))
             .map(|(first_position, entry)| proto::EntryRun {
                 first_position,
