@@ -11,4 +11,6 @@ because a node first commits what it has missed. Requiring such a block would ex
 
 **Cost:** A client that reaches no quorum waits for one commit per file or bulk request. `GetStatusRequest` has a new field, which nodes before 0.7.0 ignore.
 
+**Not tried:** By reading, `max_faulty + 1` ready nodes that all need over 1 s to catch up could still confirm an old limit to a client that reaches no other.
+
 **Test:** `test_nodes_that_were_just_cut_off_confirm_no_entry_limit`.
