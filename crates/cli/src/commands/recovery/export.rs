@@ -18,7 +18,7 @@ use nuvale_storage::{
     DeferrableParts, HistoryScan, Ledger, LogReader, MissingHistory, Storage, StorageOptions,
     get_dirty_marker_file,
 };
-use nuvale_types::{Committee, Epoch, Height, NodeId};
+use nuvale_types::{Committee, Epoch, EpochChain, EpochProof, Height, NodeId};
 
 use super::counter::load_counter;
 use super::history::format_ranges;
@@ -83,10 +83,9 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         recovered.add_attached_blocks(&Attachment::decode_all(&attachments));
         check_counter(&counter, &recovered).with_context(describe_refusal)?;
     }
-    let mut known_epochs = recovered.state.epochs().clone();
-    extend_from_file(&mut known_epochs, &get_epoch_file(&directory.get_cluster_file()))?;
-    load_received_epochs(&mut known_epochs, &location.get_data_directory()?)?;
-    let later_proofs = &known_epochs.proofs()[recovered.state.epochs().proofs().len()..];
+    let later_proofs = &read_later_proofs(location, recovered.state.epochs())
+        .context("cannot use the node's saved epochs; replace the file with another party's copy")
+        .or_usage_error()?;
     let missing_history = scan_history(&ledger, node_id, !skip_archive);
     let (state, uncommitted_count) = (&recovered.state, recovered.uncommitted_blocks.len());
     recovered.uncommitted_blocks.splice(0..0, read_last_committed_blocks(&ledger, state));
@@ -107,6 +106,21 @@ pub fn export_report(arguments: &ExportArguments) -> anyhow::Result<()> {
         state.tip().checkpoint.size,
     ));
     Ok(())
+}
+
+/// The proofs of both saved files that follow `logged_epochs`. One may have a plan's proof of a change, and
+/// the other its commit.
+fn read_later_proofs(
+    location: &NodeLocation,
+    logged_epochs: &EpochChain,
+) -> anyhow::Result<Vec<Arc<EpochProof>>> {
+    let (mut installed, mut received) = (logged_epochs.clone(), logged_epochs.clone());
+    extend_from_file(
+        &mut installed,
+        &get_epoch_file(&location.get_directory().get_cluster_file()),
+    )?;
+    load_received_epochs(&mut received, &location.get_data_directory()?)?;
+    Ok([&installed, &received].map(|it| &it.proofs()[logged_epochs.proofs().len()..]).concat())
 }
 
 /// Also warns of missing positions.

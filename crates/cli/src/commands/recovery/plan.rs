@@ -63,6 +63,9 @@ struct Survivors<'path> {
     kinds: BTreeMap<NodeId, ReportKind>,
     /// Also has the standby nodes.
     missing_histories: BTreeMap<NodeId, MissingHistory>,
+    /// The reports' proofs of committed changes, by the epoch that they end. An `EpochChain` ignores one
+    /// if it has a plan's proof of the same change.
+    commit_proofs: BTreeMap<Epoch, Arc<EpochProof>>,
     /// The certificates of the receipts, each with its file.
     receipt_certificates: Vec<(&'path Path, VerifiedCertificate)>,
 }
@@ -176,11 +179,18 @@ impl<'path> Survivors<'path> {
             if let Some(other_path) = survivors.paths.insert(node_id, path) {
                 bail!("node {node_id} has two reports, {other_path:?} and {path:?}");
             }
-            let logged_proofs = recovered.state.epochs().proofs();
-            (logged_proofs.iter().chain(&later_proofs))
-                .try_for_each(|proof| known_epochs.extend(proof.clone()))
-                .with_context(|| format!("cannot use the epoch proofs of the report {path:?}"))?;
-            check_report_age(path, logged_proofs.len() + later_proofs.len(), &logged_epochs)?;
+            let mut proof_count = 0;
+            for proof in recovered.state.epochs().proofs().iter().chain(&later_proofs) {
+                (known_epochs.extend(proof.clone())).with_context(|| {
+                    format!("cannot use the epoch proofs of the report {path:?}")
+                })?;
+                let header = &proof.certificate.header;
+                proof_count = proof_count.max(header.epoch.next().0 as usize);
+                if !header.is_recovery() {
+                    survivors.commit_proofs.insert(header.epoch, proof.clone());
+                }
+            }
+            check_report_age(path, proof_count, &logged_epochs)?;
             if committee.get_voter(node_id).is_ok() {
                 survivors.reports.insert(node_id, recovered);
             } else {
@@ -396,7 +406,13 @@ fn select_configuration(
             return Ok((pending.clone(), true));
         };
         let proof = known_epochs.proofs().get(reported.epoch().0 as usize);
-        check_empty_epoch(successor.epoch(), proof, arguments.confirm_empty_epoch, &shortage)?;
+        let commit_proof = survivors.commit_proofs.get(&reported.epoch());
+        check_empty_epoch(
+            successor.epoch(),
+            commit_proof.or(proof),
+            arguments.confirm_empty_epoch,
+            &shortage,
+        )?;
         let Some(proof) = proof else {
             print_pending_notice("start no node, and plan again from the same reports");
             return Ok((pending.clone(), false));

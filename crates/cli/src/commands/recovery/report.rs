@@ -72,7 +72,7 @@ pub struct SurvivorReport {
     pub recovered: Recovered,
     /// The history that the node has yet to fetch or to repair. Reports before release 0.4.0 do not state it.
     pub missing_history: MissingHistory,
-    /// The saved proofs that follow those of the log. They are not verified.
+    /// The saved proofs that follow those of the log. They are not verified, and an epoch may have two.
     pub later_proofs: Vec<Arc<EpochProof>>,
 }
 

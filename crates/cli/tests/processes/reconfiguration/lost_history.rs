@@ -161,19 +161,14 @@ async fn a_second_recovery_signs_the_loss_of_a_plan_without_a_signed_loss() {
 
 /// `holder_id` gets the log of lost node 2.
 pub async fn restore_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
-    install_lost_log(cluster, holder_id).await;
-    cluster.start_restored_node(holder_id).unwrap();
-    cluster.wait_until_active(TIMEOUT).await.unwrap();
-}
-
-/// Leaves `holder_id` stopped.
-async fn install_lost_log(cluster: &mut TestCluster, holder_id: NodeId) {
     cluster.stop_nodes(&[holder_id]).await.unwrap();
     let [backup, data_directory] =
         [NodeId(2), holder_id].map(|node_id| cluster.get_state_path(node_id, StatePart::Data));
     cluster.wipe_state(holder_id, &[StatePart::Data]).unwrap();
     fs::create_dir_all(&data_directory).unwrap();
     fs::rename(backup.join("log"), data_directory.join("log")).unwrap();
+    cluster.start_restored_node(holder_id).unwrap();
+    cluster.wait_until_active(TIMEOUT).await.unwrap();
 }
 
 fn write_history_rate(cluster: &TestCluster, node_id: NodeId, bytes_per_second: u64) {
@@ -240,7 +235,8 @@ async fn join_after_appends(cluster: &mut TestCluster) {
 /// Appends 600 entries, which gives the ledger `size`. Returns a backup of node 2 with only the last 300.
 async fn back_up_joined_log(cluster: &mut TestCluster, size: u64) -> StateBackup {
     join_after_appends(cluster).await;
-    cluster.append_lines(0, &(("x".repeat(60_000) + "\n").repeat(10) + &"x\n".repeat(290))).await;
+    cluster.append_lines(0, "short enough for a verification at any rate").await;
+    cluster.append_lines(0, &(("x".repeat(60_000) + "\n").repeat(10) + &"x\n".repeat(289))).await;
     wait_until("node 2 has committed the entries", async || {
         let status = cluster.invoke_as_operator("status --json").run().await.parse_lines();
         status[0]["nodes"][2]["committed_size"] == size
@@ -333,30 +329,38 @@ pub async fn restore_later_lost_blocks() -> TestCluster {
 }
 
 /// Gives `node_ids` a rate at which one restored entry outlasts a verification. Returns once each repeats
-/// its verification, and its copy is complete.
+/// its verification, and its copy stays complete.
 async fn restart_with_failing_verifications(cluster: &mut TestCluster, node_ids: &[u16]) {
-    let count_verifications = |cluster: &TestCluster, node_id| {
-        let log = fs::read_to_string(cluster.get_log_file(NodeId(node_id))).unwrap();
-        log.rsplit_once(" starting node_id").unwrap().1.matches("verifying a peer's").count()
-    };
     restart_with_history_rate(cluster, node_ids, 1000).await;
-    for &node_id in node_ids {
-        wait_until("the node repeats the verification", async || {
-            count_verifications(cluster, node_id) > 1
-        })
-        .await;
-    }
+    let is_repeat_complete = |node_id: &u16| {
+        let log = fs::read_to_string(cluster.get_log_file(NodeId(*node_id))).unwrap();
+        let run_lines = log.rsplit_once(" starting node_id").unwrap().1;
+        let later_lines = run_lines.rsplit_once("the copy is incomplete until it has them");
+        later_lines.is_some_and(|(_, lines)| lines.contains("verifying a peer's snapshot"))
+    };
+    wait_until("a repeat of the verification leaves each copy complete", async || {
+        let was_complete = node_ids.iter().all(is_repeat_complete);
+        // Each repeat receives its first commits meanwhile.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        was_complete && node_ids.iter().all(is_repeat_complete)
+    })
+    .await;
     wait_for_complete_copies(cluster, node_ids).await;
 }
 
-/// Node 4 has sent no lost block, and only its status would show that it has some.
+/// Only the status of node 4 would show that it has lost blocks. The deleted files simulate peers to which
+/// it has sent none.
 #[tokio::test]
 async fn the_holder_of_later_lost_blocks_is_not_removed_while_it_is_down() {
-    let mut cluster = install_later_lost_blocks().await;
-    cluster.start_standby_nodes(&[6]).await;
-    wait_for_complete_copies(&cluster, &[0, 1, 4, 5, 6]).await;
+    let mut cluster = restore_later_lost_blocks().await;
     cluster.prepare_change("--replace 4=6").await;
-    install_lost_log(&mut cluster, NodeId(4)).await;
+    cluster.kill_all_nodes();
+    for node_id in [0, 1, 5, 6].map(NodeId) {
+        let data_directory = cluster.get_state_path(node_id, StatePart::Data);
+        fs::remove_file(data_directory.join("lost-block-sources.json")).unwrap();
+        cluster.start_node(node_id).unwrap();
+    }
+    wait_for_complete_copies(&cluster, &[0, 1, 5, 6]).await;
     let submit = cluster.invoke_as_operator("configuration submit --timeout 10s change.json");
     submit.expect_error(1, "node 4 may hold lost entries").await;
     cluster

@@ -271,7 +271,10 @@ async fn a_report_of_the_previous_recovery_is_refused() {
 async fn a_proof_that_only_a_survivor_has_refutes_the_confirmation_of_an_empty_epoch() {
     let PendingRemoval { mut cluster, plan_command, removed_ids, .. } =
         prepare_pending_removal().await;
-    let node_id = removed_ids[0];
+    let (node_id, plan_command) = (removed_ids[0], plan_command + " --confirm-empty-epoch 1");
+    cluster.run_as_operator(&plan_command).await;
+    cluster.sign_with_quorum("plan.json").await;
+    fs::rename(cluster.resolve_path("plan.json"), cluster.resolve_path("first.json")).unwrap();
     let backup = cluster.back_up_state(node_id, &[StatePart::Data, StatePart::Counter]).unwrap();
     cluster.start_all_nodes().unwrap();
     let submit = "configuration submit --timeout 60s --min-history-copies 0 change.json";
@@ -281,8 +284,16 @@ async fn a_proof_that_only_a_survivor_has_refutes_the_confirmation_of_an_empty_e
     let received_file =
         cluster.get_state_path(node_id, StatePart::Data).join("recovery.epochs.json");
     fs::rename(cluster.resolve_path("cluster.epochs.json"), received_file).unwrap();
-    fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).unwrap();
-    cluster.run_as_operator(&format_export(node_id)).await;
-    let plan = cluster.invoke_as_operator(&format!("{plan_command} --confirm-empty-epoch 1"));
-    plan.expect_error(1, "a change has committed and started epoch 1").await;
+    fs::write(cluster.resolve_path("cluster.epochs.json"), "[{").unwrap();
+    cluster.invoke_as_operator(&format_export(node_id)).expect_error(2, "replace the file").await;
+    fs::remove_file(cluster.resolve_path("cluster.epochs.json")).unwrap();
+    for is_first_plan_installed in [false, true] {
+        if is_first_plan_installed {
+            cluster.run_as_operator("recovery install first.json").await;
+        }
+        fs::remove_file(cluster.resolve_path(&format!("{node_id}.report"))).unwrap();
+        cluster.run_as_operator(&format_export(node_id)).await;
+        let plan = cluster.invoke_as_operator(&plan_command);
+        plan.expect_error(1, "a change has committed and started epoch 1").await;
+    }
 }
