@@ -83,8 +83,10 @@ def test_a_restore_starts_the_node_only_with_the_backup(tmp_path):
 
     (data_directory / "original").mkdir(parents=True)
     assert run_restore() == ["stop"]
-    (backup_directory / "log").mkdir(parents=True)
+    (tmp_path / "dated-backup/log").mkdir(parents=True)
+    backup_directory.symlink_to(tmp_path / "dated-backup")
     for _ in range(4):
         assert run_restore() == ["stop", "start"]
         assert sorted(path.name for path in data_directory.iterdir()) == ["log", "restored"]
+    assert [path.name for path in backup_directory.iterdir()] == ["log"]
     assert len(list(tmp_path.glob("data.old*/original"))) == 1
