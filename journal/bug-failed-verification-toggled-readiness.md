@@ -12,4 +12,4 @@
 
 **Cost:** After a holder's crash during a verification, the copies count as complete until a repeat passes that point.
 
-**Test:** `a_copy_stays_complete_while_it_repeats_a_failed_verification`.
+**Test:** The setup of `the_holder_of_later_lost_blocks_is_neither_wiped_nor_removed` checks it.

@@ -22,7 +22,7 @@ use crate::support::TestCluster;
 async fn intact_blocks_whose_certificates_are_lost_are_copied() {
     expect_failure(async {
         let cluster = recover_with_lost_certificates().await;
-        wait_for_lost_entry_count(&cluster).await == 2
+        wait_for_lost_entry_count(&cluster).await == 3
     })
     .await;
 }
