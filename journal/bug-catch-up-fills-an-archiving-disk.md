@@ -15,8 +15,11 @@ That alone failed the test. The log reported its durable end and checked the res
 The tester's script then passed, but its logs showed failed writes of the snapshot and the manifest. The log measured the free space only every 100 ms, and a write or a preallocation could exceed a small disk's whole reserve.
 Without an archived local file, nothing could then be freed. Both now end at the space that was free beyond the reserve, so the log takes at most one record of it.
 
+The Python test still failed in 4 of 5 runs on a loaded machine. A snapshot waited for every appended record, and the committer can be several pages behind those. One that releases a segment now waits only for its
+committed blocks and last votes, if the other records reach a later segment. At the end of an epoch it waits as before, because the log must have that certificate.
+
 **Rejected:** Keeping only the oldest and the newest. The oldest frees one segment, and the node then stops in the same state.
 
 **Cost:** Up to 32 copies of the stream heads in memory while the log is behind by that many segments. With the default segment length there are at most two.
 
-**Tests:** `commits_beyond_the_free_space_release_the_segments_that_are_written` and `a_backlog_of_writes_leaves_the_reserve`, with simulated disks, and `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`.
+**Tests:** `commits_beyond_the_free_space_release_the_segments_that_are_written`, `blocks_that_are_appended_far_ahead_of_their_commits_delay_no_release` and `a_backlog_of_writes_leaves_the_reserve`, with simulated disks, and `test_an_archiving_node_catches_up_on_more_than_its_disk_holds`.

@@ -40,7 +40,8 @@ pub(crate) fn estimate_replay_cost(commit: &Commit) -> u64 {
 pub(crate) struct Snapshot<State = CommittedState> {
     /// At or before the first record that `Replay::new` needs for `state`.
     pub replay_offset: LogOffset,
-    /// The end of the log when the snapshot was captured. It was durable before this was written.
+    /// The end of the log when the snapshot was captured, or at least of the records that it describes.
+    /// It was durable before this was written.
     pub log_end: LogOffset,
     pub last_votes: LoggedVotes,
     pub index: IndexState,
@@ -54,6 +55,16 @@ impl Snapshot {
             catalog.get_lowest_offset().unwrap_or(index.committed_end).min(index.committed_end);
         let log_end = catalog.log_end.max(index.committed_end);
         Self { replay_offset, log_end, last_votes: catalog.last_votes.clone(), index, state }
+    }
+
+    /// Lowers `log_end` if its segment has no record that this snapshot describes. A catch-up appends far
+    /// ahead of its commits, and the disk may lack the space for that until this snapshot is written.
+    pub fn exclude_uncommitted_segments(&mut self, catalog: &Catalog) {
+        let required_end = self.index.committed_end.max(catalog.last_vote_end);
+        // Later blocks replace any lost certificate but the one that ends an epoch, which may follow the tip.
+        if self.state.tip().height > Height(0) && required_end.segment < self.log_end.segment {
+            self.log_end = required_end;
+        }
     }
 
     /// The snapshot from which the whole log is replayed.

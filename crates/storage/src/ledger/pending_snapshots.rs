@@ -33,7 +33,7 @@ impl PendingSnapshots {
     }
 
     pub fn find_first_log_end(&self) -> Option<LogOffset> {
-        self.snapshots.first().map(|snapshot| snapshot.log_end)
+        self.snapshots.iter().map(|snapshot| snapshot.log_end).min()
     }
 
     /// Removes the snapshots that end at or before `durable_end`, and returns the newest of them.

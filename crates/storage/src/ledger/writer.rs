@@ -209,9 +209,14 @@ impl LedgerWriter {
     fn capture_snapshot(&mut self) {
         self.replay_cost = 0;
         let (index, state) = (self.ledger.index.read().capture_state(), self.state.clone());
-        let snapshot = Snapshot::new(index, &self.ledger.log.catalog.lock(), state);
+        let catalog = self.ledger.log.catalog.lock();
+        let mut snapshot = Snapshot::new(index, &catalog, state);
         let releases_segment =
             self.is_archiving && snapshot.replay_offset.segment > self.replay_segment;
+        if releases_segment {
+            snapshot.exclude_uncommitted_segments(&catalog);
+        }
+        drop(catalog);
         self.replay_segment = snapshot.replay_offset.segment;
         self.pending_snapshots.lock().push_snapshot(snapshot, releases_segment);
     }

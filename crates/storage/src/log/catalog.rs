@@ -13,11 +13,18 @@ pub(crate) struct Catalog {
     pub last_votes: LoggedVotes,
     /// The end of the newest record.
     pub log_end: LogOffset,
+    /// The end of the newest record of a last vote.
+    pub last_vote_end: LogOffset,
 }
 
 impl Catalog {
     pub fn new(last_votes: LoggedVotes) -> Self {
-        Self { blocks: BTreeMap::new(), last_votes, log_end: LogOffset::START }
+        Self {
+            blocks: BTreeMap::new(),
+            last_votes,
+            log_end: LogOffset::START,
+            last_vote_end: LogOffset::START,
+        }
     }
 
     pub fn insert(&mut self, record: &LogRecord, extent: Extent) {
@@ -27,7 +34,10 @@ impl Catalog {
                 let key = (block.block.header.epoch, block.id.height, block.id.digest);
                 self.blocks.insert(key, extent);
             }
-            LogRecord::LastVote(proof) => self.last_votes.insert_proof(proof.clone()),
+            LogRecord::LastVote(proof) => {
+                self.last_votes.insert_proof(proof.clone());
+                self.last_vote_end = self.log_end;
+            }
             LogRecord::Certificate(_) => {}
         }
     }

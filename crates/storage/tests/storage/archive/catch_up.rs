@@ -25,14 +25,23 @@ impl PageIo for BoundedDisk {
 
 #[test]
 fn commits_beyond_the_free_space_release_the_segments_that_are_written() {
+    catch_up_on_bounded_disk(1);
+}
+
+#[test]
+fn blocks_that_are_appended_far_ahead_of_their_commits_delay_no_release() {
+    catch_up_on_bounded_disk(1000);
+}
+
+fn catch_up_on_bounded_disk(commits_per_append: usize) {
     let (tiers, mut history) = (Tiers::new(), History::with_blocks(0));
     (0..2000).for_each(|_| history.add_entries(build_stream(1, 0), &[[7; 20_000]]));
     let disk = Arc::new(BoundedDisk { segment_count: 2.into() });
     let (page_io, segment_bytes) = (disk.clone(), 1 << 20);
     let mut node = tiers.open(StorageOptions { page_io, segment_bytes, ..tiers.build_options() });
-    for commit in &history.commits {
-        node.storage.log.append(build_records(commit));
-        node.storage.ledger_writer.apply_commit(commit).unwrap();
+    for commits in history.commits.chunks(commits_per_append) {
+        node.storage.log.append(commits.iter().flat_map(build_records).collect());
+        commits.iter().for_each(|commit| node.storage.ledger_writer.apply_commit(commit).unwrap());
     }
     disk.segment_count.store(18, Ordering::SeqCst);
     wait_until("all records are durable", || {
