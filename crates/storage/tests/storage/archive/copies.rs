@@ -117,7 +117,10 @@ fn a_verification_of_an_unmounted_archive_fails_and_finds_no_damage() {
             (status.damaged_file_count, status.get_error_total(ArchiveFault::Missing)),
             (0, 0)
         );
-        drop(node);
+        // The verifier's thread is not joined, and its ledger holds the lock of the directory.
+        let ledger = node.storage.ledger.clone();
+        drop((verifier, node));
+        wait_until("the pass has released the ledger", || Arc::strong_count(&ledger) == 1);
         fs::remove_dir_all(&path).unwrap();
         fs::rename(&unmounted_path, &path).unwrap();
     }
