@@ -9,9 +9,9 @@ use nuvale_consensus::{SettingsOverrides, Status};
 use nuvale_execution::Commit;
 use nuvale_flow::Timestamp;
 use nuvale_flow::peer::Channel;
-use nuvale_types::fixtures::build_committee;
+use nuvale_types::fixtures::build_configuration;
 use nuvale_types::meter::take_work;
-use nuvale_types::{Committee, NodeId, View};
+use nuvale_types::{CommitRule, Committee, Configuration, NodeId, View};
 
 use crate::host::{Environment, Host, START_TIME};
 use crate::identity::Identity;
@@ -39,10 +39,14 @@ impl Cluster {
         profile: Rc<Profile>,
         node_count: u16,
         member_count: u32,
+        commit_rule: CommitRule,
         overrides: SettingsOverrides,
         seed: u64,
     ) -> Self {
-        let committee = build_committee(node_count, member_count);
+        let configuration =
+            Configuration { commit_rule, ..build_configuration(node_count, member_count) };
+        let committee =
+            Committee::from_genesis(configuration).expect("the fixture is a test ledger");
         let scenario = Scenario::new(node_count, seed);
         let mut environment = Environment::new(scenario, committee.clone(), overrides);
         environment.costs = Some(profile.costs);

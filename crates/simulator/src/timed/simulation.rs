@@ -12,7 +12,7 @@ use nuvale_consensus::{NodeState, SettingsOverrides};
 use nuvale_testkit::faults::BehaviorSet;
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::meter::enable_signature_tags;
-use nuvale_types::{Limits, NodeId, View};
+use nuvale_types::{CommitRule, Limits, NodeId, View};
 
 use crate::timed::client::{Generator, Recorder};
 use crate::timed::cluster::{Cluster, TimedHost};
@@ -37,6 +37,7 @@ pub struct Simulation {
     pub workload: Workload,
     pub faults: FaultSchedule,
     pub node_count: u16,
+    pub commit_rule: CommitRule,
     /// The client timeout.
     pub timeout: Duration,
     /// Whether each member learns about the nodes by itself, as separate banks do. Otherwise the members
@@ -54,6 +55,7 @@ impl Simulation {
             workload,
             faults: FaultSchedule::default(),
             node_count,
+            commit_rule: CommitRule::Hybrid,
             timeout: Duration::from_secs(10),
             has_process_per_member: false,
             overrides: SettingsOverrides::default(),
@@ -121,6 +123,7 @@ impl Simulation {
             profile,
             self.node_count,
             workload.member_count + workload.hostile_members.len() as u32,
+            self.commit_rule,
             self.overrides,
             self.seed,
         ));

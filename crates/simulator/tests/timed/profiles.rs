@@ -5,6 +5,7 @@ use std::path::Path;
 use nuvale_bench::faults::FaultSchedule;
 use nuvale_bench::workload::Workload;
 use nuvale_simulator::timed::{Profile, Simulation};
+use nuvale_types::CommitRule;
 
 use crate::known_issues::report_outcome;
 
@@ -143,4 +144,17 @@ fn known_issue_p99_is_under_50_ms_at_the_peak_on_separate_machines() {
         Simulation { workload, seed: 1, ..build_simulation("measured", 1.0, "") }.run().unwrap();
     assert_eq!(report.clients.total.failed_count, 0, "{report}");
     report_outcome(report.clients.total.latency.p99_ms < 50.0);
+}
+
+#[test]
+fn known_issue_commits_across_three_sites_are_as_fast_as_with_trusted_enclaves() {
+    let [hybrid_ms, trusted_ms] =
+        [CommitRule::Hybrid, CommitRule::EnclaveOnly].map(|commit_rule| {
+            let report = Simulation { commit_rule, ..build_simulation("three-sites", 2.0, "") }
+                .run()
+                .unwrap();
+            assert_eq!(report.clients.total.failed_count, 0, "{report}");
+            report.clients.total.latency.p50_ms
+        });
+    report_outcome(hybrid_ms <= 1.05 * trusted_ms);
 }
