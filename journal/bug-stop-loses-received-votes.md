@@ -54,3 +54,11 @@ It costs up to 0.3 MB more per honest voter. **Test:** `padding_with_higher_slot
 
 **What remains.** An invalid vote in the same slot replaces the real one, and uses up the peer's one check. Verifying each would put a flood's signatures on the consensus thread.
 The store still finds the pair, unless the node crashes first. That test is expected to fail, as is the one for a recipient that is gone for good.
+
+## Failed attempt: sharing committed votes
+
+A node put each new sample of a committed vote into its shared list. `known_issue_a_first_vote_outlives_the_store_of_its_only_recipient` then passed.
+But that list is kept forever, and a store takes up to two samples per signer and second, so it grew with time instead of with every 1,024 heights.
+`committed_votes_take_constant_space_per_window_and_are_not_shared` and two other tests failed, and the change was dropped.
+
+Sharing only a window's first vote would miss a fork above it, so a fix needs a second, replaceable list. No design covers a store that is lost before its node has sent anything.

@@ -46,3 +46,5 @@ Each is one run on a shared machine with 32 cores and a load average of about 10
 
 One lead was only read. A peer that has sent an invalid page is not asked again, so it never refuses a lost block, and the copy stays incomplete until the node restarts (J7).
 That needs a faulty peer, which can have the same effect by not answering. No unchanged program sends such a page.
+
+Evidence on a disk without free inodes does not block the consensus thread, from reading: any lack of space leaves the write to a background thread.
