@@ -17,7 +17,7 @@ The other nodes drop the batch by the same rule, so they replace no leader. The 
 | A logging rule | Nodes that have joined or restarted know different highest times, so a faulty leader could make a base that some refuse |
 | Repeat the checks before each attempt | The record may already be in a pool or on its way |
 
-**What remains.** Nobody signs the nonce, so a faulty origin or leader can ignore it. That also takes more than `f` wrong clocks. With `--lower-block-times` and every clock behind, the run equals a correction of clocks that were ahead, so no fix exists.
+**What remains.** A client before 0.7.0 sends no choice. A restart can [lose the bound](bug-outdated-origin-lowers-block-times.md) or [hide the block time](bug-interrupted-change-hides-block-time.md). Nobody signs the nonce, so a faulty origin or leader can ignore it. That also takes more than `f` wrong clocks. With `--lower-block-times` and every clock behind, the run equals a correction of clocks that were ahead, so no fix exists.
 
 **Cost.** Such a change times out as unavailable, and names no cause. Repeating it gives the refusal of the checks.
 

@@ -6,8 +6,7 @@
 
 **Cause:** The peers' clocks and the adopted time are offsets from the monotonic clock, which omits a suspension. The node took its own clock for wrong, and kept the old time until it heard `2f + 1` clocks again.
 
-**Fix:** Each turn compares `CLOCK_BOOTTIME` with the monotonic clock, and adds a suspension to all offsets. Using that clock for the timers was rejected, because the runtime's deadlines are monotonic.
+**Failed attempt:** Commit ce660e99 added the difference of `CLOCK_BOOTTIME` and the monotonic clock to all offsets. No entry was then dated back, but [a wrong duration stopped appends](bug-wrong-suspension-stops-appends.md), so it was reverted.
+Not tried: discarding the samples after a suspension, and proposing nothing until there is a new median.
 
-**Cost:** Two more reads of a clock per turn. A hypervisor that stops every clock of its guest leaves a wrong wall clock, which counts as before.
-
-**Test:** `the_time_includes_a_suspension_with_or_without_a_new_median`.
+**Test:** `known_issue_the_time_includes_a_suspension` is expected to fail.

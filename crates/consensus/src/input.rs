@@ -48,10 +48,6 @@ pub enum Input {
     WallClockOffset {
         offset_ms: i64,
     },
-    /// The host was suspended for `duration_ms`, which the monotonic time omits.
-    HostSuspended {
-        duration_ms: i64,
-    },
     /// B7: a client waits for a block with the present time.
     RequestBlock,
     /// R5: a committed block that the log has again. The start may have replayed the log without it.

@@ -169,10 +169,6 @@ impl ConsensusHost for Host {
         self.clock.measure_wall_offset_ms()
     }
 
-    fn measure_suspension_ms(&self) -> i64 {
-        self.clock.measure_suspension().as_millis() as i64
-    }
-
     fn get_readable_size(&self) -> u64 {
         self.committed_size.get_size()
     }

@@ -19,10 +19,6 @@ pub trait ConsensusHost {
     fn read_time(&self) -> Timestamp;
     /// How far the wall clock is ahead of [`ConsensusHost::read_time`].
     fn measure_wall_offset_ms(&self) -> i64;
-    /// The total time for which the machine was suspended since [`ConsensusHost::read_time`] began.
-    fn measure_suspension_ms(&self) -> i64 {
-        0
-    }
     /// The number of committed entries that clients can read.
     fn get_readable_size(&self) -> u64;
     fn observe_input(&mut self, _input: &Input) {}
@@ -38,7 +34,6 @@ pub struct ConsensusStage<Machine: ?Sized, Permit> {
     serving_gate: ServingGate,
     /// What the replica was last told.
     wall_offset_ms: i64,
-    suspension_ms: i64,
     stop_at: Option<Timestamp>,
 }
 
@@ -49,7 +44,6 @@ impl<Machine: StateMachine + ?Sized, Permit> ConsensusStage<Machine, Permit> {
             peer_inputs: InputQueue::default(),
             serving_gate: ServingGate::default(),
             wall_offset_ms: 0,
-            suspension_ms: 0,
             stop_at: None,
         }
     }
@@ -86,12 +80,6 @@ impl<Machine: StateMachine + ?Sized, Permit> ConsensusStage<Machine, Permit> {
         &mut self,
         host: &mut Host,
     ) -> Result<Status, Host::Error> {
-        let duration_ms = host.measure_suspension_ms() - self.suspension_ms;
-        if duration_ms > WALL_CLOCK_TOLERANCE_MS as i64 {
-            self.suspension_ms += duration_ms;
-            self.wall_offset_ms += duration_ms;
-            self.handle_input(Input::HostSuspended { duration_ms }, host)?;
-        }
         let offset_ms = host.measure_wall_offset_ms();
         if offset_ms.abs_diff(self.wall_offset_ms) > WALL_CLOCK_TOLERANCE_MS {
             self.wall_offset_ms = offset_ms;

@@ -60,9 +60,6 @@ impl Replica {
             Input::WallClockOffset { offset_ms } => {
                 self.environment.clock.set_own_offset(offset_ms, &self.config, now)
             }
-            Input::HostSuspended { duration_ms } => {
-                self.environment.clock.record_suspension(duration_ms)
-            }
             Input::RequestBlock => self.request_block(),
             Input::Shutdown => {
                 self.pacemaker.handle_shutdown();
