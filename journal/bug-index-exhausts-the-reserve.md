@@ -1,0 +1,13 @@
+# The index exhausts the reserve of a small disk
+
+**Found by:** an independent model tester of the storage fixes.
+
+**How it showed:** The archive was unavailable until entries of 100 or 200 bytes had filled a disk of 50 to 500 MB. After its return the node stayed `disk_full`: the archiver could not write
+`archive.tmp`, or the index took each freed byte. A restart helped in 1 of 5 runs, and more space helps. No data was lost. Release 0.6.0 fails likewise.
+
+**Cause:** From the logs and the code: only the log stops at the reserve. Commits continue for 64 MiB beyond the durable log, and `write_index_pages` has no budget.
+For entries of 100 bytes it writes about 15 MB, which by calculation exceeds the reserve of a disk below about 750 MB.
+
+**Fix:** None. No fix was attempted, because no time was left. The bug is open, and listed in the README's known issues.
+
+**Test:** `test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries` is expected to fail. It passes with the same volume in entries of 10,000 bytes.

@@ -1,0 +1,111 @@
+"""Node 0 stays `disk_full` although it could free or reuse enough space. Needs root."""
+
+import shutil
+import signal
+from contextlib import suppress
+
+import pytest
+
+from full_disk_support import mount_disk
+from support import wait_until
+
+CATCH_UP_TIMEOUT_S = 10
+COMMITTED_SIZE = ("nuvale_committed_size",)
+DISK_FULL = ("nuvale_storage_disk_full",)
+
+
+def mount_data_disk(cluster, size_mib):
+    return mount_disk(cluster, "data", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs")
+
+
+def configure_archive(cluster):
+    archive_directory = cluster.directory / "archive"
+    archive_directory.mkdir()
+    # An empty directory counts as an unmounted archive.
+    (archive_directory / "marker").touch()
+    (cluster.directory / "nodes/0/node.toml").write_text(
+        "[storage]\nsegment_bytes = 1048576\n"
+        f'[archive]\nurl = "{archive_directory.as_uri()}"\nmax_local_bytes = 10_000_000\n'
+    )
+    return archive_directory
+
+
+def append_batches(cluster, batch_count, payloads):
+    writer = cluster.create_client(pinned_node=1).open_stream()
+    for _ in range(batch_count):
+        writer.append_many(payloads)
+
+
+def measure_unwritten_bytes(data_directory):
+    segments = (path.read_bytes() for path in data_directory.glob("log/*.segment"))
+    return sum(len(segment) - len(segment.rstrip(b"\0")) for segment in segments)
+
+
+def wait_for_catch_up(cluster, data_directory):
+    """Requires 20 consecutive samples, because commits precede the log's writes."""
+    samples = []
+
+    def has_caught_up():
+        metrics = cluster.get_metrics(0)
+        samples.append(
+            metrics.get(DISK_FULL) == 0
+            and metrics.get(COMMITTED_SIZE) == cluster.get_metrics(1)[COMMITTED_SIZE]
+        )
+        return sum(samples[-20:]) == 20
+
+    try:
+        wait_until(has_caught_up, "node 0 has caught up", 0.1, CATCH_UP_TIMEOUT_S)
+    except AssertionError as error:
+        readiness = cluster.request_path(0, "/readyz")
+        free_bytes = shutil.disk_usage(data_directory).free
+        unwritten_bytes = measure_unwritten_bytes(data_directory)
+        pytest.fail(f"{error}: {readiness=}, {free_bytes=}, {unwritten_bytes=}")
+
+
+@pytest.mark.xfail(reason="index pages take the reserve, which the archiver needs")
+def test_a_node_frees_its_disk_after_an_archive_outage_with_short_entries(stopped_cluster):
+    cluster = stopped_cluster
+    data_directory, archive_directory = mount_data_disk(cluster, 20), configure_archive(cluster)
+    cluster.start_all_nodes()
+    append_batches(cluster, 10, [b"entry"])
+    cluster.stop_process(0, signal.SIGTERM)
+    append_batches(cluster, 400, [bytes(200)] * 400)
+    unavailable_directory = archive_directory.rename(cluster.directory / "unavailable")
+    archive_directory.touch()
+    cluster.start_nodes([0])
+    cluster.wait_for_metric(0, DISK_FULL, 1)
+    # Without the defect, the reserve stays free and this wait times out.
+    with suppress(AssertionError):
+        wait_until(lambda: shutil.disk_usage(data_directory).free == 0, "free is 0", timeout_s=5)
+    archive_directory.unlink()
+    unavailable_directory.rename(archive_directory)
+    wait_for_catch_up(cluster, data_directory)
+
+
+@pytest.mark.xfail(reason="the last 192 blocks stay on the disk, whatever their size")
+def test_an_archiving_node_frees_the_space_of_large_blocks(stopped_cluster):
+    cluster = stopped_cluster
+    data_directory = mount_data_disk(cluster, 30)
+    configure_archive(cluster)
+    cluster.start_all_nodes()
+    append_batches(cluster, 50, [bytes(50_000)] * 20)
+    wait_for_catch_up(cluster, data_directory)
+
+
+@pytest.mark.xfail(reason="preallocated space of the log counts as used")
+def test_a_node_with_preallocated_space_is_not_full(stopped_cluster):
+    cluster, reserve_bytes = stopped_cluster, 2 << 20
+    data_directory = mount_data_disk(cluster, 100)
+    cluster.start_all_nodes()
+    append_batches(cluster, 10, [b"entry"])
+    cluster.stop_process(0, signal.SIGTERM)
+    append_batches(cluster, 350, [bytes(10_000)] * 20)
+    cluster.start_nodes([0])
+    wait_for_catch_up(cluster, data_directory)
+    if measure_unwritten_bytes(data_directory) < 2 * reserve_bytes:
+        pytest.skip("the setup failed: less than twice the reserve is preallocated")
+    # Only some preallocations extend to the reserve, so a file takes the remaining space.
+    filler_bytes = shutil.disk_usage(data_directory).free - reserve_bytes + 32_768
+    (data_directory / "filler").write_bytes(bytes(filler_bytes))
+    append_batches(cluster, 10, [b"entry"])
+    wait_for_catch_up(cluster, data_directory)
