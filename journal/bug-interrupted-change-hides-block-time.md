@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** `test_change_after_interrupted_change_keeps_range_complete` in `python/tests/known_issues/test_restart_with_pending_change.py`, which is expected to fail.
