@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use nuvale_api::epoch_file::get_accepted_loss_file;
 use nuvale_api::files::{check_exists, read_json_file, replace_public_json_file};
-use nuvale_execution::RECENT_BLOCK_COUNT;
 use nuvale_types::{AcceptedLoss, Epoch, EpochChain, Height};
 use parking_lot::Mutex;
 
@@ -79,14 +78,6 @@ impl AcceptedLosses {
 
     pub fn contains_block(&self, block: (Epoch, Height)) -> bool {
         self.losses.lock().values().flat_map(|it| &it.blocks).any(|range| range.contains(&block))
-    }
-
-    /// The first lost block from `block` on, if it is near enough to have held the certificate of `block`.
-    pub fn find_nearby_lost_block(&self, block: (Epoch, Height)) -> Option<(Epoch, Height)> {
-        let (losses, limit) =
-            (self.losses.lock(), (block.0, Height(block.1.0 + RECENT_BLOCK_COUNT)));
-        let ranges = losses.values().flat_map(|it| &it.blocks).filter(|range| range.end > block);
-        ranges.map(|range| range.start.max(block)).min().filter(|first| *first <= limit)
     }
 
     /// The last of the consecutive lost blocks that follow `last_block`, or else `last_block`.

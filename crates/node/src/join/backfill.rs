@@ -219,18 +219,10 @@ impl Backfill {
         let next_block = Some(fetch.get_next_block()).filter(|it| self.losses.contains_block(*it));
         let lost_block =
             next_block.max(fetch.last_lost_block.get()).map_or(last_block, |it| it.max(last_block));
-        let mut last_lost_block = self.losses.skip_lost_blocks(lost_block);
-        // Only the survivors store those blocks, so no peer sends them after the last one's wipe.
-        while refusals == Refusals::Connected
-            && let Some(block) =
-                self.losses.find_nearby_lost_block((last_lost_block.0, last_lost_block.1.next()))
-        {
-            last_lost_block = self.losses.skip_lost_blocks(block);
-        }
         Gap {
             last_block,
             size: fetch.writer.get_size(),
-            last_lost_block,
+            last_lost_block: self.losses.skip_lost_blocks(lost_block),
             refusals,
             stall_duration: fetch.progressed_at.elapsed(),
             inserted_part_count: inserted_count.saturating_sub(self.losses.count_ranges()),

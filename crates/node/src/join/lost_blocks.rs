@@ -194,13 +194,13 @@ impl SnapshotSearch<'_> {
             let (epoch, height) = fetcher.get_next_block();
             let (next_block, stall_duration) = ((epoch, Height(height)), progressed_at.elapsed());
             if stall_duration >= STALL_TIMEOUT
-                && let Some(lost_block) = self.losses.find_nearby_lost_block(next_block)
+                && self.losses.contains_block(next_block)
                 && !peers.is_empty()
                 && peers.iter().all(|peer| refused_blocks.get(peer) == Some(&next_block))
             {
                 return match has_commit {
                     true => Verification::Passed,
-                    false => Verification::Uncertified(lost_block),
+                    false => Verification::Uncertified(next_block),
                 };
             }
             if stall_duration >= self.timeout {

@@ -22,7 +22,25 @@ use crate::support::TestCluster;
 async fn intact_blocks_whose_certificates_are_lost_are_copied() {
     expect_failure(async {
         let cluster = recover_with_lost_certificates().await;
-        wait_for_lost_entry_count(&cluster).await == 3
+        wait_for_lost_entry_count(&cluster).await == 2
+    })
+    .await;
+}
+
+/// Only the survivors store the uncertified blocks, without which no node counts them as lost.
+#[tokio::test]
+async fn nodes_stay_ready_after_the_wipe_of_the_last_survivor_with_uncertified_blocks() {
+    expect_failure(async {
+        let mut cluster = recover_with_lost_certificates().await;
+        wait_for_lost_entry_count(&cluster).await;
+        for node_id in [0, 1].map(NodeId) {
+            cluster.stop_nodes(&[node_id]).await.unwrap();
+            cluster.wipe_state(node_id, &[StatePart::Data]).unwrap();
+            cluster.start_and_wait().await;
+        }
+        cluster.stop_nodes(&[4, 5].map(NodeId)).await.unwrap();
+        cluster.start_and_wait().await;
+        cluster.wait_until_ready(Duration::from_secs(45)).await.is_ok()
     })
     .await;
 }
