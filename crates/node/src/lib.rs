@@ -59,4 +59,4 @@ pub use self::identity::MismatchError;
 pub use self::resources::{FaultInjector, NodeOptions, fetch_counter, get_restore_marker_file};
 pub use self::settings::NodeSettings;
 pub use self::startup::{NodeExit, run_node};
-pub use crate::recovery_files::load_received_epochs;
+pub use crate::recovery_files::get_received_epoch_file;

@@ -10,8 +10,8 @@ use nuvale_api::epoch_file::{extend_from_file, get_epoch_file};
 use nuvale_api::files::{read_cluster_file, read_key_file};
 use nuvale_execution::{Attachment, CommittedState, FullBlock, RECENT_BLOCK_COUNT};
 use nuvale_node::{
-    get_incomplete_marker_file, get_restore_marker_file, has_unrecorded_restore,
-    load_received_epochs,
+    get_incomplete_marker_file, get_received_epoch_file, get_restore_marker_file,
+    has_unrecorded_restore,
 };
 use nuvale_operator_rules::{ReportKind, check_counter};
 use nuvale_storage::{
@@ -119,7 +119,7 @@ fn read_later_proofs(
         &mut installed,
         &get_epoch_file(&location.get_directory().get_cluster_file()),
     )?;
-    load_received_epochs(&mut received, &location.get_data_directory()?)?;
+    extend_from_file(&mut received, &get_received_epoch_file(&location.get_data_directory()?))?;
     Ok([&installed, &received].map(|it| &it.proofs()[logged_epochs.proofs().len()..]).concat())
 }
 

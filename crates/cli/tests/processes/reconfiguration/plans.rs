@@ -283,6 +283,8 @@ async fn a_proof_that_only_a_survivor_has_refutes_the_confirmation_of_an_empty_e
     cluster.roll_back_state(&backup).unwrap();
     let received_file =
         cluster.get_state_path(node_id, StatePart::Data).join("recovery.epochs.json");
+    fs::write(&received_file, "[{").unwrap();
+    cluster.invoke_as_operator(&format_export(node_id)).expect_error(2, "replace the file").await;
     fs::rename(cluster.resolve_path("cluster.epochs.json"), received_file).unwrap();
     fs::write(cluster.resolve_path("cluster.epochs.json"), "[{").unwrap();
     cluster.invoke_as_operator(&format_export(node_id)).expect_error(2, "replace the file").await;
