@@ -60,10 +60,6 @@ pub struct NodeStatus {
     pub complete_copy_count: Option<u32>,
     /// A node lacks part of the history, and at most `max_faulty + 1` nodes have all of it.
     pub is_history_at_risk: bool,
-    /// The time to which a configuration change would lower block times now, in ms since 1970.
-    pub lowered_block_time_ms: Option<u64>,
-    /// The height of its last committed block in `epoch`. `None` during a start, and before release 0.7.0.
-    pub committed_height: Option<Height>,
     /// Nodes that are disconnected, that report a fault, or whose votes are not counted.
     pub unavailable_node_ids: Vec<NodeId>,
     /// Set while a node that has joined from a snapshot fetches the history that precedes it.
@@ -240,8 +236,6 @@ impl Node {
             complete_node_count: status.complete_node_count.or(status.complete_copy_count),
             complete_copy_count: status.complete_copy_count,
             is_history_at_risk: status.is_history_at_risk,
-            lowered_block_time_ms: status.lowered_block_time_ms,
-            committed_height: status.committed_height.map(Height),
             unavailable_node_ids: convert_node_ids(&status.unavailable_node_ids)?,
             missing_entry_count: status.missing_entry_count,
             lost_entry_count: status.lost_entry_count,

@@ -19,8 +19,8 @@ const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 impl Client {
     /// Operators only. Submits the record, and waits for the proof of its epoch (C3) and for a commit in
     /// that epoch, after which the removed nodes may stop (C9). Returns [`Error::Refused`] if another
-    /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8),
-    /// too few would hold the history (J5) or block times would decrease, and
+    /// record started that epoch, [`Error::UnsafeChange`] if the new voting nodes could not commit (C8)
+    /// or too few would hold the history (J5), and
     /// [`Error::UnconfirmedChange`] if no such commit is seen.
     pub async fn change_configuration(&self, record: &ConfigurationRecord) -> Result<(), Error> {
         self.change_configuration_with(record, None).await
@@ -32,29 +32,10 @@ impl Client {
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
     ) -> Result<(), Error> {
-        self.submit_checked_change(record, min_history_copies, false).await
-    }
-
-    /// Like [`Client::change_configuration_with`], and lets block times that are ahead continue from the
-    /// nodes' clocks. If those are behind, time ranges that have ended gain entries.
-    pub async fn change_configuration_lowering_block_times(
-        &self,
-        record: &ConfigurationRecord,
-        min_history_copies: Option<usize>,
-    ) -> Result<(), Error> {
-        self.submit_checked_change(record, min_history_copies, true).await
-    }
-
-    async fn submit_checked_change(
-        &self,
-        record: &ConfigurationRecord,
-        min_history_copies: Option<usize>,
-        may_lower_block_times: bool,
-    ) -> Result<(), Error> {
         let change = &record.change;
         let retires_own_key =
             change.configuration.iter_clients().all(|(_, key)| *key != self.0.public_key);
-        match self.commit_record(record, min_history_copies, may_lower_block_times).await {
+        match self.commit_record(record, min_history_copies).await {
             Ok(()) => self.wait_for_first_commit(record).await,
             // The refusal may be of the key, and so the result of the commit.
             Err(Error::Refused { .. })
@@ -76,14 +57,13 @@ impl Client {
         &self,
         record: &ConfigurationRecord,
     ) -> Result<(), Error> {
-        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record, false)).await
+        self.retry_with_wait(EPOCH_WAIT, |node| node.change_configuration(record)).await
     }
 
     async fn commit_record(
         &self,
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
-        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         let has_committed = || {
@@ -93,8 +73,7 @@ impl Client {
         if has_committed() {
             return Ok(());
         }
-        let result =
-            self.check_and_submit_record(record, min_history_copies, may_lower_block_times).await;
+        let result = self.check_and_submit_record(record, min_history_copies).await;
         // Another operator's commit can fail the checks, and can remove the pinned node.
         if matches!(result, Err(Error::UnsafeChange(_))) {
             self.fetch_epochs_from_any_node().await.ok();
@@ -109,17 +88,11 @@ impl Client {
         &self,
         record: &ConfigurationRecord,
         min_history_copies: Option<usize>,
-        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         let ConfigurationChange { epoch, configuration, .. } = &record.change;
         self.retry(Node::fetch_epochs).await?;
         let current = self.cluster().get_committee();
-        let run_checks = self.check_configuration(
-            &current,
-            configuration,
-            min_history_copies,
-            may_lower_block_times,
-        );
+        let run_checks = self.check_configuration(&current, configuration, min_history_copies);
         // Another operator may commit the record during the checks.
         if current.epoch() < *epoch
             && let Err(error) = run_checks.await
@@ -127,7 +100,7 @@ impl Client {
         {
             return Err(error);
         }
-        let submit = |node: Node| node.change_configuration(record, !may_lower_block_times);
+        let submit = |node: Node| node.change_configuration(record);
         self.retry_with_wait(EPOCH_WAIT, submit).await
     }
 
@@ -155,21 +128,14 @@ impl Node {
             return Ok(());
         }
         // The node refuses the repeated record, and requests a block.
-        let request = proto::ChangeConfigurationRequest {
-            record: encode(record).into(),
-            keeps_block_times: true,
-        };
+        let request = proto::ChangeConfigurationRequest { record: encode(record).into() };
         self.rpc.change_configuration(request).await.ok();
         Err(NodeError::Unavailable(format!("its last commit is of epoch {certified_epoch}")))
     }
 
-    async fn change_configuration(
-        mut self,
-        record: &ConfigurationRecord,
-        keeps_block_times: bool,
-    ) -> Result<(), NodeError> {
+    async fn change_configuration(mut self, record: &ConfigurationRecord) -> Result<(), NodeError> {
         let (change, encoded) = (&record.change, Bytes::from(encode(record)));
-        let request = proto::ChangeConfigurationRequest { record: encoded, keeps_block_times };
+        let request = proto::ChangeConfigurationRequest { record: encoded };
         let submission = self.rpc.change_configuration(request).await;
         let deadline = Instant::now() + EPOCH_WAIT;
         while Instant::now() < deadline {

@@ -1,13 +1,13 @@
 //! Asks the nodes for what the operators' rules need to accept a change (C8, J5).
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::join_all;
 use nuvale_operator_rules::{
-    HistoryChallenge, ReportedStatus, ReportedStatuses, check_block_times, check_clocks,
-    check_promotions, check_readiness, find_reference_height, find_reference_size,
+    HistoryChallenge, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
+    find_reference_size,
 };
 use nuvale_types::{Committee, Configuration, Digest, NodeId, generate_random_bytes};
 use tokio::task::JoinSet;
@@ -24,16 +24,15 @@ type NodeVersions = BTreeMap<NodeId, String>;
 impl Client {
     /// Fails unless an epoch with the configuration `next` could follow `current`
     /// and commit at once, and `min_history_copies` remaining nodes hold the whole ledger. The default
-    /// of that is `max_faulty + 1`. Without `may_lower_block_times`, it must also keep block times.
+    /// of that is `max_faulty + 1`.
     pub(crate) async fn check_configuration(
         &self,
         current: &Committee,
         next: &Configuration,
         min_history_copies: Option<usize>,
-        may_lower_block_times: bool,
     ) -> Result<(), Error> {
         check_promotions(current, next).map_err(build_refusal)?;
-        let (size, versions) = wait_until_ready(self, current, next, may_lower_block_times).await?;
+        let (size, versions) = wait_until_ready(self, current, next).await?;
         let challenge = HistoryChallenge::new(current.configuration(), next, min_history_copies);
         let Some(challenge) = challenge else { return Ok(()) };
         let remaining_ids = challenge.remaining_ids().to_vec();
@@ -45,7 +44,7 @@ impl Client {
             self.check_removed_nodes(&remaining_ids).await?;
         }
         // The nodes may have read their copies for hours.
-        wait_until_ready(self, current, next, may_lower_block_times).await.map(drop)
+        wait_until_ready(self, current, next).await.map(drop)
     }
 }
 
@@ -58,7 +57,6 @@ async fn wait_until_ready(
     client: &Client,
     current: &Committee,
     next: &Configuration,
-    may_lower_block_times: bool,
 ) -> Result<(u64, NodeVersions), Error> {
     let deadline = Instant::now() + client.0.options.timeout;
     let mut versions = NodeVersions::new();
@@ -66,16 +64,10 @@ async fn wait_until_ready(
     loop {
         let reference_size = find_reference_size(current, &statuses)
             .ok_or(Error::TooFewStatuses { count: statuses.len(), epoch: current.epoch() });
-        let reference_height = find_reference_height(current, &statuses);
         tokio::time::sleep(POLL_INTERVAL).await;
-        let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         statuses = fetch_statuses(client, current, &mut versions).await;
         let result = reference_size.and_then(|size| {
-            check_clocks(current, &statuses, time_ms).map_err(build_refusal)?;
             check_readiness(current, next, &statuses, size).map_err(build_refusal)?;
-            if !may_lower_block_times {
-                check_block_times(current, &statuses, reference_height).map_err(build_refusal)?;
-            }
             Ok(size)
         });
         let has_epoch_ended = client.cluster().get_committee().epoch() > current.epoch();
@@ -98,9 +90,6 @@ async fn fetch_statuses(
             has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
             committed_size: status.committed_size,
             unavailable_ids: status.unavailable_node_ids,
-            lowered_block_time_ms: status.lowered_block_time_ms,
-            committed_height: status.committed_height,
-            is_history_missing: status.missing_entry_count.is_some(),
         };
         Some((report.node_id, status))
     });

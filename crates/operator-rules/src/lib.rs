@@ -1,7 +1,6 @@
 //! What operators check before they end an epoch. No node can verify another's enclave, links or
 //! storage, so the SDK, the command line and the simulator apply these rules, and nodes do not.
 
-mod clocks;
 mod readiness;
 #[cfg(feature = "recovery")]
 mod recovery;
@@ -9,9 +8,6 @@ mod removal;
 #[cfg(test)]
 mod tests;
 
-pub use self::clocks::{
-    ClockError, LoweredBlockTimeError, check_block_times, check_clocks, find_reference_height,
-};
 pub use self::readiness::{
     ReadinessError, ReportedStatus, ReportedStatuses, check_promotions, check_readiness,
     find_reference_size,

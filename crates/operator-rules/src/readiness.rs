@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nuvale_types::{Committee, Configuration, Height, NodeId, NodeIdentity};
+use nuvale_types::{Committee, Configuration, NodeId, NodeIdentity};
 
 /// What a node says about itself in the epoch that the change ends.
 #[derive(Clone, Debug)]
@@ -10,14 +10,8 @@ pub struct ReportedStatus {
     /// Whether it is active or a standby node. Neither has lost state (R2).
     pub has_rejoined: bool,
     pub committed_size: u64,
-    /// `None` before release 0.7.0.
-    pub committed_height: Option<Height>,
     /// The nodes that it does not reach or that report a fault, itself included.
     pub unavailable_ids: Vec<NodeId>,
-    /// The median of the clocks, if a change could lower block times.
-    pub lowered_block_time_ms: Option<u64>,
-    /// Such a node also sets `lowered_block_time_ms` if it only cannot rule a decrease out.
-    pub is_history_missing: bool,
 }
 
 pub type ReportedStatuses = BTreeMap<NodeId, ReportedStatus>;

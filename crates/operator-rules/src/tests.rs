@@ -26,9 +26,6 @@ fn check_replacement(
             has_rejoined: true,
             committed_size: SIZE,
             unavailable_ids: Vec::new(),
-            committed_height: None,
-            lowered_block_time_ms: None,
-            is_history_missing: false,
         };
         if node_ids.contains(&node_id.0) {
             edit(node_id, &mut status);

@@ -120,9 +120,6 @@ impl Simulation {
             let status = ReportedStatus {
                 has_rejoined: matches!(status.state, NodeState::Active | NodeState::Standby),
                 committed_size: status.committed_size,
-                committed_height: None,
-                lowered_block_time_ms: None,
-                is_history_missing: false,
                 unavailable_ids: blocked.map(|(_, peer)| peer.identity.node_id()).collect(),
             };
             Some((host.identity.node_id(), status))

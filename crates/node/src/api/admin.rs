@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use nuvale_api::{encode_hashes, proto};
-use nuvale_consensus::{Input, NodeState, may_precede_block_time};
+use nuvale_consensus::{Input, NodeState};
 use nuvale_execution::check_batch_vote_rules;
 use nuvale_health::VERSION;
 use nuvale_storage::CopyVerifier;
 use nuvale_types::encoding::{decode, encode};
-use nuvale_types::{
-    BatchHeader, ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError,
-};
+use nuvale_types::{ClientRole, ControlRecord, Evidence, NodeId, VerifiedBatch, VerifyError};
 use tonic::Status;
 
 use super::call::{Call, ServedLedger};
@@ -77,20 +75,9 @@ impl Admin {
             NodeState::Active => proto::NodeState::Active,
             NodeState::Standby => proto::NodeState::Standby,
         };
-        let wall_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let median_ms = status.find_median_time_ms(call.served.membership.node_id, wall_time_ms);
-        let clock_ms = median_ms.unwrap_or(wall_time_ms as u64);
         let ledger = &call.served.ledger;
-        let certificate = ledger.get_certificate().filter(|it| it.header.epoch == status.epoch);
-        // In this order, a commit between the reads cannot look like a decrease.
-        let block_time_ms = ledger.find_block_time_ms();
-        let last_header_ms = ledger.get_last_header_time_ms();
         let history = ledger.find_history_status();
         proto::GetStatusResponse {
-            lowered_block_time_ms: block_time_ms
-                .is_none_or(|time_ms| may_precede_block_time(time_ms, last_header_ms, clock_ms))
-                .then_some(clock_ms),
-            committed_height: Some(certificate.map_or(0, |it| it.committed_block().height.0)),
             state: state.into(),
             epoch: status.epoch.0,
             view: status.view.0,
@@ -149,10 +136,7 @@ impl Admin {
         let record = ControlRecord::Configuration(Arc::new(
             decode(&request.record).map_err(convert_invalid)?,
         ));
-        let nonce = match request.keeps_block_times {
-            true => BatchHeader::encode_min_block_time(call.served.ledger.estimate_block_time_ms()),
-            false => self.clock.read_time().as_micros() as u64,
-        };
+        let nonce = self.clock.read_time().as_micros() as u64;
         let batch = VerifiedBatch::from_control_record(
             &call.served.membership.get_committee(),
             call.served.membership.node_id,

@@ -194,11 +194,7 @@ impl Ledger for Service {
             let call = Call::start(&self.served, &request)?;
             times::wait_for_next_commit(&call, &self.block_requester).await?;
         }
-        let status = self.admin.get_status(&call).await;
-        if status.state() == NodeState::Active {
-            self.block_requester.request_binding_header(&call, status.lowered_block_time_ms);
-        }
-        Ok(Response::new(status))
+        Ok(Response::new(self.admin.get_status(&call).await))
     }
 
     async fn change_configuration(

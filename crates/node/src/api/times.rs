@@ -45,18 +45,6 @@ impl BlockRequester {
         }
     }
 
-    /// C8: an operator's change waits for a header of this epoch that has reached the block time. A new
-    /// block would have `lowered_block_time_ms`.
-    pub fn request_binding_header(&self, call: &Call, lowered_block_time_ms: Option<u64>) {
-        let block_time_ms = call.served.ledger.estimate_block_time_ms();
-        if matches!(call.role, nuvale_types::ClientRole::Operator(_))
-            && lowered_block_time_ms >= Some(block_time_ms)
-            && call.served.ledger.get_last_header_time_ms() < block_time_ms
-        {
-            self.request_block(Instant::now());
-        }
-    }
-
     fn request_block(&self, now: Instant) {
         let mut allowed_at = self.allowed_at.lock();
         if now >= *allowed_at {

@@ -81,9 +81,6 @@ enum Command {
         /// Remove nodes only if this many copies of the whole ledger remain [default: max_faulty + 1]
         #[arg(long, value_name = "N")]
         min_history_copies: Option<usize>,
-        /// Let block times that are ahead continue from the nodes' clocks. Check those clocks first
-        #[arg(long)]
-        lower_block_times: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -119,8 +116,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Sign { key, proposal } => sign_proposal(&proposal, &key),
         Command::Merge { proposal, copies } => merge_proposals(&proposal, &copies),
-        Command::Submit { path, min_history_copies, lower_block_times, client } => {
-            block_on(submit_change(&client, &path, min_history_copies, lower_block_times))
+        Command::Submit { path, min_history_copies, client } => {
+            block_on(submit_change(&client, &path, min_history_copies))
         }
     }
 }
@@ -212,7 +209,6 @@ async fn submit_change(
     options: &ClientOptions,
     path: &Path,
     min_history_copies: Option<usize>,
-    may_lower_block_times: bool,
 ) -> anyhow::Result<()> {
     let proposal = Proposal::read(path, &mut options.cluster.load_epochs()?)?;
     let Action::Change(change) = proposal.action().clone() else {
@@ -229,10 +225,7 @@ async fn submit_change(
     if client.cluster().get_committee().epoch() < next.epoch {
         proposal.check_identities()?;
     }
-    let result = match may_lower_block_times {
-        true => client.change_configuration_lowering_block_times(&record, min_history_copies).await,
-        false => client.change_configuration_with(&record, min_history_copies).await,
-    };
+    let result = client.change_configuration_with(&record, min_history_copies).await;
     let epochs = client.cluster().get_epochs();
     if let Ok(committee) = epochs.get_committee(next.epoch) {
         ensure!(
@@ -245,11 +238,9 @@ async fn submit_change(
         }
     }
     result.map_err(|error| match error {
-        ClientError::UnsafeChange(cause) => ClientError::UnsafeChange(
-            cause
-                .replace("min_history_copies", "--min-history-copies")
-                .replace("change_configuration_lowering_block_times", "--lower-block-times"),
-        ),
+        ClientError::UnsafeChange(cause) => {
+            ClientError::UnsafeChange(cause.replace("min_history_copies", "--min-history-copies"))
+        }
         error => error,
     })?;
     let size = epochs.get_committee(next.epoch)?.genesis_block().checkpoint.size;
