@@ -85,7 +85,7 @@ def validate_configuration(configuration: Json) -> None:
     id_lists = [[item["id"] for item in configuration[name]] for name in NODE_LISTS + CLIENT_LISTS]
     voter_count, limits = len(configuration["nodes"]), configuration["limits"]
     conditions = {
-        "format_version": configuration["format_version"] == 1,
+        "format_version": configuration["format_version"] in (1, 2),
         "order of IDs": all(map(is_ascending, id_lists)),
         "uniqueness": len(set(unique_values)) == len(unique_values),
         "node count": voter_count >= 4 and len(nodes) <= 256,

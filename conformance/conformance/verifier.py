@@ -133,6 +133,8 @@ class Verifier:
         validate_configuration(configuration)
         for name in ("test_ledger", "commit_rule"):
             require(configuration[name] == epoch.configuration[name], f"the change alters {name}")
+        version_step = configuration["format_version"] - epoch.configuration["format_version"]
+        require(version_step >= 0, "the change lowers format_version")
         leaf_hash = hash_configuration_record(record)
         if certificate["header"]["view"] == 0:
             verify_recovery_header(certificate["header"], record)
@@ -161,7 +163,8 @@ class Verifier:
     def _verify_votes(self, certificate: Json) -> Json:
         header, votes = certificate["header"], certificate["votes"]
         epoch = self._get_epoch(header["epoch"])
-        is_ours = (header["format_version"], header["ledger_id"]) == (1, self.ledger_id)
+        expected_scope = epoch.configuration["format_version"], self.ledger_id
+        is_ours = (header["format_version"], header["ledger_id"]) == expected_scope
         require(is_ours, "the header has another format_version or ledger_id")
         distance = header["height"] - header["prepared"]["height"]
         require(1 <= distance <= MAX_PREPARED_DISTANCE, f"prepared is {distance} blocks behind")

@@ -3,7 +3,7 @@
 use nuvale_enclave::{Counter, Refusal, Request, Response, Signer};
 use nuvale_types::fixtures::derive_enclave_key;
 use nuvale_types::{
-    BlockRef, Checkpoint, Digest, Epoch, FORMAT_VERSION, Header, Height, LedgerId, NodeId,
+    BlockRef, Checkpoint, Digest, Epoch, FormatVersion, Header, Height, LedgerId, NodeId,
     Statement, View,
 };
 
@@ -24,7 +24,7 @@ fn restart_signer(signer: &Signer) -> Signer {
 fn build_first_header(view: u64) -> Header {
     let checkpoint = Checkpoint::empty();
     Header {
-        format_version: FORMAT_VERSION,
+        format_version: FormatVersion::LATEST,
         ledger_id: LEDGER_ID,
         epoch: Epoch(0),
         view: View(view),

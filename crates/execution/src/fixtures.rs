@@ -9,9 +9,8 @@ use nuvale_types::fixtures::{
     build_certificate, collect_signatures, sign_statement, sign_submission,
 };
 use nuvale_types::{
-    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, FORMAT_VERSION,
-    Header, Justification, MemberId, NodeId, Statement, StreamHead, StreamId, StreamKey,
-    Submission, View,
+    Batch, BatchHeader, Block, BlockRef, Checkpoint, Committee, ControlRecord, Header,
+    Justification, MemberId, NodeId, Statement, StreamHead, StreamId, StreamKey, Submission, View,
 };
 
 pub use self::branch::Branch;
@@ -106,7 +105,7 @@ fn build_header(
 ) -> Header {
     let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
     Header {
-        format_version: FORMAT_VERSION,
+        format_version: committee.format_version(),
         ledger_id: committee.ledger_id(),
         epoch: committee.epoch(),
         view: View(1),

@@ -10,7 +10,7 @@ use nuvale_files::{
 };
 use nuvale_types::limits::{MAX_CLIENTS, MAX_NODES, MIN_NODES};
 use nuvale_types::{
-    AuditorId, ClientIdentity, CommitRule, Configuration, FORMAT_VERSION, Limits, MemberId, NodeId,
+    AuditorId, ClientIdentity, CommitRule, Configuration, FormatVersion, Limits, MemberId, NodeId,
     NodeIdentity, OperatorId, PublicKey, Quorums, SigningKey,
 };
 use rayon::prelude::*;
@@ -84,7 +84,7 @@ impl ClusterSpecification {
         });
         let highest_max_faulty = Quorums::get_highest_max_faulty(self.node_count.into()) as u16;
         let configuration = Configuration {
-            format_version: FORMAT_VERSION,
+            format_version: FormatVersion::LATEST,
             test_ledger: self.test_ledger,
             commit_rule: self.commit_rule,
             max_faulty: self.max_faulty.unwrap_or(highest_max_faulty),

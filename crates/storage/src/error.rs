@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use nuvale_types::{Epoch, Height, LedgerId};
 
-use crate::{ArchiveError, LogOffset, STORAGE_VERSION};
+use crate::{ArchiveError, LogOffset};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -19,8 +19,10 @@ pub enum StorageError {
          use that ledger's cluster file, or another data directory"
     )]
     WrongLedger { path: PathBuf, actual: LedgerId, expected: LedgerId },
-    #[error("{path} has format version {version}, expected {STORAGE_VERSION}: use a newer build")]
-    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error(
+        "{path} has format version {version}, expected {expected}: use the release that wrote it, or a later one"
+    )]
+    UnsupportedVersion { path: PathBuf, version: u32, expected: u32 },
     #[error("{0} holds no log segment with a valid header: pass a node's data directory")]
     NoLog(PathBuf),
     #[error("its log has lost records: {0}")]

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use nuvale_types::{EpochChain, Evidence, VerifiedEvidence};
 use parking_lot::Mutex;
 
+use crate::envelope::FileKind;
 use crate::error::IoContext;
 use crate::{StorageError, file};
 
-const EVIDENCE_MAGIC: [u8; 8] = *b"NUVALEVD";
+const EVIDENCE_FILE_KIND: FileKind = FileKind::new(b"NUVALEVD", 1);
 const EVIDENCE_DIRECTORY: &str = "evidence";
 const EVIDENCE_EXTENSION: &str = "evidence";
 
@@ -43,7 +44,7 @@ impl EvidenceStore {
             });
             match verified {
                 Some(evidence) => {
-                    files.lock().insert(path, file::encode_envelope(EVIDENCE_MAGIC, &*evidence));
+                    files.lock().insert(path, EVIDENCE_FILE_KIND.encode(&*evidence));
                     stored.push(evidence);
                 }
                 None => tracing::warn!(?path, "ignoring evidence: damaged or of an unknown epoch"),
@@ -61,7 +62,7 @@ impl EvidenceStore {
             return Ok(false);
         }
         let name = format!("epoch-{epoch}-node-{node_id}-kind-{}.{EVIDENCE_EXTENSION}", kind as u8);
-        let bytes = file::encode_envelope(EVIDENCE_MAGIC, &**evidence);
+        let bytes = EVIDENCE_FILE_KIND.encode(&**evidence);
         let path = self.directory.join(name);
         let files = match write_evidence_file(&path, &bytes) {
             Err(error) if error.is_out_of_space() => {
@@ -116,7 +117,7 @@ fn read_evidence_files(directory: &Path) -> Result<Vec<(PathBuf, Option<Evidence
     paths.sort_unstable();
     let read_file = |path: PathBuf| {
         let bytes = file::read_envelope_file(&path)?;
-        let evidence = file::decode_envelope(EVIDENCE_MAGIC, &bytes, &path)?;
+        let evidence = EVIDENCE_FILE_KIND.decode(&bytes, &path)?;
         Ok((path, evidence))
     };
     paths.into_iter().map(read_file).collect()

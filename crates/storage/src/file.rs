@@ -5,13 +5,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use nuvale_types::encoding::{decode, decode_prefix, encode, encode_into};
 use rustix::io::Errno;
 
+use crate::StorageError;
 use crate::error::IoContext;
-use crate::{STORAGE_VERSION, StorageError};
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -273,33 +271,6 @@ pub(crate) fn restore_content(path: &Path, expected_bytes: &[u8]) -> Result<bool
     tracing::error!(?path, "a file is damaged or missing: writing it again");
     path.parent().map_or(Ok(()), create_directory)?;
     write_atomically(path, expected_bytes).map(|()| true)
-}
-
-/// Returns `magic`, the format version, `value`, and the checksum of those three.
-pub(crate) fn encode_envelope(magic: [u8; 8], value: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = encode(&(magic, STORAGE_VERSION, value));
-    let checksum = compute_checksum(&bytes);
-    encode_into(&mut bytes, &checksum);
-    bytes
-}
-
-/// The inverse of [`encode_envelope`]. Returns `None` if `bytes`, read from `path`, are damaged.
-pub(crate) fn decode_envelope<T: BorshDeserialize>(
-    magic: [u8; 8],
-    bytes: &[u8],
-    path: &Path,
-) -> Result<Option<T>, StorageError> {
-    let Some((mut content, checksum)) = bytes.split_last_chunk() else { return Ok(None) };
-    if compute_checksum(content) != u32::from_le_bytes(*checksum) {
-        return Ok(None);
-    }
-    match decode_prefix::<([u8; 8], u32)>(&mut content) {
-        Ok((actual, STORAGE_VERSION)) if actual == magic => Ok(decode(content).ok()),
-        Ok((actual, version)) if actual == magic => {
-            Err(StorageError::UnsupportedVersion { path: path.into(), version })
-        }
-        _ => Ok(None),
-    }
 }
 
 #[cfg(test)]

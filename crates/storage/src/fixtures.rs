@@ -113,7 +113,8 @@ impl AgedLedger {
         SnapshotWriter::new(&files, log_id).write_snapshot(&snapshot).unwrap();
         let last_heights = (0..self.month_count).map(|_| 1).chain([self.state.tip().height.0]);
         let runs = (0u64..).zip(last_heights).map(|(epoch, last)| (epoch, 1..last + 1, [0u64; 2]));
-        let times = file::encode_envelope(*b"NUVALTIM", &(log_id, Vec::from_iter(runs)));
+        let times =
+            crate::envelope::FileKind::new(b"NUVALTIM", 1).encode(&(log_id, Vec::from_iter(runs)));
         file::write_atomically(&files.directory.join("times"), &times).unwrap();
         self.log_epoch_end(directory);
     }

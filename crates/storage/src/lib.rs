@@ -6,6 +6,7 @@
 mod archive;
 mod attachments;
 mod disk;
+mod envelope;
 mod error;
 mod evidence;
 mod file;
@@ -61,9 +62,6 @@ pub use space::{DiskSpace, DiskUsage};
 pub use statement_file::{StatementFile, StatementTable, install_statement_panic_hook};
 use store::Store;
 pub use worker::{lower_thread_priority, wait_for_worker_panic};
-
-/// The version of every file in a data directory.
-pub const STORAGE_VERSION: u32 = 1;
 
 /// An open data directory. It stays locked until `log`, `ledger_writer` and `ledger` are dropped.
 pub struct Storage {

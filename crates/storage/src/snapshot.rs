@@ -7,16 +7,17 @@ use borsh::BorshDeserialize;
 use nuvale_execution::{Commit, CommittedState, LoggedVotes};
 use nuvale_types::{Committee, EpochProof, Height};
 
+use crate::envelope::FileKind;
 use crate::file_id::FileId;
 use crate::index::{IndexFiles, IndexState, TableId};
 use crate::log::{Catalog, LogId, SegmentDirectory};
 use crate::{Extent, LogOffset, RawRecord, RecordKind, StorageError, StoredBlock, file};
 
-const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSN2";
+const SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSN2", 1);
 /// Of versions up to 0.2.0. They archived a snapshot before the segments that it describes, so after
 /// a restore it may describe a lost log. Only a local one is used.
-const EARLIER_SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALSNP";
-const EPOCHS_MAGIC: [u8; 8] = *b"NUVALEPO";
+const EARLIER_SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALSNP", 1);
+const EPOCHS_FILE_KIND: FileKind = FileKind::new(b"NUVALEPO", 1);
 const EPOCHS_FILE_NAME: &str = "epochs";
 /// The archive has one snapshot for this many segments, which bounds the rebuild of an index page.
 pub(crate) const SEGMENTS_PER_SNAPSHOT: u32 = 16;
@@ -86,15 +87,14 @@ impl Snapshot {
     ) -> Result<Option<Self>, StorageError> {
         let path = get_path(files);
         let bytes = read_optional_file(&path)?;
-        let decoded = match Snapshot::decode(SNAPSHOT_MAGIC, &bytes, &path, log_id)? {
-            None => Snapshot::decode(EARLIER_SNAPSHOT_MAGIC, &bytes, &path, log_id)?,
+        let decoded = match Snapshot::decode(SNAPSHOT_FILE_KIND, &bytes, &path, log_id)? {
+            None => Snapshot::decode(EARLIER_SNAPSHOT_FILE_KIND, &bytes, &path, log_id)?,
             decoded => decoded,
         };
         let Some(snapshot) = decoded else { return Ok(None) };
         let path = files.directory.join(EPOCHS_FILE_NAME);
         let mut proofs: Vec<_> =
-            file::decode_envelope(EPOCHS_MAGIC, &read_optional_file(&path)?, &path)?
-                .unwrap_or_default();
+            EPOCHS_FILE_KIND.decode(&read_optional_file(&path)?, &path)?.unwrap_or_default();
         proofs.truncate(snapshot.index.get_epoch().0 as usize);
         Ok(snapshot.decode_state(genesis, proofs))
     }
@@ -112,7 +112,7 @@ impl Snapshot {
                 bytes => bytes?,
             };
             Snapshot::decode(
-                SNAPSHOT_MAGIC,
+                SNAPSHOT_FILE_KIND,
                 &bytes,
                 &segments.tiers.get_path(file),
                 segments.log_id,
@@ -182,10 +182,7 @@ impl Snapshot {
 
     fn encode_with_state(&self, log_id: LogId, state: &[u8]) -> Vec<u8> {
         let Self { replay_offset, log_end, last_votes, index, state: _ } = self;
-        file::encode_envelope(
-            SNAPSHOT_MAGIC,
-            &(log_id, replay_offset, log_end, last_votes, index, state),
-        )
+        SNAPSHOT_FILE_KIND.encode(&(log_id, replay_offset, log_end, last_votes, index, state))
     }
 
     pub fn get_bounds(&self) -> SnapshotBounds {
@@ -203,12 +200,12 @@ impl Snapshot {
 
 impl Snapshot<Vec<u8>> {
     fn decode(
-        magic: [u8; 8],
+        kind: FileKind,
         bytes: &[u8],
         path: &Path,
         log_id: LogId,
     ) -> Result<Option<Self>, StorageError> {
-        let decoded = file::decode_envelope::<(LogId, Self)>(magic, bytes, path)?;
+        let decoded = kind.decode::<(LogId, Self)>(bytes, path)?;
         Ok(decoded.filter(|(actual, _)| *actual == log_id).unzip().1)
     }
 
@@ -243,7 +240,7 @@ impl<'files> SnapshotWriter<'files> {
         let proofs = snapshot.state.epochs().proofs();
         if proofs.len() != self.written_proof_count {
             let path = self.files.directory.join(EPOCHS_FILE_NAME);
-            file::write_atomically(&path, &file::encode_envelope(EPOCHS_MAGIC, &proofs))?;
+            file::write_atomically(&path, &EPOCHS_FILE_KIND.encode(&proofs))?;
             self.written_proof_count = proofs.len();
         }
         let state = snapshot.state.encode_with_proofs(&[]);

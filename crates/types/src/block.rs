@@ -6,12 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_BLOCK_BATCHES, PIPELINE_WINDOW};
 use crate::merkle::Frontier;
 use crate::{
-    Committee, Digest, Domain, Epoch, Height, Justification, LedgerId, Signature, SignedStatement,
-    Statement, VerifyError, View,
+    Committee, Digest, Domain, Epoch, FormatVersion, Height, Justification, LedgerId, Signature,
+    SignedStatement, Statement, VerifyError, View,
 };
-
-/// The version of configurations, headers and leaves.
-pub const FORMAT_VERSION: u8 = 1;
 
 /// The ledger's prefix of `size` leaves, identified by its Merkle root.
 #[derive(
@@ -94,7 +91,8 @@ pub struct BlockRef {
 )]
 #[serde(deny_unknown_fields)]
 pub struct Header {
-    pub format_version: u8,
+    /// That of the epoch's configuration.
+    pub format_version: FormatVersion,
     pub ledger_id: LedgerId,
     pub epoch: Epoch,
     pub view: View,
@@ -128,8 +126,8 @@ impl Header {
 
     /// Checks the format version, the ledger ID and the epoch.
     pub(crate) fn validate_scope(&self, committee: &Committee) -> Result<(), VerifyError> {
-        if self.format_version != FORMAT_VERSION {
-            return Err(VerifyError::UnsupportedVersion(self.format_version));
+        if !self.format_version.is_supported() {
+            return Err(VerifyError::UnsupportedVersion(self.format_version.0));
         }
         if self.ledger_id != committee.ledger_id() {
             return Err(VerifyError::WrongLedger {
@@ -137,7 +135,11 @@ impl Header {
                 expected: committee.ledger_id(),
             });
         }
-        committee.check_epoch(self.epoch)
+        committee.check_epoch(self.epoch)?;
+        if self.format_version != committee.format_version() {
+            return Err(VerifyError::InvalidBlock("format_version differs from that of its epoch"));
+        }
+        Ok(())
     }
 
     /// The checks that need no other header. A recovery block (C5) fails them.

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use crate::votes::check_order;
 use crate::{
     BlockRef, Checkpoint, ClientRole, CommitRule, Configuration, ConfigurationError, Digest,
-    Domain, Epoch, Height, LedgerId, MemberId, NodeId, NodeIdentity, NodeSignature, OperatorId,
-    OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement, VerifyError, View,
+    Domain, Epoch, FormatVersion, Height, LedgerId, MemberId, NodeId, NodeIdentity, NodeSignature,
+    OperatorId, OperatorSignature, PublicKey, Quorums, SignatureBatch, Statement, VerifyError,
+    View,
 };
 
 /// Everything that is needed to verify the signatures of one epoch.
@@ -72,6 +73,11 @@ impl Committee {
 
     pub fn configuration(&self) -> &Configuration {
         &self.configuration
+    }
+
+    /// Selects the encodings and the rules of this epoch.
+    pub fn format_version(&self) -> FormatVersion {
+        self.configuration.format_version
     }
 
     pub fn configuration_digest(&self) -> Digest {

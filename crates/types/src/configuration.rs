@@ -1,5 +1,7 @@
 //! The configuration of one epoch: who takes part, with which keys, under which limits.
 
+mod encoding;
+
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,16 +9,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_CLIENTS, MAX_ENTRY_BYTES, MAX_NODES, MIN_NODES};
 use crate::{
-    AuditorId, Digest, Domain, Epoch, FORMAT_VERSION, MemberId, NodeId, OperatorId, PublicKey,
+    AuditorId, Digest, Domain, Epoch, FormatVersion, MemberId, NodeId, OperatorId, PublicKey,
     Quorums,
 };
 
 /// The content of `cluster.toml` for epoch 0, and of a configuration record for later epochs.
 /// Every list is in ascending order of ID.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
-    pub format_version: u8,
+    /// Selects the encoding of the other fields, and the rules of the epoch.
+    pub format_version: FormatVersion,
     /// Enables the enclave's test switch (E6), with which `nuvale fault` breaks enclaves. It is off
     /// because any host could then sign anything. Turn it on only for a ledger that tests faults: see
     /// `journal/fault-injection.md`.
@@ -99,8 +102,8 @@ pub enum ClientRole {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigurationError {
-    #[error("format_version is {0}, and this program supports {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error("format_version is {0}, and this program supports 1 to {latest}: upgrade it", latest = FormatVersion::LATEST)]
+    UnsupportedVersion(FormatVersion),
     #[error("{setting} is {actual}, expected {min} to {max}")]
     OutOfRange { setting: &'static str, actual: usize, min: usize, max: usize },
     #[error("max_faulty = {max_faulty} needs at least {} nodes, and there are {node_count}", 3 * max_faulty + 1)]
@@ -161,7 +164,7 @@ impl Configuration {
     }
 
     pub fn validate(&self) -> Result<(), ConfigurationError> {
-        if self.format_version != FORMAT_VERSION {
+        if !self.format_version.is_supported() {
             return Err(ConfigurationError::UnsupportedVersion(self.format_version));
         }
         if self.commit_rule == CommitRule::EnclaveOnly && !self.test_ledger {

@@ -69,6 +69,9 @@ impl ConfigurationChange {
                 "test_ledger and commit_rule are fixed at genesis",
             ));
         }
+        if new.format_version < old.format_version {
+            return Err(VerifyError::InvalidEpochChange("format_version never decreases"));
+        }
         Ok(new.validate()?)
     }
 }

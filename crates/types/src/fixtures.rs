@@ -2,7 +2,7 @@
 
 use crate::{
     AuditorId, Certificate, ClientIdentity, CommitRule, Committee, Configuration,
-    ConfigurationChange, ConfigurationRecord, Digest, FORMAT_VERSION, Header, Limits, MemberId,
+    ConfigurationChange, ConfigurationRecord, Digest, FormatVersion, Header, Limits, MemberId,
     NodeId, NodeIdentity, NodeSignature, OperatorId, Quorums, Salt, SignedStatement, SigningKey,
     Statement, StreamHead, StreamKey, Submission, SubmissionHeader,
 };
@@ -54,7 +54,7 @@ pub fn build_configuration(node_count: u16, member_count: u32) -> Configuration 
             .collect()
     }
     Configuration {
-        format_version: FORMAT_VERSION,
+        format_version: FormatVersion::LATEST,
         test_ledger: true,
         commit_rule: CommitRule::Hybrid,
         max_faulty: Quorums::get_highest_max_faulty(node_count.into()) as u16,
@@ -68,7 +68,16 @@ pub fn build_configuration(node_count: u16, member_count: u32) -> Configuration 
 }
 
 pub fn build_committee(node_count: u16, member_count: u32) -> Committee {
-    Committee::from_genesis(build_configuration(node_count, member_count))
+    build_committee_with_version(node_count, member_count, FormatVersion::LATEST)
+}
+
+pub fn build_committee_with_version(
+    node_count: u16,
+    member_count: u32,
+    format_version: FormatVersion,
+) -> Committee {
+    let configuration = build_configuration(node_count, member_count);
+    Committee::from_genesis(Configuration { format_version, ..configuration })
         .expect("the fixture is valid")
 }
 

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{base64_bytes, define_byte_string};
 use crate::merkle::LEAF_PREFIX;
-use crate::{Digest, FORMAT_VERSION, MemberId, StreamId};
+use crate::{Digest, MemberId, StreamId};
 
+/// Independent of the epoch's format version, so that an entry has the same leaf in every epoch.
+const LEAF_VERSION: u8 = 1;
 const ENTRY_LEAF_TYPE: u8 = 0;
 const CONFIGURATION_LEAF_TYPE: u8 = 1;
 
@@ -59,7 +61,7 @@ pub(crate) fn hash_entry_leaf(
     payload: &[u8],
 ) -> Digest {
     Digest::hash_parts(&[
-        &[LEAF_PREFIX, FORMAT_VERSION, ENTRY_LEAF_TYPE],
+        &[LEAF_PREFIX, LEAF_VERSION, ENTRY_LEAF_TYPE],
         &stream.member_id.0.to_le_bytes(),
         &stream.stream_id.0.to_le_bytes(),
         &sequence.to_le_bytes(),
@@ -69,5 +71,5 @@ pub(crate) fn hash_entry_leaf(
 }
 
 pub(crate) fn hash_configuration_leaf(encoded_record: &[u8]) -> Digest {
-    Digest::hash_parts(&[&[LEAF_PREFIX, FORMAT_VERSION, CONFIGURATION_LEAF_TYPE], encoded_record])
+    Digest::hash_parts(&[&[LEAF_PREFIX, LEAF_VERSION, CONFIGURATION_LEAF_TYPE], encoded_record])
 }

@@ -18,6 +18,7 @@ mod error;
 mod evidence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod format_version;
 mod identities;
 mod ids;
 mod leaf;
@@ -35,7 +36,7 @@ mod submission;
 mod votes;
 
 pub use batch::{Batch, BatchHeader, ControlRecord, RejoinRecord, VerifiedBatch};
-pub use block::{Block, BlockId, BlockRef, Checkpoint, FORMAT_VERSION, Header, VoteProof};
+pub use block::{Block, BlockId, BlockRef, Checkpoint, Header, VoteProof};
 pub use block_time::BlockTime;
 pub use certificate::{Certificate, CommitPath, Justification, NodeSignature, VerifiedCertificate};
 pub use committee::Committee;
@@ -50,6 +51,7 @@ pub use epoch::{
 };
 pub use error::VerifyError;
 pub use evidence::{Evidence, EvidenceKind, VerifiedEvidence};
+pub use format_version::FormatVersion;
 pub use ids::{AuditorId, Epoch, Height, MemberId, NodeId, OperatorId, Position, StreamId, View};
 pub use leaf::{Entry, Salt, StreamKey};
 pub use quorum::Quorums;

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, BatchHeader, Block, BlockRef, Certificate, Checkpoint, Committee, ConfigurationRecord,
-    ControlRecord, Digest, Domain, Epoch, EpochProof, FORMAT_VERSION, Header, Height, NodeId,
-    NodeSignature, OperatorId, OperatorSignature, Signature, SigningKey, VerifyError, View,
+    ControlRecord, Digest, Domain, Epoch, EpochProof, Header, Height, NodeId, NodeSignature,
+    OperatorId, OperatorSignature, Signature, SigningKey, VerifyError, View,
 };
 
 /// No node signs a header of this view.
@@ -69,7 +69,7 @@ impl RecoveryPlan {
     ) -> Self {
         let batch = Batch::from_recovery_record(committee.epoch(), record.clone());
         let header = Header {
-            format_version: FORMAT_VERSION,
+            format_version: committee.format_version(),
             ledger_id: committee.ledger_id(),
             epoch: committee.epoch(),
             view: RECOVERY_VIEW,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use nuvale_api::files::write_cluster_file;
-use nuvale_types::{CommitRule, Configuration, FORMAT_VERSION, Limits, Quorums};
+use nuvale_types::{CommitRule, Configuration, FormatVersion, Limits, Quorums};
 
 use super::configuration::describe_quorums;
 use crate::exit::ClassifyError;
@@ -39,7 +39,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         PublicPart::read_all(&arguments.parts).or_usage_error()?;
     let highest_max_faulty = Quorums::get_highest_max_faulty(nodes.len()) as u16;
     let genesis = Configuration {
-        format_version: FORMAT_VERSION,
+        format_version: FormatVersion::LATEST,
         test_ledger: arguments.test_ledger,
         commit_rule: CommitRule::Hybrid,
         max_faulty: arguments.max_faulty.unwrap_or(highest_max_faulty),

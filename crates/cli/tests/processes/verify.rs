@@ -8,8 +8,8 @@ use nuvale_types::fixtures::{
 };
 use nuvale_types::merkle::Frontier;
 use nuvale_types::{
-    Certificate, Committee, Digest, Entry, EpochChain, EpochProof, Evidence, FORMAT_VERSION,
-    Header, Height, MemberId, NodeId, Position, Receipt, Salt, Statement, StreamId, View,
+    Certificate, Committee, Digest, Entry, EpochChain, EpochProof, Evidence, Header, Height,
+    MemberId, NodeId, Position, Receipt, Salt, Statement, StreamId, View,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -27,7 +27,7 @@ fn certify_leaves(committee: &Committee, leaf_hashes: &[Digest]) -> Arc<Certific
     let mut frontier = Frontier::default();
     frontier.push_leaves(leaf_hashes);
     let header = Header {
-        format_version: FORMAT_VERSION,
+        format_version: committee.format_version(),
         ledger_id: committee.ledger_id(),
         epoch: committee.epoch(),
         view: View(1),

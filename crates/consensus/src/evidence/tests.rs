@@ -4,8 +4,7 @@ mod known_issues;
 
 use nuvale_types::fixtures::{build_committee, sign_statement};
 use nuvale_types::{
-    BlockRef, Checkpoint, Digest, FORMAT_VERSION, Header, Justification, NodeSignature, Signature,
-    Statement,
+    BlockRef, Checkpoint, Digest, Header, Justification, NodeSignature, Signature, Statement,
 };
 
 use super::statement_store::quota::{BASE_QUOTA, QUOTA_PER_VIEW};
@@ -53,7 +52,7 @@ fn build_chain(
     let mut prepared = parent.map_or(genesis, |parent| parent.header.compute_ref());
     let build_block = |_| {
         let header = Header {
-            format_version: FORMAT_VERSION,
+            format_version: committee.format_version(),
             ledger_id: committee.ledger_id(),
             epoch: committee.epoch(),
             view: VIEW,

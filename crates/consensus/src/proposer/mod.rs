@@ -11,8 +11,8 @@ use std::time::Duration;
 use nuvale_execution::{Commit, Execution};
 use nuvale_flow::peer::SendInterval;
 use nuvale_types::{
-    Batch, Block, BlockId, BlockRef, CommitPath, Digest, FORMAT_VERSION, Header, Height,
-    Justification, NodeId, Signature, View,
+    Batch, Block, BlockId, BlockRef, CommitPath, Digest, Header, Height, Justification, NodeId,
+    Signature, View,
 };
 
 use self::selection::{BatchDelays, BatchSelector, Selection};
@@ -320,7 +320,7 @@ impl Proposer {
         let batch_digests: Vec<_> = batches.iter().map(|batch| batch.digest()).collect();
         let execution = builder.finish();
         let header = Header {
-            format_version: FORMAT_VERSION,
+            format_version: self.config.committee.format_version(),
             ledger_id: self.config.committee.ledger_id(),
             epoch: self.config.epoch(),
             view: self.view,

@@ -1,19 +1,23 @@
 //! The first bytes in each direction of a peer connection, and what a node logs if it disagrees.
 //!
-//! They are the protocol version (`u32`, little-endian), the ledger ID and the channel's number. The
-//! node that dials sends first. The other answers even a hello that it refuses, so that both say why.
+//! They are the newest and the oldest protocol version that the node speaks (`u32`, little-endian), the
+//! ledger ID and the channel's number. The connection has the newest version that both nodes speak.
+//! The node that dials sends first. The other answers even a hello that it refuses, so that both say why.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use nuvale_flow::peer::Channel;
+use nuvale_types::encoding::encode;
 use nuvale_types::{Digest, LedgerId};
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Changes with the encoding or the meaning of any frame or message.
-const PROTOCOL_VERSION: u32 = 4;
+/// The end rises with a change of the encoding or the meaning of any frame or message. Up to version 4,
+/// a hello has only one version, so the newest comes first.
+const PROTOCOL_VERSIONS: RangeInclusive<u32> = 5..=5;
 /// Protocol 1 has no hello, and the name `nuvale-peer/1`.
 pub const ALPN_PROTOCOL: &[u8] = b"nuvale-peer";
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -21,8 +25,9 @@ const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
     #[error(
-        "it has peer protocol {0}, and this node has {PROTOCOL_VERSION}: all nodes must run one \
-         release, as CHANGELOG.md describes"
+        "it has peer protocol {0}, and this node has {newest}: upgrade the older one, as \
+         docs/upgrade.md describes",
+        newest = PROTOCOL_VERSIONS.end()
     )]
     OtherProtocol(u32),
     #[error(
@@ -62,8 +67,8 @@ pub async fn write_hello(
     ledger_id: LedgerId,
     channel: Channel,
 ) -> io::Result<()> {
-    let hello = [&PROTOCOL_VERSION.to_le_bytes()[..], &ledger_id.0, &[channel as u8]].concat();
-    stream.write_all(&hello).await?;
+    let (oldest, newest) = PROTOCOL_VERSIONS.into_inner();
+    stream.write_all(&encode(&(newest, oldest, ledger_id, channel as u8))).await?;
     stream.flush().await
 }
 
@@ -71,10 +76,12 @@ pub async fn read_hello(
     stream: &mut (impl AsyncRead + Unpin),
     expected: LedgerId,
 ) -> Result<Channel, HandshakeError> {
-    let (version, mut actual) = (stream.read_u32_le().await?, Digest::ZERO);
-    if version != PROTOCOL_VERSION {
-        return Err(HandshakeError::OtherProtocol(version));
+    let newest = stream.read_u32_le().await?;
+    let version = newest.min(*PROTOCOL_VERSIONS.end());
+    if !PROTOCOL_VERSIONS.contains(&version) || stream.read_u32_le().await? > version {
+        return Err(HandshakeError::OtherProtocol(newest));
     }
+    let mut actual = Digest::ZERO;
     stream.read_exact(&mut actual.0).await?;
     if actual != expected {
         return Err(HandshakeError::OtherLedger { actual, expected });
@@ -103,6 +110,27 @@ impl HandshakeLog {
         if logged_at.is_none_or(|time| time.elapsed() >= MIN_LOG_INTERVAL) {
             *logged_at = Some(Instant::now());
             tracing::warn!(%peer, "cannot work with a peer: {error}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn peer_is_accepted_exactly_if_the_version_ranges_overlap() {
+        let cases =
+            [(4_u32, 4_u32, false), (5, 5, true), (4, 5, true), (5, 7, true), (6, 7, false)];
+        for (oldest, newest, is_accepted) in cases {
+            let hello = encode(&(newest, oldest, Digest::ZERO, 0_u8));
+            match read_hello(&mut hello.as_slice(), Digest::ZERO).await {
+                Ok(_) => assert!(is_accepted, "{oldest} to {newest}"),
+                Err(HandshakeError::OtherProtocol(actual)) if !is_accepted => {
+                    assert_eq!(actual, newest);
+                }
+                Err(error) => panic!("{oldest} to {newest}: {error}"),
+            }
         }
     }
 }

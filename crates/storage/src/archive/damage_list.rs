@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use super::{Archive, ArchiveWriter};
+use crate::envelope::FileKind;
 use crate::file_id::FileId;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "damaged-objects.list";
-const LIST_MAGIC: [u8; 8] = *b"NUVALDOB";
+const LIST_FILE_KIND: FileKind = FileKind::new(b"NUVALDOB", 1);
 
 pub(super) struct StoredDamageList {
     path: PathBuf,
@@ -24,7 +25,7 @@ impl ArchiveWriter {
         let path = part.get_path(&self.data_directory, FILE_NAME);
         let mut damaged = match file::find_envelope_file(&path)? {
             None => BTreeMap::new(),
-            Some(bytes) => file::decode_envelope(LIST_MAGIC, &bytes, &path)?.unwrap_or_else(|| {
+            Some(bytes) => LIST_FILE_KIND.decode(&bytes, &path)?.unwrap_or_else(|| {
                 tracing::error!(?path, "the list of damaged objects is damaged: checking all");
                 self.manifest().files.iter_files().map(|file| (file, 0)).collect()
             }),
@@ -48,7 +49,7 @@ impl Archive {
         if damaged.is_empty() {
             file::remove_file(&stored.path)?;
         } else {
-            file::write_atomically(&stored.path, &file::encode_envelope(LIST_MAGIC, &damaged))?;
+            file::write_atomically(&stored.path, &LIST_FILE_KIND.encode(&damaged))?;
         }
         stored.files = damaged.into_keys().collect();
         Ok(())

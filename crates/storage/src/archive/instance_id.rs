@@ -14,12 +14,13 @@ use nuvale_types::{Digest, generate_random_bytes};
 use object_store::{ObjectStoreExt, PutMode};
 
 use super::{Archive, ArchiveError, ArchiveWriter};
+use crate::envelope::FileKind;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 pub(super) const INSTANCE_ID_OBJECT: &str = "instance-id";
 const SAVED_ID_FILE_NAME: &str = "archive-instance.id";
-const SAVED_ID_MAGIC: [u8; 8] = *b"NUVALAID";
+const SAVED_ID_FILE_KIND: FileKind = FileKind::new(b"NUVALAID", 1);
 const INSTANCE_ID_BYTES: u64 = 32;
 /// An ID is reported for this long after its read.
 const MAX_READ_AGE: Duration = Duration::from_secs(60);
@@ -96,7 +97,7 @@ impl Archive {
         if let Some(((path, saved_id), id)) = saved.zip(reported_id)
             && saved_id != reported_id
         {
-            file::write_atomically(&path, &file::encode_envelope(SAVED_ID_MAGIC, &id))?;
+            file::write_atomically(&path, &SAVED_ID_FILE_KIND.encode(&id))?;
             self.instance_id_tracker.lock().saved_id = Some((path, reported_id));
         }
         Ok(())
@@ -128,8 +129,7 @@ impl ArchiveWriter {
         let (_, part) = LogPart::split_copy_name(&self.archive.copy_name);
         let path = part.get_path(&self.data_directory, SAVED_ID_FILE_NAME);
         let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-        let saved_id: Option<(Digest, Digest)> =
-            file::decode_envelope(SAVED_ID_MAGIC, &bytes, &path)?;
+        let saved_id: Option<(Digest, Digest)> = SAVED_ID_FILE_KIND.decode(&bytes, &path)?;
         let mut tracker = self.archive.instance_id_tracker.lock();
         tracker.last_id = saved_id.filter(|it| it.0 == self.archive.hash_url()).unzip().1;
         tracker.saved_id = Some((path, saved_id));

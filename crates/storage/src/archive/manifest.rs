@@ -9,13 +9,14 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
 use super::{Archive, Branch};
+use crate::envelope::FileKind;
 use crate::file_id::{FileId, LOG_DIRECTORY, get_file_pages, split_by_file};
 use crate::index::TableId;
 use crate::layout::LogPart;
 use crate::log::LogId;
 use crate::{StorageError, file};
 
-const MANIFEST_MAGIC: [u8; 8] = *b"NUVALARC";
+const MANIFEST_FILE_KIND: FileKind = FileKind::new(b"NUVALARC", 1);
 /// Two copies, because no archived byte can be authenticated without the secret.
 const MANIFEST_PATHS: [&str; 2] = ["archive.manifest", "log/archive.manifest"];
 /// A third copy. A backup copies names in descending order, so it copies this one after the segments.
@@ -189,7 +190,7 @@ impl Manifest {
         let mut result = Ok(None);
         for path in MANIFEST_PATHS.map(|name| part.get_path(data_directory, name)) {
             let Some(bytes) = file::find_envelope_file(&path)? else { continue };
-            match file::decode_envelope::<Self>(MANIFEST_MAGIC, &bytes, &path)? {
+            match MANIFEST_FILE_KIND.decode::<Self>(&bytes, &path)? {
                 None => result = Err(StorageError::DamagedManifest(path)),
                 Some(manifest) => {
                     return manifest.add_evicted_segments(data_directory, part).map(Some);
@@ -209,7 +210,8 @@ impl Manifest {
         let path = part.get_path(data_directory, TRAILING_MANIFEST_PATH);
         let Some(bytes) = file::find_envelope_file(&path)? else { return Ok(self) };
         let start = self.files.get_segment_end();
-        let Some(newer) = file::decode_envelope::<Self>(MANIFEST_MAGIC, &bytes, &path)?
+        let Some(newer) = MANIFEST_FILE_KIND
+            .decode::<Self>(&bytes, &path)?
             .filter(|it| it.copy_name == self.copy_name && it.files.get_segment_end() > start)
         else {
             return Ok(self);
@@ -246,7 +248,7 @@ impl Manifest {
         let (_, part) = LogPart::split_copy_name(&self.copy_name);
         let names = MANIFEST_PATHS.into_iter().chain([TRAILING_MANIFEST_PATH]);
         let paths = Vec::from_iter(names.map(|name| part.get_path(data_directory, name)));
-        ManifestFiles { paths, bytes: file::encode_envelope(MANIFEST_MAGIC, self) }
+        ManifestFiles { paths, bytes: MANIFEST_FILE_KIND.encode(self) }
     }
 }
 

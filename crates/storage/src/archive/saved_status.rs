@@ -10,11 +10,12 @@ use crossbeam_channel::TryRecvError;
 use nuvale_types::Digest;
 
 use super::{Archive, ArchiveFault, ArchiveWriter, Manifest};
+use crate::envelope::FileKind;
 use crate::layout::LogPart;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "archive.status";
-const STATUS_MAGIC: [u8; 8] = *b"NUVALAST";
+const STATUS_FILE_KIND: FileKind = FileKind::new(b"NUVALAST", 1);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedStatus {
@@ -77,8 +78,7 @@ impl ArchiveWriter {
             return Ok(());
         }
         let bytes = file::find_envelope_file(&path)?.unwrap_or_default();
-        let saved: SavedStatus =
-            file::decode_envelope(STATUS_MAGIC, &bytes, &path)?.unwrap_or_default();
+        let saved: SavedStatus = STATUS_FILE_KIND.decode(&bytes, &path)?.unwrap_or_default();
         *self.archive.saved_status.lock() = Some((path, saved));
         let mut status = self.archive.status.lock();
         // Unidentified archives may all be one, so they share an ID.
@@ -107,7 +107,7 @@ impl Archive {
         });
         let current = SavedStatus { archive_id: status.archive_id, outage_start_unix_s };
         if current != *saved {
-            file::write_atomically(path, &file::encode_envelope(STATUS_MAGIC, &current))?;
+            file::write_atomically(path, &STATUS_FILE_KIND.encode(&current))?;
             *saved = current;
         }
         self.save_instance_id()

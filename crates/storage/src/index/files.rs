@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
 use super::{IndexState, PageRun, TableId, UnsplitTable};
+use crate::StorageError;
 use crate::disk::PagedFile;
 use crate::file::{self, AlignedBuffer, PAGE_BYTES, compute_checksum};
 use crate::file_id::{FileId, INDEX_DIRECTORY, get_file_pages, split_by_file};
 use crate::log::{LogId, SegmentDirectory};
 use crate::tiers::Tiers;
-use crate::{STORAGE_VERSION, StorageError};
 
+/// In the trailer of each page. A page of another version is rebuilt from the log.
+const PAGE_VERSION: u32 = 1;
 /// A page ends with the format version and a checksum.
 pub(super) const PAGE_CONTENT_BYTES: usize = PAGE_BYTES - 8;
 /// Short enough not to delay a log append that queues behind the write in the device.
@@ -128,7 +130,7 @@ impl IndexFiles {
     fn compute_trailer(&self, id: TableId, page: u64, content: &[u8]) -> [u8; 8] {
         let fields = (self.log_id, id.get_index() as u32, page, compute_checksum(content));
         let checksum = compute_checksum(&encode(&fields));
-        (u64::from(STORAGE_VERSION) | u64::from(checksum) << 32).to_le_bytes()
+        (u64::from(PAGE_VERSION) | u64::from(checksum) << 32).to_le_bytes()
     }
 
     pub fn write_run(&self, run: &PageRun) -> Result<(), StorageError> {

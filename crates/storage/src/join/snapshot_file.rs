@@ -6,11 +6,12 @@ use nuvale_execution::{CommittedState, JoinSnapshot, RECENT_BLOCK_COUNT, Replay}
 use nuvale_types::Committee;
 
 use crate::archive::Manifest;
+use crate::envelope::FileKind;
 use crate::file_id::{FileId, LOG_DIRECTORY};
 use crate::layout::LogPart;
 use crate::{LogItem, LogOffset, LogReader, StorageError, file};
 
-const SNAPSHOT_MAGIC: [u8; 8] = *b"NUVALJOI";
+const SNAPSHOT_FILE_KIND: FileKind = FileKind::new(b"NUVALJOI", 1);
 
 /// Two copies, because the joined part cannot be replayed without one.
 pub(crate) fn list_snapshot_paths(data_directory: &Path, part: LogPart) -> [PathBuf; 2] {
@@ -29,7 +30,7 @@ pub fn install_join_snapshot(
 }
 
 pub(crate) fn encode_snapshot_file(snapshot: &JoinSnapshot) -> Vec<u8> {
-    file::encode_envelope(SNAPSHOT_MAGIC, &snapshot.encode())
+    SNAPSHOT_FILE_KIND.encode(&snapshot.encode())
 }
 
 pub(super) fn write_join_snapshot(
@@ -86,7 +87,7 @@ pub(super) fn read_encoded_snapshot(
 
 fn read_snapshot_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
     let Some(bytes) = file::find_envelope_file(path)? else { return Ok(None) };
-    file::decode_envelope(SNAPSHOT_MAGIC, &bytes, path)
+    SNAPSHOT_FILE_KIND.decode(&bytes, path)
 }
 
 /// Returns `None` if no copy is intact.

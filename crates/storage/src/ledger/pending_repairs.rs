@@ -9,12 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nuvale_types::{Epoch, Height};
 
 use super::Ledger;
+use crate::envelope::FileKind;
 use crate::file_id::FileId;
 use crate::index::{BlockRow, TableId};
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "pending.repairs";
-const REPAIRS_MAGIC: [u8; 8] = *b"NUVALREP";
+const REPAIRS_FILE_KIND: FileKind = FileKind::new(b"NUVALREP", 1);
 /// A longer list takes a further block or page as its whole file.
 const MAX_ITEMIZED_REPAIRS: usize = 1024;
 
@@ -125,7 +126,7 @@ impl Ledger {
         let path = self.tiers().get_path(FILE_NAME);
         let result = match repairs.is_empty() {
             true => file::remove_file(&path),
-            false => file::write_atomically(&path, &file::encode_envelope(REPAIRS_MAGIC, &repairs)),
+            false => file::write_atomically(&path, &REPAIRS_FILE_KIND.encode(&repairs)),
         };
         result.inspect_err(|_| self.repair_list.lock().has_unstored_reports = true)
     }
@@ -134,7 +135,7 @@ impl Ledger {
     pub(crate) fn resume_pending_repairs(&self) -> Result<(), StorageError> {
         let path = self.tiers().get_path(FILE_NAME);
         let Some(bytes) = file::find_envelope_file(&path)? else { return Ok(()) };
-        let repairs = file::decode_envelope(REPAIRS_MAGIC, &bytes, &path)?;
+        let repairs = REPAIRS_FILE_KIND.decode(&bytes, &path)?;
         let mut repairs =
             repairs.or_else(|| decode_appended_repairs(&bytes)).unwrap_or_else(|| {
                 tracing::error!(

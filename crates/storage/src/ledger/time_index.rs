@@ -13,11 +13,12 @@ use nuvale_types::{Epoch, Header, Height};
 
 use super::Ledger;
 use super::pacer::{Interruption, StopSignal};
+use crate::envelope::FileKind;
 use crate::log::LogId;
 use crate::worker::{Worker, lower_thread_priority};
 use crate::{StorageError, file};
 
-const TIME_INDEX_MAGIC: [u8; 8] = *b"NUVALTIM";
+const TIME_INDEX_FILE_KIND: FileKind = FileKind::new(b"NUVALTIM", 1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const FIRST_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -172,8 +173,7 @@ impl Ledger {
         let mut saved = self.saved_time_index.lock();
         let index = self.time_index.lock().clone();
         if let Some(saved) = saved.as_mut().filter(|saved| **saved != index) {
-            let bytes =
-                file::encode_envelope(TIME_INDEX_MAGIC, &(self.log.segments.log_id, &index));
+            let bytes = TIME_INDEX_FILE_KIND.encode(&(self.log.segments.log_id, &index));
             match file::write_atomically(&self.get_time_index_path(), &bytes) {
                 Ok(()) => *saved = index,
                 Err(error) => tracing::warn!(%error, "cannot save the time index"),
@@ -186,7 +186,7 @@ impl Ledger {
         let (path, last_heights) = (self.get_time_index_path(), self.list_last_heights());
         let bytes = file::read_envelope_file(&path).ok()?;
         let (log_id, mut index): (LogId, TimeIndex) =
-            file::decode_envelope(TIME_INDEX_MAGIC, &bytes, &path).ok()??;
+            TIME_INDEX_FILE_KIND.decode(&bytes, &path).ok()??;
         index.truncate_runs(&last_heights);
         (log_id == self.log.segments.log_id).then_some(index)
     }

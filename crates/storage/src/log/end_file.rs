@@ -9,12 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crossbeam_channel::RecvTimeoutError;
 
 use super::{Log, LogId, LogOffset, SegmentDirectory};
+use crate::envelope::FileKind;
 use crate::tiers::Tiers;
 use crate::worker::Worker;
 use crate::{StorageError, file};
 
 const FILE_NAME: &str = "log.end";
-const END_MAGIC: [u8; 8] = *b"NUVALEND";
+const END_FILE_KIND: FileKind = FileKind::new(b"NUVALEND", 1);
 /// Bounds the appends whose loss after a crash only the counter shows.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,7 +28,7 @@ pub(crate) struct RecordedEnd {
 /// Returns `None` if the file is missing or damaged.
 pub(crate) fn read_end_file(tiers: &Tiers) -> Result<Option<RecordedEnd>, StorageError> {
     let path = tiers.get_path(FILE_NAME);
-    file::decode_envelope(END_MAGIC, &file::find_envelope_file(&path)?.unwrap_or_default(), &path)
+    END_FILE_KIND.decode(&file::find_envelope_file(&path)?.unwrap_or_default(), &path)
 }
 
 /// The log must be durable up to `offset`.
@@ -39,7 +40,7 @@ pub(crate) fn write_end_file(
     if read_end_file(&segments.tiers)? == Some(end) {
         return Ok(());
     }
-    let bytes = file::encode_envelope(END_MAGIC, &end);
+    let bytes = END_FILE_KIND.encode(&end);
     file::write_atomically(&segments.tiers.get_path(FILE_NAME), &bytes)
 }
 

@@ -14,6 +14,7 @@ use super::salvage::salvage_log_id;
 use super::{DamageCause, LogOffset, RawRecord, read_end_file};
 use crate::archive::{Archive, ArchiveWriter, Manifest};
 use crate::disk::{Disk, MediaErrorPolicy, PagedFile};
+use crate::envelope::FileKind;
 use crate::error::IoContext;
 use crate::file_id::{FileId, LOG_DIRECTORY};
 use crate::layout::LogPart;
@@ -21,7 +22,7 @@ use crate::tiers::{Tier, Tiers};
 use crate::{StorageError, StorageOptions, file};
 
 pub(crate) const SEGMENT_HEADER_BYTES: usize = 60;
-const SEGMENT_MAGIC: [u8; 8] = *b"NUVALSEG";
+const SEGMENT_FILE_KIND: FileKind = FileKind::new(b"NUVALSEG", 1);
 /// A start takes this many missing files after a segment as the end of the log, and lists no
 /// directory. `log.end` is written once per this many segments, so it shows a longer gap.
 pub(super) const PROBED_SEGMENT_COUNT: u32 = 1024;
@@ -181,7 +182,7 @@ impl SegmentDirectory {
 
     fn read_header(&self, index: u32) -> Result<Option<SegmentHeader>, StorageError> {
         let bytes = self.read(LogOffset { segment: index, byte: 0 }, SEGMENT_HEADER_BYTES)?;
-        file::decode_envelope(SEGMENT_MAGIC, &bytes, &self.get_path(index))
+        SEGMENT_FILE_KIND.decode(&bytes, &self.get_path(index))
     }
 
     /// Returns what is wrong with the header of segment `index`, if anything.
@@ -203,7 +204,7 @@ impl SegmentDirectory {
 
     pub fn encode_header(&self, index: u32) -> Vec<u8> {
         let header = SegmentHeader { ledger_id: self.ledger_id, log_id: self.log_id, index };
-        file::encode_envelope(SEGMENT_MAGIC, &header)
+        SEGMENT_FILE_KIND.encode(&header)
     }
 
     /// Opens segment `index`, which is created if it is missing. Each write is durable on return.

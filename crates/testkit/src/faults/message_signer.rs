@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use nuvale_consensus::{Message, Report};
 use nuvale_types::{
-    Block, Certificate, Committee, FORMAT_VERSION, Header, NodeId, NodeSignature, Signature,
-    SignedStatement, SigningKey, Statement, Timeout,
+    Block, Certificate, Committee, Header, NodeId, NodeSignature, Signature, SignedStatement,
+    SigningKey, Statement, Timeout,
 };
 
 /// A node whose host and enclave keys are both exposed.
@@ -88,7 +88,7 @@ impl MessageSigner {
         }
         let block = Arc::make_mut(block);
         block.header = Header {
-            format_version: FORMAT_VERSION,
+            format_version: self.committee.format_version(),
             ledger_id: self.committee.ledger_id(),
             epoch: self.committee.epoch(),
             batch_list_digest: Header::hash_batch_list(&block.batch_digests),

@@ -87,7 +87,7 @@ fn operators_cannot_change_the_test_switch_or_commit_rule() {
 fn an_invalid_configuration_names_the_cause() {
     type Edit = fn(&mut Configuration);
     let cases: [(Edit, &str); 8] = [
-        (|edited| edited.format_version = 2, "format_version is 2"),
+        (|edited| edited.format_version = FormatVersion(3), "format_version is 3"),
         (|edited| edited.max_faulty = 3, "needs at least 10 nodes"),
         (|edited| edited.nodes.truncate(3), "the number of nodes is 3"),
         (|edited| edited.members.swap(0, 1), "the IDs of members"),

@@ -6,8 +6,9 @@ use nuvale_types::fixtures::*;
 use nuvale_types::merkle::{Frontier, PartialTree, prove_inclusion};
 use nuvale_types::*;
 
-/// Seven nodes and three members.
-pub static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| build_committee(7, 3));
+/// Seven nodes and three members, at the format version of `vectors.json`.
+pub static COMMITTEE: LazyLock<Committee> =
+    LazyLock::new(|| build_committee_with_version(7, 3, FormatVersion::V1));
 
 pub const STREAM: StreamKey = StreamKey { member_id: MemberId(1), stream_id: StreamId(2) };
 
@@ -18,7 +19,7 @@ pub fn build_epochs() -> EpochChain {
 /// A header of view 1 whose `prepared` block is its parent. `variant` distinguishes siblings.
 pub fn build_header(committee: &Committee, parent: BlockRef, variant: u64) -> Header {
     Header {
-        format_version: FORMAT_VERSION,
+        format_version: committee.format_version(),
         ledger_id: committee.ledger_id(),
         epoch: committee.epoch(),
         view: View(1),
@@ -111,5 +112,9 @@ pub fn build_epoch_proof(record: ConfigurationRecord, entry_count: usize) -> Epo
 
 /// A change to four nodes and one member.
 pub fn build_record() -> ConfigurationRecord {
-    sign_configuration_record(&COMMITTEE, build_configuration(4, 1))
+    let format_version = COMMITTEE.format_version();
+    sign_configuration_record(
+        &COMMITTEE,
+        Configuration { format_version, ..build_configuration(4, 1) },
+    )
 }

@@ -11,14 +11,16 @@ use nuvale_execution::FullBlock;
 use nuvale_types::encoding::encode;
 use nuvale_types::{
     AcceptedLoss, ClientRole, Committee, ConfigurationChange, ConfigurationError, Digest, Epoch,
-    EpochChain, EpochProof, FORMAT_VERSION, Height, OperatorSignature, PlannedSnapshot,
-    RecoveryPlan, SigningKey, VerifyError,
+    EpochChain, EpochProof, Height, OperatorSignature, PlannedSnapshot, RecoveryPlan, SigningKey,
+    VerifyError,
 };
 use serde::{Deserialize, Serialize};
 
 use super::carried_blocks::CarriedBlocks;
 use super::diff::diff_configurations;
 use crate::exit::ClassifyError;
+
+const PROPOSAL_FILE_VERSION: u8 = 1;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -103,7 +105,7 @@ impl Proposal {
         action.validate(epochs.current()).context("the change is refused")?;
         let identity_error = action.find_identity_error(epochs);
         let file = ProposalFile {
-            format_version: FORMAT_VERSION,
+            format_version: PROPOSAL_FILE_VERSION,
             action,
             signatures: Vec::new(),
             epoch_proofs: epochs.proofs().to_vec(),
@@ -151,7 +153,7 @@ impl Proposal {
     }
 
     fn verify(file: ProposalFile, known_epochs: &mut EpochChain) -> Result<Self, VerifyError> {
-        if file.format_version != FORMAT_VERSION {
+        if file.format_version != PROPOSAL_FILE_VERSION {
             return Err(VerifyError::UnsupportedVersion(file.format_version));
         }
         let genesis = Committee::clone(known_epochs.get_committee(Epoch(0))?);

@@ -23,14 +23,14 @@ use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 /// The node with the highest ID opens all of its connections.
 const IMPERSONATED_ID: NodeId = NodeId(3);
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 const PING_FRAME_KIND: u8 = 0;
 const MESSAGE_FRAME_KIND: u8 = 1;
 const BATCH_FRAME_KIND: u8 = 2;
 
 type Connection = tokio_rustls::client::TlsStream<TcpStream>;
 /// The protocol version, the ledger ID and the channel.
-type Hello = (u32, Digest, u8);
+type Hello = (u32, u32, Digest, u8);
 
 pub async fn start_without_one_node() -> (TestCluster, MessageSigner) {
     let mut cluster = TestCluster::start(4).await;
@@ -64,13 +64,13 @@ async fn exchange_hello(
     let mut stream =
         connect_tls(&node.peer_address, &signer.host_key, node.host_key, b"nuvale-peer").await;
     stream.write_all(&encode(&hello)).await.unwrap();
-    let mut answer = [0; 37];
+    let mut answer = [0; 41];
     stream.read_exact(&mut answer).await.unwrap();
     (stream, decode_prefix(&mut &answer[..]).unwrap())
 }
 
 async fn open_channel(node: &NodeIdentity, signer: &MessageSigner, channel: Channel) -> Connection {
-    let hello = (PROTOCOL_VERSION, signer.committee.ledger_id(), channel as u8);
+    let hello = (PROTOCOL_VERSION, PROTOCOL_VERSION, signer.committee.ledger_id(), channel as u8);
     let (mut stream, _) = exchange_hello(node, signer, hello).await;
     // The first ping shows that the node has replaced its earlier connection.
     read_frame(&mut stream).await.unwrap();
@@ -200,15 +200,15 @@ async fn a_peer_of_another_protocol_or_ledger_is_told_so_and_logged() {
     let (cluster, signer) = start_without_one_node().await;
     let (ledger_id, other_id) = (signer.committee.ledger_id(), Digest([7; 32]));
     let cases = [
-        ((2, ledger_id, 0), "peer protocol 2, and this node has 4".to_owned()),
+        ((2, 2, ledger_id, 0), "peer protocol 2, and this node has 5".to_owned()),
         (
-            (PROTOCOL_VERSION, other_id, 0),
+            (PROTOCOL_VERSION, PROTOCOL_VERSION, other_id, 0),
             format!("ledger {other_id}, and this node has ledger {ledger_id}"),
         ),
     ];
     for (node, (hello, message)) in cluster.get_genesis().nodes.iter().zip(cases) {
         let (mut stream, answer) = exchange_hello(node, &signer, hello).await;
-        assert_eq!(answer, (PROTOCOL_VERSION, ledger_id, 0));
+        assert_eq!(answer, (PROTOCOL_VERSION, PROTOCOL_VERSION, ledger_id, 0));
         assert!(read_frame(&mut stream).await.is_err());
         cluster.wait_for_log(node.id, &message).await;
     }
@@ -231,7 +231,7 @@ async fn a_peer_of_protocol_1_is_refused_whichever_node_dials() {
     let socket = TcpStream::connect(&nodes[0].peer_address).await.unwrap();
     assert!(connector.connect(get_server_name(), socket).await.is_err());
     for node_id in [0, 2].map(NodeId) {
-        cluster.wait_for_log(node_id, "peer protocol 1, and this node has 4").await;
+        cluster.wait_for_log(node_id, "peer protocol 1, and this node has 5").await;
     }
 }
 

@@ -10,9 +10,7 @@ use nuvale_execution::fixtures::{Branch, Tampering};
 use nuvale_execution::{CommittedState, FullBlock, Recovered};
 use nuvale_types::encoding::{decode, encode};
 use nuvale_types::fixtures::{build_committee, derive_host_key};
-use nuvale_types::{
-    Block, Committee, Domain, FORMAT_VERSION, LedgerId, NodeId, PublicKey, Signature, SigningKey,
-};
+use nuvale_types::{Block, Committee, Domain, LedgerId, NodeId, PublicKey, Signature, SigningKey};
 
 use super::disaster::{destroy_site, format_export, format_removals, install_plan};
 use crate::support::{Invocation, Load, TestCluster, wait_until};
@@ -40,7 +38,7 @@ pub fn write_report(path: &Path, node_id: NodeId, host_key: &SigningKey, report:
     let Recovered { state, recent_blocks, uncommitted_blocks, .. } = report;
     let ledger_id = state.committee().ledger_id();
     let content: Content =
-        (FORMAT_VERSION, ledger_id, node_id, state.encode(), recent_blocks, uncommitted_blocks);
+        (1_u8, ledger_id, node_id, state.encode(), recent_blocks, uncommitted_blocks);
     let signature = host_key.sign(&Domain::SurvivorReport.encode(&content));
     fs::write(path, encode(&(content, host_key.public_key(), signature))).unwrap();
 }
